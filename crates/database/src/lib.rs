@@ -1,0 +1,1 @@
+//! A rank's durable state: journal, tables and manifest.

@@ -1,0 +1,1 @@
+//! The monitor as a state machine: who holds which rank.

@@ -1,0 +1,1 @@
+//! Mutual TLS, credentials, and the driver that runs a state machine on real sockets.

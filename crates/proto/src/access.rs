@@ -1,0 +1,78 @@
+//! Who is asking: the machine's credential, and the user on that machine.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Core, Errno, Kind};
+
+pub const READ: u16 = 4;
+pub const WRITE: u16 = 2;
+pub const EXECUTE: u16 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Monitor,
+    Server,
+    Admin,
+    Client,
+}
+
+/// What a connection's certificate says of its holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: Role,
+    /// Unique among the cluster's credentials. Sessions and revocations refer to it.
+    pub name: String,
+    /// The directory that a client may not leave.
+    pub path: Option<String>,
+    pub read_only: bool,
+    pub root_squash: bool,
+}
+
+impl Identity {
+    pub fn unrestricted(role: Role, name: &str) -> Identity {
+        Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false }
+    }
+}
+
+/// The user on whose behalf a client asks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Caller {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: SmallVec<[u32; 4]>,
+}
+
+impl Caller {
+    pub fn root() -> Caller {
+        Caller::default()
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.uid == 0
+    }
+
+    pub fn in_group(&self, gid: u32) -> bool {
+        self.gid == gid || self.groups.contains(&gid)
+    }
+
+    pub fn owns(&self, core: &Core) -> bool {
+        self.is_root() || self.uid == core.uid
+    }
+
+    /// Checks for every bit of `wanted`: [`READ`], [`WRITE`] and [`EXECUTE`].
+    pub fn may(&self, wanted: u16, core: &Core) -> Result<(), Errno> {
+        let allowed = if self.is_root() {
+            let runnable = core.kind == Kind::Directory || core.mode & 0o111 != 0;
+            READ | WRITE | u16::from(runnable)
+        } else if self.uid == core.uid {
+            core.mode >> 6
+        } else if self.in_group(core.gid) {
+            core.mode >> 3
+        } else {
+            core.mode
+        };
+        if allowed & wanted == wanted { Ok(()) } else { Err(Errno::Denied) }
+    }
+}

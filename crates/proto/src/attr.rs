@@ -1,0 +1,62 @@
+//! An inode's attributes, in two halves that are locked and cached apart.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Handle, Timestamp};
+
+pub const SET_UID: u16 = 0o4000;
+pub const SET_GID: u16 = 0o2000;
+pub const STICKY: u16 = 0o1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+/// The half that a path walk or an open needs. Links and new entries leave it alone, so it stays
+/// cached however busy the inode is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Core {
+    pub kind: Kind,
+    /// Permission bits, with set-id and sticky.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub rdev: u32,
+    /// Zero for a directory.
+    pub size: u64,
+    /// Rises by one with each write or truncation.
+    pub version: u64,
+    pub has_xattrs: bool,
+}
+
+/// The half whose changes commute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Counts {
+    pub links: u32,
+    /// How many names a directory holds.
+    pub entries: u64,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attr {
+    pub handle: Handle,
+    pub core: Core,
+    pub counts: Counts,
+}
+
+/// What a name refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub handle: Handle,
+    pub kind: Kind,
+}

@@ -1,0 +1,111 @@
+//! The rank map, and what monitors exchange with servers, clients and each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, RankId};
+
+/// One run of a server process. A restarted server is a stranger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerId {
+    pub name: String,
+    pub incarnation: u64,
+    pub address: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    Serving,
+    /// Moving all that it has to `heir`.
+    Draining {
+        heir: RankId,
+    },
+    /// Gone for good. A handle that names it means `heir`.
+    Retired {
+        heir: RankId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankSlot {
+    /// Rises with each new holder. The first has epoch 1.
+    pub epoch: Epoch,
+    pub holder: Option<ServerId>,
+    pub service: Service,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankMap {
+    pub version: u64,
+    /// Indexed by rank.
+    pub ranks: Vec<RankSlot>,
+    /// Names of credentials that may no longer connect.
+    pub revoked: Vec<String>,
+    pub balancer: bool,
+}
+
+impl RankMap {
+    /// The rank that answers for `rank`: itself, unless it has retired.
+    pub fn resolve(&self, mut rank: RankId) -> RankId {
+        while let Some(RankSlot { service: Service::Retired { heir }, .. }) =
+            self.ranks.get(usize::from(rank))
+        {
+            rank = *heir;
+        }
+        rank
+    }
+
+    /// The ranks that accept new subtrees.
+    pub fn serving(&self) -> impl Iterator<Item = RankId> + '_ {
+        (0..).zip(&self.ranks).filter(|(_, slot)| slot.service == Service::Serving).map(|(rank, _)| rank)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Replay,
+    Resolve,
+    Reconnect,
+    Rejoin,
+    ClientReplay,
+    Active,
+}
+
+/// What a holder says of its rank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankStatus {
+    pub phase: Phase,
+    /// Microseconds spent in each phase of this takeover so far.
+    pub phase_micros: Vec<(Phase, u64)>,
+    /// In words: what the phase, or the locks that it left behind, are waiting for.
+    pub waiting_for: Vec<String>,
+    pub counters: RankCounters,
+}
+
+/// Totals count from the start of this epoch; the rest are levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankCounters {
+    pub queries_total: u64,
+    pub changes_total: u64,
+    pub early_replies_total: u64,
+    pub transactions_total: u64,
+    pub revokes_total: u64,
+    pub evictions_total: u64,
+    pub inodes: u64,
+    pub sessions: u64,
+    pub absent_sessions: u64,
+    pub capabilities: u64,
+    pub prepared_transactions: u64,
+    pub blocked_requests: u64,
+    pub journal_bytes: u64,
+    pub table_bytes: u64,
+    pub cache_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    /// To any monitor, which sends the map now and whenever it changes.
+    Subscribe,
+    /// From a monitor. It is repeated every few seconds, so silence means that the monitor is gone.
+    Map(RankMap),
+}

@@ -1,0 +1,60 @@
+//! Why an operation was refused.
+
+use serde::{Deserialize, Serialize};
+
+/// The discriminants are Linux's error numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[repr(i32)]
+pub enum Errno {
+    #[error("operation not permitted")]
+    NotPermitted = 1,
+    #[error("no such file or directory")]
+    NotFound = 2,
+    #[error("input/output error")]
+    Io = 5,
+    #[error("value too large")]
+    TooBig = 7,
+    /// A file lock is taken, or a conditional write's version is out of date.
+    #[error("resource temporarily unavailable")]
+    Again = 11,
+    #[error("permission denied")]
+    Denied = 13,
+    #[error("busy")]
+    Busy = 16,
+    #[error("file exists")]
+    Exists = 17,
+    #[error("not a directory")]
+    NotDirectory = 20,
+    #[error("is a directory")]
+    IsDirectory = 21,
+    #[error("invalid argument")]
+    Invalid = 22,
+    #[error("file too large")]
+    FileTooBig = 27,
+    #[error("no space left")]
+    NoSpace = 28,
+    #[error("this credential is read-only")]
+    ReadOnly = 30,
+    #[error("too many links")]
+    TooManyLinks = 31,
+    #[error("out of range")]
+    Range = 34,
+    #[error("file name too long")]
+    NameTooLong = 36,
+    #[error("no locks available")]
+    NoLocks = 37,
+    #[error("directory not empty")]
+    NotEmpty = 39,
+    #[error("too many levels of symbolic links")]
+    Loop = 40,
+    #[error("no such attribute")]
+    NoAttribute = 61,
+    /// The write would leave a chunk in too many pieces: rewrite the chunk as one block.
+    #[error("the chunk is too fragmented")]
+    Fragmented = 75,
+    #[error("not supported")]
+    Unsupported = 95,
+    /// The handle's inode was deleted and has been purged.
+    #[error("stale file handle")]
+    Stale = 116,
+}

@@ -1,0 +1,72 @@
+//! The numbers that name things.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub type RankId = u16;
+
+/// Rank numbers are never reused, and have ten bits in an inode number.
+pub const MAX_RANKS: RankId = 1024;
+
+/// Counts a rank's holders. Only the store can say whether an epoch is still the current one.
+pub type Epoch = u64;
+
+/// An inode number. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ino(pub u64);
+
+impl Ino {
+    pub const ROOT: Ino = Ino(1);
+}
+
+impl fmt::Display for Ino {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:#x}", self.0)
+    }
+}
+
+/// An inode, and the rank where it was last seen. That rank forwards to the next if it has moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle {
+    pub ino: Ino,
+    pub rank: RankId,
+}
+
+impl Handle {
+    /// The root never leaves rank 0.
+    pub const ROOT: Handle = Handle { ino: Ino::ROOT, rank: 0 };
+}
+
+/// An immutable object in the data pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId(pub u64);
+
+impl BlockId {
+    pub fn object_name(self) -> String {
+        format!("block.{:016x}", self.0)
+    }
+}
+
+/// A hash that names what a capability or a lock covers. A collision costs a needless revoke or
+/// wait, never a wrong answer, provided that a cache keeps the real key beside each value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Topic(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Topic {
+    /// One name in a directory, present or absent.
+    pub fn name(dir: Ino, name: &[u8]) -> Topic {
+        Topic(xxh3_64_with_seed(name, dir.0))
+    }
+
+    /// An inode's [`Core`](crate::Core), extended attributes, link target and extents.
+    pub fn core(ino: Ino) -> Topic {
+        Topic::name(ino, b"/core")
+    }
+
+    /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
+    pub fn counts(ino: Ino) -> Topic {
+        Topic::name(ino, b"/counts")
+    }
+}

@@ -1,0 +1,25 @@
+//! What every part of rankfs shares: the vocabulary, the messages, and the contract between a state
+//! machine and whatever drives it. Nothing here does I/O.
+
+pub mod access;
+pub mod attr;
+pub mod content;
+pub mod control;
+pub mod errno;
+pub mod ids;
+pub mod lock;
+pub mod machine;
+pub mod message;
+pub mod name;
+pub mod ops;
+pub mod probe;
+pub mod session;
+pub mod time;
+
+pub use access::{Caller, Identity, Role};
+pub use attr::{Attr, Core, Counts, Entry, Kind};
+pub use errno::Errno;
+pub use ids::{BlockId, Epoch, Handle, Ino, RankId, Topic};
+pub use message::Message;
+pub use name::Name;
+pub use time::{Instant, Now, Timestamp};

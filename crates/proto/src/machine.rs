@@ -1,0 +1,85 @@
+//! The contract between a state machine and its driver: events and time in, effects out.
+//! The daemons and the simulator drive the same machines through it.
+
+use std::{future::Future, pin::Pin};
+
+use crate::{Identity, Instant, Message, Now, Role};
+
+/// The driver numbers the connections that it accepts, and a machine those that it dials.
+/// Neither reuses a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Conn {
+    Accepted(u64),
+    Dialed(u64),
+}
+
+/// A procedure that awaits nothing but the object store, so the simulator can run it too.
+pub struct Job<T> {
+    pub future: Pin<Box<dyn Future<Output = T> + Send>>,
+    /// It computes for long stretches, and must not share a thread with sockets.
+    pub heavy: bool,
+}
+
+impl<T: 'static> Job<T> {
+    pub fn light(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
+        Job { future: Box::pin(future), heavy: false }
+    }
+
+    pub fn heavy(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
+        Job { future: Box::pin(future), heavy: true }
+    }
+
+    pub fn map<U>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
+        let future = self.future;
+        Job { future: Box::pin(async move { wrap(future.await) }), heavy: self.heavy }
+    }
+}
+
+pub enum Event<T> {
+    Accepted {
+        conn: Conn,
+        peer: Identity,
+    },
+    Message {
+        conn: Conn,
+        message: Message,
+    },
+    /// The connection broke, or could not be made. Not sent for one that the machine closed, though
+    /// events that were already queued for that may still arrive.
+    Closed {
+        conn: Conn,
+    },
+    Done(T),
+}
+
+pub enum Effect<T> {
+    /// Messages may be sent at once, and wait for the handshake. The far end must have `role`.
+    Dial {
+        conn: Conn,
+        address: String,
+        role: Role,
+    },
+    /// Delivered in order, or the connection breaks. Ignored if it already has.
+    Send {
+        conn: Conn,
+        message: Message,
+    },
+    /// What was sent before still goes out.
+    Close {
+        conn: Conn,
+    },
+    Run(Job<T>),
+}
+
+/// The driver reads the clock for a call only after the event has arrived, because leases are checked
+/// against it.
+pub trait Machine {
+    /// What its jobs return.
+    type Done: Send + 'static;
+
+    fn handle(&mut self, now: Now, event: Event<Self::Done>, out: &mut Vec<Effect<Self::Done>>);
+
+    /// Called at the start, after each batch of events, and when the time that it last returned has
+    /// come. Timers fire here, and work gathered from a batch is submitted.
+    fn poll(&mut self, now: Now, out: &mut Vec<Effect<Self::Done>>) -> Instant;
+}

@@ -1,0 +1,40 @@
+//! Everything that crosses a connection.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    control::Control,
+    session::{ToClient, ToRank},
+};
+
+/// Exchanged when a connection opens. Fields are positional, so any change to a message raises it.
+pub const WIRE_VERSION: u16 = 1;
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    ToRank(ToRank),
+    ToClient(ToClient),
+    Control(Box<Control>),
+    /// Between ranks, in terms of rows that only they understand.
+    Peer(Bytes),
+}
+
+impl From<Control> for Message {
+    fn from(control: Control) -> Message {
+        Message::Control(Box::new(control))
+    }
+}
+
+impl From<ToRank> for Message {
+    fn from(message: ToRank) -> Message {
+        Message::ToRank(message)
+    }
+}
+
+impl From<ToClient> for Message {
+    fn from(message: ToClient) -> Message {
+        Message::ToClient(message)
+    }
+}

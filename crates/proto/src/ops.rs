@@ -1,0 +1,293 @@
+//! What a client can ask of a rank: queries, which read, and changes, which take effect exactly once.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp, content::Extent,
+    lock::FileLock,
+};
+
+pub const MAX_PAGE_ENTRIES: u32 = 1024;
+pub const MAX_SYMLINK_BYTES: usize = 4095;
+/// For all of an inode's extended attributes together, names included.
+pub const MAX_XATTR_BYTES: usize = 128 << 10;
+/// How many block ids a session may hold unused.
+pub const MAX_RESERVED_BLOCKS: usize = 4096;
+
+/// A query is answered by one rank, as of one instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Needs search permission. Without `counts` it is one step of a path walk.
+    Lookup {
+        dir: Ino,
+        name: Name,
+        counts: bool,
+    },
+    /// A path step answered from the rank's shadows of the directories above its subtrees, for when
+    /// the owner of `dir` is down. The answer is a `Lookup`, or `NoShadow`.
+    Shadow {
+        dir: Ino,
+        name: Name,
+    },
+    GetAttr {
+        node: Ino,
+        counts: bool,
+    },
+    /// The directory's parent, as an `Entry`.
+    Parent {
+        dir: Ino,
+    },
+    /// Names after `after` in byte order, without `.` and `..`. Needs read permission.
+    List {
+        dir: Ino,
+        after: Name,
+        limit: u32,
+        attrs: bool,
+    },
+    ReadLink {
+        node: Ino,
+    },
+    GetXattr {
+        node: Ino,
+        name: Name,
+    },
+    ListXattrs {
+        node: Ino,
+    },
+    /// Like a write, it checks no permission: that was done when the file was opened.
+    Extents {
+        file: Ino,
+        first_chunk: u64,
+    },
+    TestLock {
+        file: Ino,
+        lock: FileLock,
+    },
+    Usage,
+    /// For administrators: the rank's rows from `from` on, in key order, as they are stored.
+    Rows {
+        from: Bytes,
+    },
+}
+
+/// A value, and whether a capability comes with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leased<T> {
+    pub value: T,
+    pub cacheable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub core: Leased<Core>,
+    pub counts: Option<Leased<Counts>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Name,
+    pub entry: Entry,
+    /// Missing if not asked for, or if the inode is elsewhere or busy: ask for it separately.
+    pub node: Option<Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Error(Errno),
+    /// The inode that the query names is now at this rank.
+    Moved(RankId),
+    /// `node` is missing if the name is, or if its inode is on another rank.
+    Lookup {
+        dir: Leased<Core>,
+        entry: Leased<Option<Entry>>,
+        node: Option<Node>,
+    },
+    NoShadow,
+    Node(Node),
+    Entry(Entry),
+    /// Leased under the directory's counts. A page may be short, or empty, and still have a `next`,
+    /// which is the `after` of the following page.
+    Page {
+        entries: Leased<Vec<Listed>>,
+        next: Option<Name>,
+    },
+    /// A link target or an extended attribute, leased under the inode's core.
+    Bytes(Leased<Bytes>),
+    Names(Vec<Name>),
+    /// Every extent in the chunks from `first_chunk` up to `next_chunk`, or to the end of the file.
+    /// They hold for as long as `core.version` does.
+    Extents {
+        core: Leased<Core>,
+        extents: Vec<Extent>,
+        next_chunk: Option<u64>,
+    },
+    /// A lock that is in the way, if any.
+    Lock(Option<FileLock>),
+    /// `exporting`: some directory is still on its way to another rank.
+    Usage {
+        inodes: u64,
+        exporting: bool,
+    },
+    Rows {
+        rows: Vec<(Bytes, Bytes)>,
+        next: Option<Bytes>,
+    },
+}
+
+/// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// create, mknod, mkdir and symlink. The outcome is a `Node`.
+    Make {
+        dir: Handle,
+        name: Name,
+        node: NewNode,
+    },
+    Unlink {
+        dir: Handle,
+        name: Name,
+    },
+    Rmdir {
+        dir: Handle,
+        name: Name,
+    },
+    Rename {
+        from_dir: Handle,
+        from_name: Name,
+        to_dir: Handle,
+        to_name: Name,
+        mode: RenameMode,
+    },
+    /// The outcome is a `Node`.
+    Link {
+        file: Handle,
+        dir: Handle,
+        name: Name,
+    },
+    /// The outcome is a `Node`.
+    SetAttr {
+        node: Handle,
+        set: SetAttr,
+    },
+    /// No value removes the attribute.
+    SetXattr {
+        node: Handle,
+        name: Name,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    },
+    /// The outcome is a `Node`. A write that names blocks goes to the rank that reserved them, on
+    /// the same session, wherever the file is now. If it fails they stay reserved.
+    Write {
+        file: Handle,
+        write: Write,
+    },
+    /// The outcome is `Blocks`. Those still unused when the session ends are deleted.
+    ReserveBlocks {
+        rank: RankId,
+        count: u32,
+    },
+    /// Fails with `Again` rather than wait.
+    Lock {
+        file: Handle,
+        lock: FileLock,
+    },
+    /// For administrators. Starts to move the subtree; see `Answer::Usage` for the end.
+    /// The balancer leaves a `pinned` subtree alone.
+    Move {
+        dir: Handle,
+        to: RankId,
+        pinned: bool,
+    },
+    /// For administrators. New child directories go to a rank chosen by their name.
+    Spread {
+        dir: Handle,
+        on: bool,
+    },
+}
+
+impl Change {
+    /// The inode whose rank should run the change.
+    pub fn home(&self) -> Handle {
+        match *self {
+            Change::Make { dir, .. }
+            | Change::Unlink { dir, .. }
+            | Change::Rmdir { dir, .. }
+            | Change::Rename { from_dir: dir, .. }
+            | Change::Link { dir, .. }
+            | Change::Move { dir, .. }
+            | Change::Spread { dir, .. } => dir,
+            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => node,
+            Change::Write { file, .. } | Change::Lock { file, .. } => file,
+            Change::ReserveBlocks { rank, .. } => Handle { ino: Ino::ROOT, rank },
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewNode {
+    pub kind: Kind,
+    pub mode: u16,
+    pub rdev: u32,
+    /// Empty except for a symlink.
+    pub target: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum XattrMode {
+    Any,
+    Create,
+    Replace,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SetTime {
+    Now,
+    To(Timestamp),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SetAttr {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+    /// The caller has the file open for writing, so truncation needs no permission.
+    pub opened: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Laid over the file in this order.
+    pub extents: Vec<Extent>,
+    /// The file grows to this size, and to the end of every extent that is not a hole.
+    pub min_size: u64,
+    /// None leaves the times and set-id bits alone, for a rewrite of the same bytes.
+    pub mtime: Option<SetTime>,
+    /// Fails with `Again` unless the file has this version.
+    pub if_version: Option<u64>,
+}
+
+/// A change's result. It is journaled with the change, and a retry gets the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Node(Attr),
+    Blocks {
+        first: BlockId,
+        count: u32,
+    },
+    Error(Errno),
+    /// Nothing was done, and the home inode is now at this rank: ask there, as a new request.
+    Moved(RankId),
+}

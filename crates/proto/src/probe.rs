@@ -1,0 +1,78 @@
+//! Hooks for tests. Release builds contain none of them.
+
+use std::sync::atomic::AtomicU64;
+
+/// A rare branch. The simulator fails if it never reaches one.
+pub struct Mark {
+    pub name: &'static str,
+    pub hits: &'static AtomicU64,
+}
+
+inventory::collect!(Mark);
+
+#[doc(hidden)]
+pub use inventory::submit;
+
+pub fn marks() -> impl Iterator<Item = &'static Mark> {
+    inventory::iter::<Mark>.into_iter()
+}
+
+/// Counts a visit to a rare branch.
+#[macro_export]
+macro_rules! mark {
+    ($name:literal) => {{
+        #[cfg(debug_assertions)]
+        {
+            use std::sync::atomic::{AtomicU64, Ordering};
+            static HITS: AtomicU64 = AtomicU64::new(0);
+            $crate::probe::submit!($crate::probe::Mark { name: $name, hits: &HITS });
+            HITS.fetch_add(1, Ordering::Relaxed);
+        }
+    }};
+}
+
+/// A safeguard that a test can take out, to show that its checks would notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    /// A successor does not seal the journal.
+    NoFence,
+    /// A holder answers without its lease, and a successor does not outwait it.
+    NoLease,
+    /// A retry runs again.
+    NoResults,
+    /// A change is called safe before it is durable.
+    EagerSafe,
+    /// A client forgets its early replies instead of replaying them.
+    NoReplay,
+    /// A change does not revoke capabilities.
+    NoRevoke,
+    /// A participant that recovers a prepared transaction drops it.
+    NoResolve,
+    /// A rank serves nothing while another has no holder or is still unreachable.
+    StallWithPeer,
+    /// A successor serves what an absent session's write grant covers.
+    NoGrants,
+}
+
+#[cfg(debug_assertions)]
+thread_local! {
+    static PLANTED: std::cell::RefCell<String> = std::env::var("RANKFS_BREACH").unwrap_or_default().into();
+}
+
+impl Breach {
+    /// Plants the breach for this thread. `RANKFS_BREACH=NoFence` plants it for a whole process.
+    #[cfg(debug_assertions)]
+    pub fn plant(breach: Option<Breach>) {
+        PLANTED.set(breach.map(|breach| format!("{breach:?}")).unwrap_or_default());
+    }
+
+    #[cfg(debug_assertions)]
+    pub fn planted(self) -> bool {
+        PLANTED.with_borrow(|name| !name.is_empty() && *name == format!("{self:?}"))
+    }
+
+    #[cfg(not(debug_assertions))]
+    pub const fn planted(self) -> bool {
+        false
+    }
+}

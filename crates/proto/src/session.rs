@@ -1,0 +1,149 @@
+//! The conversation between a client and one rank.
+//!
+//! A connection delivers in order or breaks, and a session has one connection at a time.
+//!
+//! **Joining.** The client dials the holder in its newest rank map, never returns to an older epoch,
+//! and sends `Hello`, each `Replay`, each `Rejoin` and `Ready`. It sends requests only after
+//! `Welcome`, starting with those that were never answered. It renews from `Hello` on, every
+//! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives.
+//!
+//! **Changes** are numbered from 0 without gaps, and stay below `acked + WINDOW`. One is forgotten
+//! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
+//! Each replay gets a safe `Reply` of its own, before the `Welcome`.
+//!
+//! **Capabilities** count only while the cache lease runs. When it ends the client drops them all,
+//! before it accepts another renewal, and takes none until then. It handles a `Revoke` before
+//! anything that follows on the connection, so a renewal never outlives an unanswered revoke.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    Caller, Epoch, Ino, Instant, RankId, Timestamp, Topic,
+    ops::{Answer, Change, Outcome, Query},
+};
+
+/// How many changes, and how many queries, a session may have open.
+pub const WINDOW: u64 = 1024;
+/// The most topics in one message.
+pub const MAX_TOPICS: usize = 16 << 10;
+/// A rank gives a session no more capabilities than this.
+pub const MAX_CAPABILITIES: usize = 1 << 20;
+
+pub type RequestId = u64;
+
+/// Chosen at random by the client, anew for each session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionToken(pub u128);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub rank: RankId,
+    /// The server holds the connection until it has this epoch, and closes it if it has a later one.
+    pub epoch: Epoch,
+    pub token: SessionToken,
+    /// The same in all of one client's sessions. File locks belong to it.
+    pub client: u64,
+    /// Rises with each connection, so that a delayed one cannot displace a newer.
+    pub attempt: u64,
+    /// The session has never been welcomed, so the rank may have to create it.
+    pub new: bool,
+    pub sent: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub id: RequestId,
+    /// Every change below this id is safe, and the rank may forget its result.
+    pub acked: RequestId,
+    pub caller: Caller,
+    pub change: Change,
+    /// Saves the rank revoking these from the sender, which has dropped them and caches none of them
+    /// again until this change is answered.
+    pub released: SmallVec<[Topic; 6]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToRank {
+    Hello(Hello),
+    /// A change that was answered early, with the time from that reply.
+    Replay {
+        request: Request,
+        time: Timestamp,
+    },
+    /// Capabilities that the client still holds.
+    Rejoin(Vec<Topic>),
+    Ready,
+    Query {
+        id: u64,
+        caller: Caller,
+        query: Query,
+    },
+    Change(Request),
+    Renew {
+        sent: Instant,
+        acked: RequestId,
+    },
+    /// Answers every `Revoke` up to this serial.
+    Revoked {
+        serial: u64,
+    },
+    /// Capabilities dropped to save memory. The client takes none from the answers to requests that
+    /// it sent before this.
+    Release(Vec<Topic>),
+    /// Answers a census: every inode that the client has open, on whatever rank.
+    Holding {
+        census: u64,
+        open: Vec<Ino>,
+    },
+    /// The client has dropped its cache and wants no more results. It also erases a tombstone.
+    Goodbye,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToClient {
+    /// The session is durable and so is every replay. This also grants a lease from `Hello::sent`.
+    Welcome,
+    /// The session is over; open a new one. Of its unacknowledged changes, these committed and the
+    /// rest never will. None: the tombstone is gone, so nobody knows. Answer with `Goodbye`.
+    Evicted {
+        committed: Option<Vec<(RequestId, Outcome)>>,
+    },
+    /// The credential may not have this session. Retrying is useless.
+    Refused {
+        reason: String,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    /// `early` is the change's time if it is not yet safe. `cacheable` leases a `Node` outcome's core
+    /// and counts and, for `Make`, its name.
+    Reply {
+        id: RequestId,
+        outcome: Outcome,
+        early: Option<Timestamp>,
+        cacheable: bool,
+    },
+    /// The early reply to `through` is now safe, and so is each that arrived before it.
+    Safe {
+        through: RequestId,
+    },
+    /// `sent` echoes the renewal. It may come before `Welcome`. Without `lease` it only shows life.
+    Renewed {
+        sent: Instant,
+        lease: bool,
+    },
+    /// No topics means all. It may come before `Welcome`. Serials start anew with each connection.
+    Revoke {
+        serial: u64,
+        topics: Vec<Topic>,
+    },
+    /// The rank wants to purge unlinked inodes. Answer with `Holding`.
+    Census(u64),
+    /// The rank is being retired. Finish what is open, say `Goodbye`, and open no new session here
+    /// unless a request needs one.
+    Leave,
+    /// Answers `Goodbye`.
+    Farewell,
+}

@@ -1,0 +1,61 @@
+//! Time as an argument, and the timers that the promises rest on.
+//!
+//! The one timing assumption: over any interval, no two monotonic clocks differ in rate by more than
+//! [`DRIFT_PERCENT`]. Wall clocks only stamp files, and may jump freely.
+
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+pub const DRIFT_PERCENT: u32 = 5;
+
+/// A holder may answer for this long after it sent its last successful append.
+pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
+/// A client may use its cache for this long after it sent its last granted renewal.
+pub const CACHE_LEASE: Duration = Duration::from_secs(10);
+pub const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// A session is evicted after this much of its own silence.
+pub const EVICT_AFTER: Duration = Duration::from_secs(45);
+
+/// How long to wait, to be sure that `lease` has run out on another machine's clock.
+pub fn outwait(lease: Duration) -> Duration {
+    lease * (100 + DRIFT_PERCENT) / 100
+}
+
+/// Nanoseconds on one process's monotonic clock, which runs on while the process or machine sleeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Instant(pub u64);
+
+impl Instant {
+    pub const NEVER: Instant = Instant(u64::MAX);
+}
+
+impl Add<Duration> for Instant {
+    type Output = Instant;
+    fn add(self, duration: Duration) -> Instant {
+        Instant(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+    fn sub(self, earlier: Instant) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Wall-clock time since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanos: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub instant: Instant,
+    pub wall: Timestamp,
+}

@@ -1,0 +1,1 @@
+//! The metadata server as a state machine: namespace, sessions, transactions and takeover.

@@ -1,0 +1,3 @@
+//! The `rankfs` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! The shipped state machines on a seeded network, clock and store.

@@ -1,0 +1,78 @@
+//! The object store: the only durable part of rankfs, and the part that does the fencing.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// An operation's result. Nothing happens until the future is first polled. If it is dropped after
+/// that, the operation may still take effect.
+pub type Pending<T> = BoxFuture<'static, Result<T, StoreError>>;
+
+pub type SharedStore = Arc<dyn Store>;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("no such object")]
+    Missing,
+    #[error("the object already exists")]
+    Exists,
+    /// The object's epoch or position is not the one that the caller named. Nothing was written.
+    #[error("the object has changed: its epoch or position is not the expected one")]
+    Refused,
+    #[error("the object store is full: add space or delete files")]
+    Full,
+    /// A write that fails like this may have taken effect, or may yet.
+    #[error("the object store gave no answer: {0}")]
+    Unknown(String),
+}
+
+/// What guards an object against stale writers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Guard {
+    pub epoch: u64,
+    /// Starts at 0. `append` adds the length written, and `swap` adds one.
+    pub position: u64,
+}
+
+/// Every write is atomic, and durable once it returns. Every operation is linearizable.
+pub trait Store: Send + Sync + 'static {
+    /// Up to `length` bytes from `offset`; fewer, or none, at the object's end.
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes>;
+
+    /// The whole object and its guard, as of one instant.
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)>;
+
+    /// The object's guard alone.
+    fn guard(&self, name: &str) -> Pending<Guard>;
+
+    /// Makes an object with this epoch and position 0, unless it exists. A journal starts empty, so
+    /// that its position is its length.
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()>;
+
+    /// Writes `data` at `expected.position`, if the guard is exactly `expected`.
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()>;
+
+    /// Replaces the contents, if the guard is exactly `expected`.
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()>;
+
+    /// Raises the epoch, so that no earlier one writes again. `Refused` if it is already higher.
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()>;
+
+    /// Succeeds if the object is missing, too.
+    fn delete(&self, name: &str) -> Pending<()>;
+
+    /// Sorted names. It may cost as much as the whole pool is large: never call it during a takeover.
+    fn list(&self, prefix: &str) -> Pending<Vec<String>>;
+
+    fn space(&self) -> Pending<Space>;
+
+    /// Waits between retries. It is here so that a job needs no clock of its own.
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
