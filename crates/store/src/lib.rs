@@ -1,9 +1,13 @@
 //! The object store: the only durable part of rankfs, and the part that does the fencing.
 
+mod memory;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+
+pub use memory::MemoryStore;
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.
@@ -36,6 +40,9 @@ pub struct Guard {
 }
 
 /// Every write is atomic, and durable once it returns. Every operation is linearizable.
+///
+/// An object is either a journal (created empty, then appended to) or a document (swapped, or never
+/// changed). The name of a deleted object is not used again.
 pub trait Store: Send + Sync + 'static {
     /// Up to `length` bytes from `offset`; fewer, or none, at the object's end.
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes>;

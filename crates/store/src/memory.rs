@@ -1,0 +1,175 @@
+//! A store in memory, for tests and simulation. It is also the shortest statement of the contract.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::{Guard, Pending, Space, Store, StoreError};
+
+/// Every future is ready when it is first polled, and `pause` does not wait. Clones share their objects.
+#[derive(Clone, Default)]
+pub struct MemoryStore(Arc<Mutex<Objects>>);
+
+struct Objects {
+    by_name: BTreeMap<String, Object>,
+    used: u64,
+    capacity: u64,
+}
+
+struct Object {
+    data: Vec<u8>,
+    guard: Guard,
+}
+
+impl Default for Objects {
+    fn default() -> Self {
+        Self { by_name: BTreeMap::new(), used: 0, capacity: 1 << 40 }
+    }
+}
+
+impl Objects {
+    fn get(&mut self, name: &str) -> Result<&mut Object, StoreError> {
+        self.by_name.get_mut(name).ok_or(StoreError::Missing)
+    }
+
+    /// The object's length, if its guard is the expected one.
+    fn check(&mut self, name: &str, expected: Guard) -> Result<usize, StoreError> {
+        let object = self.get(name)?;
+        if object.guard == expected { Ok(object.data.len()) } else { Err(StoreError::Refused) }
+    }
+
+    fn resize(&mut self, from: usize, to: usize) -> Result<(), StoreError> {
+        let used = self.used - from as u64 + to as u64;
+        if used > self.capacity && to > 0 {
+            return Err(StoreError::Full);
+        }
+        self.used = used;
+        Ok(())
+    }
+}
+
+impl MemoryStore {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Writes that would leave more than this many bytes stored fail with `Full`.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// Changes an object's bytes behind its guard's back, to plant damage.
+    pub fn tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), StoreError> {
+        let mut objects = self.0.lock();
+        let data = &mut objects.get(name)?.data;
+        let before = data.len() as u64;
+        change(data);
+        let after = data.len() as u64;
+        objects.used = objects.used - before + after;
+        Ok(())
+    }
+
+    fn run<T: 'static>(
+        &self,
+        name: &str,
+        operation: impl FnOnce(&mut Objects, &str) -> Result<T, StoreError> + Send + 'static,
+    ) -> Pending<T> {
+        let (objects, name) = (self.0.clone(), name.to_owned());
+        Box::pin(async move { operation(&mut objects.lock(), &name) })
+    }
+}
+
+impl Store for MemoryStore {
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        self.run(name, move |objects, name| {
+            let data = &objects.get(name)?.data;
+            let rest = &data[offset.min(data.len() as u64) as usize..];
+            Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+        })
+    }
+
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
+        self.run(name, |objects, name| {
+            objects.get(name).map(|object| (Bytes::copy_from_slice(&object.data), object.guard))
+        })
+    }
+
+    fn guard(&self, name: &str) -> Pending<Guard> {
+        self.run(name, |objects, name| Ok(objects.get(name)?.guard))
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            if objects.by_name.contains_key(name) {
+                return Err(StoreError::Exists);
+            }
+            objects.resize(0, data.len())?;
+            let object = Object { data: data.into(), guard: Guard { epoch, position: 0 } };
+            objects.by_name.insert(name.to_owned(), object);
+            Ok(())
+        })
+    }
+
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            let (before, start) = (objects.check(name, expected)?, expected.position as usize);
+            objects.resize(before, start + data.len())?;
+            let object = objects.get(name)?;
+            object.data.resize(start, 0);
+            object.data.extend_from_slice(&data);
+            object.guard.position += data.len() as u64;
+            Ok(())
+        })
+    }
+
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            let before = objects.check(name, expected)?;
+            objects.resize(before, data.len())?;
+            let object = objects.get(name)?;
+            object.data = data.into();
+            object.guard.position += 1;
+            Ok(())
+        })
+    }
+
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            let guard = &mut objects.get(name)?.guard;
+            if guard.epoch > epoch {
+                return Err(StoreError::Refused);
+            }
+            guard.epoch = epoch;
+            Ok(())
+        })
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.run(name, |objects, name| {
+            objects.used -= objects.by_name.remove(name).map_or(0, |object| object.data.len() as u64);
+            Ok(())
+        })
+    }
+
+    fn list(&self, prefix: &str) -> Pending<Vec<String>> {
+        self.run(prefix, |objects, prefix| {
+            let names = objects.by_name.range(prefix.to_owned()..).map(|(name, _)| name);
+            Ok(names.take_while(|name| name.starts_with(prefix)).cloned().collect())
+        })
+    }
+
+    fn space(&self) -> Pending<Space> {
+        self.run("", |objects, _| {
+            Ok(Space {
+                total_bytes: objects.capacity,
+                free_bytes: objects.capacity.saturating_sub(objects.used),
+            })
+        })
+    }
+
+    fn pause(&self, _: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+}
