@@ -52,6 +52,10 @@ pub enum Event<T> {
     Done(T),
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most effects are messages, and a box would cost each an allocation"
+)]
 pub enum Effect<T> {
     /// Messages may be sent at once, and wait for the handshake. The far end must have `role`.
     Dial {
