@@ -1,8 +1,18 @@
 //! The rank map, and what monitors exchange with servers, clients and each other.
 
+mod admin;
+mod beacon;
+mod status;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::{admin::*, beacon::*, status::*};
 use crate::{Epoch, RankId};
+
+pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
 /// One run of a server process. A restarted server is a stranger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +116,29 @@ pub struct RankCounters {
 pub enum Control {
     /// To any monitor, which sends the map now and whenever it changes.
     Subscribe,
-    /// From a monitor. It is repeated every few seconds, so silence means that the monitor is gone.
-    Map(RankMap),
+    /// From a monitor. It is repeated every [`REPEAT_MAP_EVERY`], so silence means that the monitor is gone.
+    Map(Arc<RankMap>),
+    /// The first message from one rank to another. The server holds the connection until it has
+    /// `to_epoch`, and closes it if it has a later one.
+    PeerHello {
+        from: RankId,
+        from_epoch: Epoch,
+        to: RankId,
+        to_epoch: Epoch,
+    },
+    /// From a server to every monitor.
+    Beacon(Box<Beacon>),
+    /// From a monitor to a server, when they change and as a sign of life.
+    Orders(Orders),
+    /// Between monitors, in terms that only they understand.
+    Gossip(Bytes),
+    /// To any monitor, which forwards it to the leader if need be.
+    AdminRequest {
+        id: u64,
+        request: AdminRequest,
+    },
+    AdminResponse {
+        id: u64,
+        response: AdminResponse,
+    },
 }

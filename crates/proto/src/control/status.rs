@@ -1,0 +1,109 @@
+//! The cluster as one monitor sees it. The field names are those of `rankfs status --json`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Phase, RankStatus, Reach, Service};
+use crate::{Epoch, RankId, Timestamp};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub map_version: u64,
+    /// Indexed by rank, retired ones included. Empty until the monitor has read the map.
+    pub ranks: Vec<RankInfo>,
+    pub standbys: Vec<StandbyInfo>,
+    pub monitors: Vec<MonitorInfo>,
+    /// The most recent, oldest first.
+    pub takeovers: Vec<Takeover>,
+    pub revoked: Vec<String>,
+    pub balancer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankInfo {
+    pub rank: RankId,
+    pub epoch: Epoch,
+    /// None while no live server works on the rank.
+    pub phase: Option<Phase>,
+    pub server: Option<String>,
+    pub pid: Option<u32>,
+    pub address: Option<String>,
+    pub service: Service,
+    /// The holder's latest report, if it lives.
+    pub status: Option<RankStatus>,
+    pub handing_over: bool,
+    /// What keeps the holder from the store.
+    pub trouble: Option<String>,
+    /// Why the rank is given to no server until an administrator fails it.
+    pub damage: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyInfo {
+    pub server: String,
+    pub pid: u32,
+    pub address: String,
+    pub following: Option<RankId>,
+    pub warm: bool,
+    pub progress: String,
+    pub store: Reach,
+    /// What keeps it from the store, or the damage that it found in the journal that it follows.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonitorInfo {
+    /// "a", "b" and so on, in the order of the configuration.
+    pub name: String,
+    pub leader: bool,
+    /// None if the monitor that answered does not hear it.
+    pub pid: Option<u32>,
+    pub address: String,
+    pub subscribers: u64,
+    /// What keeps it from the rank map.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    pub rank: RankId,
+    pub epoch: Epoch,
+    /// When the leader decided.
+    pub at: Timestamp,
+    pub cause: Cause,
+    pub from: Option<String>,
+    pub to: String,
+    /// Microseconds in each phase. Empty until the rank is active, and for good if it never was.
+    pub phase_micros: Vec<(Phase, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Vacant,
+    Exited,
+    Silent,
+    StoreUnreachable,
+    Deaf,
+    Fenced,
+    Damaged(String),
+    HandedOver,
+    Failed,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Cause::Vacant => "the rank had no holder",
+            Cause::Exited => "the holder closed its connections",
+            Cause::Silent => "the holder fell silent",
+            Cause::StoreUnreachable => "the holder alone could not reach the store",
+            Cause::Deaf => "the holder never heard that it had the rank",
+            Cause::Fenced => "the store fenced the holder",
+            Cause::Damaged(damage) => return write!(f, "the holder found damage: {damage}"),
+            Cause::HandedOver => "the holder handed over",
+            Cause::Failed => "an administrator failed the holder",
+        })
+    }
+}
