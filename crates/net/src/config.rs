@@ -1,0 +1,132 @@
+//! `rankfs.toml`: what every node and client of one cluster must agree on.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use rankfs_proto::{RankId, ids::MAX_RANKS};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{0} does not exist: start a cluster with `rankfs up`, or name its folder with --cluster")]
+    Missing(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Io(PathBuf, io::Error),
+    #[error("{0} is wrong: {1}")]
+    Wrong(PathBuf, String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub version: u32,
+    /// Each as `host:port`. They are named a, b, c and so on, in this order.
+    pub monitors: Vec<String>,
+    /// Where the monitors serve metrics and the status page, as `host:port`.
+    pub web: Option<String>,
+    /// How many ranks a new file system starts with.
+    pub initial_ranks: RankId,
+    pub store: toml::Table,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Departures from a server's defaults.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The cache of table blocks.
+    pub cache_bytes: Option<u64>,
+    /// How much is gathered in memory before a checkpoint.
+    pub memtable_bytes: Option<u64>,
+    /// The size of one journal object.
+    pub segment_bytes: Option<u64>,
+    /// Lets the journal grow without limit, to measure a long replay.
+    pub hold_checkpoints: Option<bool>,
+    /// Threads for clients' connections.
+    pub threads: Option<usize>,
+}
+
+impl ClusterConfig {
+    pub const VERSION: u32 = 1;
+    const MAX_MONITORS: usize = 9;
+
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("rankfs.toml")
+    }
+
+    pub fn load(dir: impl AsRef<Path>) -> Result<ClusterConfig, ConfigError> {
+        let path = ClusterConfig::path(dir.as_ref());
+        match fs::read_to_string(&path) {
+            Ok(text) => ClusterConfig::parse(&text).map_err(|why| ConfigError::Wrong(path, why)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(ConfigError::Missing(path)),
+            Err(error) => Err(ConfigError::Io(path, error)),
+        }
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<(), ConfigError> {
+        let path = ClusterConfig::path(dir);
+        let text = self.check().and_then(|()| toml::to_string(self).map_err(|error| error.to_string()));
+        let text = text.map_err(|why| ConfigError::Wrong(path.clone(), why))?;
+        let draft = path.with_extension("new");
+        fs::write(&draft, text)
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, &path))
+            .map_err(|error| ConfigError::Io(path, error))
+    }
+
+    fn parse(text: &str) -> Result<ClusterConfig, String> {
+        // The version comes first, because another version's fields may mean nothing to us.
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = toml::from_str(text).map_err(|error| error.to_string())?;
+        if version != ClusterConfig::VERSION {
+            return Err(format!(
+                "it has version {version}, and this program reads only version {}",
+                ClusterConfig::VERSION
+            ));
+        }
+        let config: ClusterConfig = toml::from_str(text).map_err(|error| error.to_string())?;
+        config.check()?;
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if !(1..=ClusterConfig::MAX_MONITORS).contains(&self.monitors.len()) {
+            return Err(format!("`monitors` must list 1 to {} addresses", ClusterConfig::MAX_MONITORS));
+        }
+        for (index, address) in self.monitors.iter().enumerate() {
+            if self.monitors[..index].contains(address) {
+                return Err(format!("`monitors` lists {address} twice"));
+            }
+        }
+        if let Some(address) = self.monitors.iter().chain(&self.web).find(|address| !is_address(address)) {
+            return Err(format!("\"{address}\" is not an address: write it as host:port"));
+        }
+        if !(1..=MAX_RANKS).contains(&self.initial_ranks) {
+            return Err(format!("`initial_ranks` must be between 1 and {MAX_RANKS}"));
+        }
+        self.tuning.check()
+    }
+}
+
+impl Tuning {
+    fn check(&self) -> Result<(), String> {
+        if [self.cache_bytes, self.memtable_bytes, self.segment_bytes].iter().flatten().any(|&n| n < 4096) {
+            return Err("sizes in `tuning` are in bytes, and must be at least 4096".to_owned());
+        }
+        if self.threads.is_some_and(|threads| !(1..=256).contains(&threads)) {
+            return Err("`tuning.threads` must be between 1 and 256".to_owned());
+        }
+        Ok(())
+    }
+}
+
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0))
+}

@@ -1,0 +1,192 @@
+//! Certificates. A cluster has one authority, and each certificate that it signs carries an
+//! [`Identity`] as a URI, such as `rankfs:role=client&name=lab&path=%2Flab&read_only=true&…`.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rankfs_proto::Identity;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SanType};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    version::TLS13,
+};
+use x509_parser::{extensions::GeneralName, parse_x509_certificate};
+
+/// Every certificate has this host name. Nodes are told apart by role, not by address.
+pub(crate) const HOST_NAME: &str = "rankfs";
+const SCHEME: &str = "rankfs:";
+const AUTHORITY: &str = "authority";
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error("{0} does not exist: copy it from the machine on which the cluster's credentials were made")]
+    Missing(PathBuf),
+    #[error("{0} already exists, and a credential's name is never reused: choose another")]
+    Exists(PathBuf),
+    #[error("\"{0}\" cannot name a credential: use up to 64 letters, digits, '-' and '_'")]
+    BadName(String),
+    #[error("cannot use {0}: {1}")]
+    Unusable(PathBuf, Cause),
+}
+
+/// Signs a cluster's credentials. Only the machine that issues them needs its key.
+pub struct Authority {
+    dir: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Makes a new authority in the cluster's folder, unless one is there.
+    pub fn open_or_create(dir: &Path) -> Result<Authority, CredentialError> {
+        let (certificate_path, key_path) = authority_paths(dir);
+        if !certificate_path.exists() {
+            let (certificate, key) = new_authority().map_err(unusable(&certificate_path))?;
+            write_new(&key_path, &key, 0o600)?;
+            write_new(&certificate_path, &certificate, 0o644)?;
+        }
+        let key = KeyPair::from_pem(&read(&key_path)?).map_err(unusable(&key_path))?;
+        let issuer =
+            Issuer::from_ca_cert_pem(&read(&certificate_path)?, key).map_err(unusable(&certificate_path))?;
+        Ok(Authority { dir: dir.to_owned(), issuer })
+    }
+
+    /// Writes a new key and its certificate to one file, and returns its path.
+    pub fn issue(&self, identity: &Identity) -> Result<PathBuf, CredentialError> {
+        let path = credential_path(&self.dir, &identity.name)?;
+        write_new(&path, &self.sign(identity).map_err(unusable(&path))?, 0o600)?;
+        Ok(path)
+    }
+
+    fn sign(&self, identity: &Identity) -> Result<String, Cause> {
+        let mut params = CertificateParams::new([HOST_NAME.to_owned()])?;
+        params.distinguished_name.push(DnType::CommonName, &identity.name);
+        let uri = format!("{SCHEME}{}", serde_urlencoded::to_string(identity)?);
+        params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        let key = KeyPair::generate()?;
+        Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
+    }
+}
+
+fn new_authority() -> Result<(String, String), rcgen::Error> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "rankfs cluster authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    let key = KeyPair::generate()?;
+    Ok((params.self_signed(&key)?.pem(), key.serialize_pem()))
+}
+
+/// A key, its certificate, and the authority that it trusts. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Credential {
+    identity: Identity,
+    pub(crate) dialing: Arc<ClientConfig>,
+    pub(crate) accepting: Arc<ServerConfig>,
+}
+
+impl Credential {
+    /// Reads `credentials/NAME.pem` and `credentials/authority.pem` in the cluster's folder.
+    pub fn load(dir: impl AsRef<Path>, name: &str) -> Result<Credential, CredentialError> {
+        let (authority_path, _) = authority_paths(dir.as_ref());
+        let roots = parse_roots(&read(&authority_path)?).map_err(unusable(&authority_path))?;
+        let path = credential_path(dir.as_ref(), name)?;
+        Credential::parse(&read(&path)?, Arc::new(roots)).map_err(unusable(&path))
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn parse(pem: &str, roots: Arc<RootCertStore>) -> Result<Credential, Cause> {
+        let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
+        let identity = identity_in(&certificate).ok_or("its certificate carries no rankfs identity")?;
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, which would slow a reconnect storm"
+        )]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..ring::default_provider()
+        });
+
+        // No resumption: after a takeover the server is a different one, and could not resume.
+        let mut dialing = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        dialing.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut accepting = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        accepting.send_tls13_tickets = 0;
+        accepting.session_storage = Arc::new(NoServerSessionStorage {});
+
+        Ok(Credential { identity, dialing: Arc::new(dialing), accepting: Arc::new(accepting) })
+    }
+}
+
+fn parse_roots(pem: &str) -> Result<RootCertStore, Cause> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+    Ok(roots)
+}
+
+pub(crate) fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
+    let (_, certificate) = parse_x509_certificate(certificate).ok()?;
+    let names = certificate.subject_alternative_name().ok()??;
+    names.value.general_names.iter().find_map(|name| match name {
+        GeneralName::URI(uri) => serde_urlencoded::from_str(uri.strip_prefix(SCHEME)?).ok(),
+        _ => None,
+    })
+}
+
+fn authority_paths(dir: &Path) -> (PathBuf, PathBuf) {
+    let stem = dir.join("credentials").join(AUTHORITY);
+    (stem.with_extension("pem"), stem.with_extension("key"))
+}
+
+fn credential_path(dir: &Path, name: &str) -> Result<PathBuf, CredentialError> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    if !plain || !(1..=64).contains(&name.len()) || name == AUTHORITY {
+        return Err(CredentialError::BadName(name.to_owned()));
+    }
+    Ok(dir.join("credentials").join(name).with_extension("pem"))
+}
+
+fn read(path: &Path) -> Result<String, CredentialError> {
+    fs::read_to_string(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => CredentialError::Missing(path.to_owned()),
+        _ => unusable(path)(error),
+    })
+}
+
+fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), CredentialError> {
+    let write = || {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => CredentialError::Exists(path.to_owned()),
+        _ => unusable(path)(error),
+    })
+}
+
+fn unusable<E: Into<Cause>>(path: &Path) -> impl FnOnce(E) -> CredentialError {
+    move |cause| CredentialError::Unusable(path.to_owned(), cause.into())
+}

@@ -1,0 +1,145 @@
+//! Takes in connections, so that neither a storm of clients nor a heap of half-open sockets keeps
+//! anyone else out.
+
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rankfs_proto::machine::Machine;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    select,
+    sync::{Semaphore, oneshot},
+    time::{sleep, timeout},
+};
+
+use super::{connection, link::Link, shared::Shared};
+use crate::{
+    Refusal, raise_descriptor_limit,
+    transport::{
+        handshake::{self, HANDSHAKE_TIMEOUT, Secured},
+        wire::Wire,
+    },
+};
+
+/// Beyond this the oldest handshake is dropped. Making newcomers wait would let idle sockets shut
+/// the door.
+const MAX_HANDSHAKES: u64 = 16 << 10;
+/// How many dialers that claim to be daemons may handshake ahead of the clients.
+const MAX_URGENT_HANDSHAKES: usize = 64;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+
+struct Door<M: Machine> {
+    shared: Arc<Shared<M>>,
+    /// By order of arrival. Dropping the sender ends the handshake.
+    handshakes: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    urgent_places: Semaphore,
+    warnings: Mutex<Warnings>,
+}
+
+pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: std::net::TcpListener) {
+    let listener = TcpListener::from_std(listener).expect("the runtime can watch a listener");
+    // Leave descriptors for the store and for those who are already in.
+    let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
+    let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
+    let door =
+        Arc::new(Door { shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
+    for arrival in 0.. {
+        match listener.accept().await {
+            Ok((socket, from)) => {
+                let (keep, dropped) = oneshot::channel();
+                let mut handshakes = door.handshakes.lock();
+                if handshakes.len() >= limit {
+                    handshakes.pop_first();
+                }
+                handshakes.insert(arrival, keep);
+                tokio::spawn(door.clone().let_in(arrival, socket, from, dropped));
+            }
+            Err(error) => {
+                door.warn(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+impl<M: Machine + Send + 'static> Door<M> {
+    async fn let_in(
+        self: Arc<Self>,
+        arrival: u64,
+        socket: TcpStream,
+        from: SocketAddr,
+        dropped: oneshot::Receiver<()>,
+    ) {
+        let secured = select! {
+            secured = timeout(HANDSHAKE_TIMEOUT, self.handshake(socket)) => secured.unwrap_or_else(|late| Err(late.into())),
+            _ = dropped => Err(io::Error::other("too many handshakes are under way")),
+        };
+        self.handshakes.lock().remove(&arrival);
+        match secured.and_then(|secured| self.move_to_lane(self.shared.is_urgent(secured.peer.role), secured))
+        {
+            Ok(secured) => {
+                let urgent = self.shared.is_urgent(secured.peer.role);
+                self.shared.lane(urgent).spawn(self.clone().serve(secured, urgent, from));
+            }
+            Err(error) => self.report(from, &error),
+        }
+    }
+
+    async fn handshake(&self, mut socket: TcpStream) -> io::Result<Secured> {
+        let credential = self.shared.credential.clone();
+        let claims_daemon = handshake::greet(&mut socket, &credential).await?;
+        if claims_daemon && let Ok(_place) = self.urgent_places.try_acquire() {
+            return handshake::accept(socket, &credential).await;
+        }
+        let work = self.shared.ordinary.spawn(async move { handshake::accept(socket, &credential).await });
+        tokio_util::task::AbortOnDropHandle::new(work).await?
+    }
+
+    /// A socket's events arrive through the runtime that it was registered in.
+    fn move_to_lane(&self, urgent: bool, secured: Secured) -> io::Result<Secured> {
+        let socket = secured.socket.into_std()?;
+        let _lane = self.shared.lane(urgent).enter();
+        Ok(Secured { socket: TcpStream::from_std(socket)?, ..secured })
+    }
+
+    async fn serve(self: Arc<Self>, Secured { socket, tls, peer }: Secured, urgent: bool, from: SocketAddr) {
+        let link = Link::new(urgent);
+        let wire = link.open(Wire::new(socket, tls));
+        let Some(conn) = self.shared.turn(|core, now| core.admit(now, &link, peer)) else { return };
+        if let Err(error) = connection::serve(&self.shared, conn, &link, wire).await {
+            self.report(from, &error);
+            self.shared.turn(|core, now| core.lose(now, conn));
+        }
+    }
+
+    fn report(&self, from: SocketAddr, error: &io::Error) {
+        match Refusal::behind(error) {
+            Some(refusal) => self.warn(format_args!("refused {from}: {refusal}")),
+            None => tracing::debug!("lost the connection from {from}: {error}"),
+        }
+    }
+
+    fn warn(&self, text: std::fmt::Arguments) {
+        if self.warnings.lock().allow() {
+            tracing::warn!("{text}");
+        }
+    }
+}
+
+/// Keeps a stranger from filling the log.
+#[derive(Default)]
+struct Warnings {
+    second: u64,
+    count: u32,
+}
+
+impl Warnings {
+    const PER_SECOND: u32 = 10;
+
+    fn allow(&mut self) -> bool {
+        let second = crate::clock::instant().0 / 1_000_000_000;
+        self.count = if second == self.second { self.count.saturating_add(1) } else { 1 };
+        self.second = second;
+        self.count <= Warnings::PER_SECOND
+    }
+}

@@ -1,0 +1,148 @@
+//! The task behind each connection. It reads, and it writes what the socket had no room for.
+
+use std::{future::poll_fn, io, sync::Arc, time::Duration};
+
+use rankfs_proto::{
+    Message, Role,
+    machine::{Conn, Event, Machine},
+};
+use tokio::{
+    select,
+    task::yield_now,
+    time::{sleep, timeout},
+};
+
+use super::{link::Link, shared::Shared};
+use crate::{
+    Refusal,
+    transport::{frame, handshake, socket, wire::Wire},
+};
+
+/// After this many messages a connection goes to the back of the line.
+const MESSAGES_PER_TURN: usize = 128;
+/// A peer that takes nothing for this long is dropped. By then its session has been evicted anyway.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const SLOW_PEER_PAUSE: Duration = Duration::from_millis(5);
+const IDLE_BUFFER_BYTES: usize = 512;
+
+pub async fn dial<M: Machine + Send + 'static>(
+    shared: Arc<Shared<M>>,
+    conn: Conn,
+    link: Arc<Link>,
+    address: String,
+    role: Role,
+) {
+    let talk = async {
+        let secured = select! {
+            biased;
+            error = link.abandoned() => Err(error),
+            secured = Box::pin(handshake::dial(&address, &shared.credential, role)) => secured,
+        }?;
+        serve(&shared, conn, &link, link.open(Wire::new(secured.socket, secured.tls))).await
+    };
+    let Err(error) = talk.await else { return };
+    if let Some(refusal) = Refusal::behind(&error) {
+        let latest = Some((address.clone(), refusal.clone()));
+        if std::mem::replace(&mut *shared.last_refusal.lock(), latest.clone()) != latest {
+            tracing::warn!("cannot talk to {address}: {refusal}");
+        }
+    }
+    tracing::debug!("lost the connection to {address}: {error}");
+    shared.turn(|core, now| core.lose(now, conn));
+}
+
+/// Returns when the machine has closed the connection, or with the error that broke it.
+pub async fn serve<M: Machine + Send + 'static>(
+    shared: &Arc<Shared<M>>,
+    conn: Conn,
+    link: &Link,
+    wire: &Wire,
+) -> io::Result<()> {
+    select! {
+        biased;
+        broken = read(shared, conn, wire) => broken,
+        closed = write(link, wire) => closed,
+    }?;
+    Box::pin(socket::linger(&wire.socket)).await;
+    Ok(())
+}
+
+async fn read<M: Machine + Send + 'static>(
+    shared: &Arc<Shared<M>>,
+    conn: Conn,
+    wire: &Wire,
+) -> io::Result<()> {
+    let mut plain = Vec::new();
+    wire.decrypt(&[], &mut plain)?;
+    loop {
+        let mut rest = &plain[..];
+        while deliver(shared, conn, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
+            yield_now().await;
+            wait_for_slow_peer(conn, wire).await;
+        }
+        plain.drain(..plain.len() - rest.len());
+        if plain.is_empty() {
+            plain.shrink_to(IDLE_BUFFER_BYTES);
+        }
+        wait_for_slow_peer(conn, wire).await;
+        poll_fn(|context| wire.socket.poll_read_ready(context)).await?;
+        wire.receive(&mut plain)?;
+    }
+}
+
+/// A peer that does not read its answers gets no more work done. Only the accepting end holds back,
+/// or two ends could wait for each other.
+async fn wait_for_slow_peer(conn: Conn, wire: &Wire) {
+    while matches!(conn, Conn::Accepted(_)) && wire.is_slow() {
+        Box::pin(sleep(SLOW_PEER_PAUSE)).await;
+    }
+}
+
+fn decode_some(bytes: &mut &[u8]) -> Result<Vec<Message>, Refusal> {
+    std::iter::from_fn(|| frame::decode(bytes).transpose()).take(MESSAGES_PER_TURN).collect()
+}
+
+fn deliver<M: Machine + Send + 'static>(
+    shared: &Arc<Shared<M>>,
+    conn: Conn,
+    messages: Vec<Message>,
+) -> usize {
+    let count = messages.len();
+    if count > 0 {
+        shared.turn(|core, now| {
+            if core.is_open(conn) {
+                messages.into_iter().for_each(|message| core.deliver(now, Event::Message { conn, message }));
+            }
+        });
+    }
+    count
+}
+
+async fn write(link: &Link, wire: &Wire) -> io::Result<()> {
+    loop {
+        let closed = link.is_closed()?;
+        if closed {
+            link.flush();
+        }
+        if wire.has_unsent() {
+            Box::pin(wait_for_room(link, wire)).await?;
+            wire.send_unsent()?;
+        } else if closed {
+            return Ok(());
+        } else {
+            link.changed.notified().await;
+        }
+    }
+}
+
+async fn wait_for_room(link: &Link, wire: &Wire) -> io::Result<()> {
+    let room = async {
+        loop {
+            select! {
+                room = wire.socket.writable() => return room,
+                () = link.changed.notified() => link.is_closed()?,
+            };
+        }
+    };
+    timeout(STALL_TIMEOUT, room).await?
+}

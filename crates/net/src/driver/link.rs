@@ -1,0 +1,97 @@
+//! A connection as the machine's turns see it: a queue that exists before the socket does.
+
+use std::{
+    io, mem,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::Message;
+use tokio::sync::Notify;
+
+use crate::transport::wire::Wire;
+
+/// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
+const MAX_QUEUED: usize = 1 << 18;
+
+pub struct Link {
+    /// It joins two daemons.
+    pub urgent: bool,
+    /// Tells the connection's task of unsent bytes or of an ending.
+    pub changed: Notify,
+    wire: OnceLock<Wire>,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// While there are any, some thread is on its way to flush them.
+    messages: Vec<Message>,
+    closed: bool,
+    failure: Option<io::Error>,
+    overflowed: bool,
+}
+
+impl Link {
+    pub fn new(urgent: bool) -> Arc<Link> {
+        Arc::new(Link { urgent, changed: Notify::new(), wire: OnceLock::new(), queue: Mutex::default() })
+    }
+
+    /// Sends what was waiting for the handshake.
+    pub fn open(&self, wire: Wire) -> &Wire {
+        let wire = self.wire.get_or_init(|| wire);
+        self.flush();
+        wire
+    }
+
+    /// Returns whether the caller must [`flush`](Link::flush).
+    pub fn push(&self, message: Message) -> bool {
+        let mut queue = self.queue.lock();
+        if queue.overflowed || queue.messages.len() >= MAX_QUEUED {
+            queue.overflowed = true;
+            drop(queue);
+            self.fail(io::Error::other("too many messages are waiting to be sent"));
+            return false;
+        }
+        queue.messages.push(message);
+        queue.messages.len() == 1
+    }
+
+    pub fn flush(&self) {
+        let Some(wire) = self.wire.get() else { return };
+        match wire.send(|| mem::take(&mut self.queue.lock().messages)) {
+            Ok(()) if wire.has_unsent() => self.changed.notify_one(),
+            Ok(()) => {}
+            Err(error) => self.fail(error),
+        }
+    }
+
+    pub fn close(&self) {
+        self.queue.lock().closed = true;
+        self.changed.notify_one();
+    }
+
+    fn fail(&self, error: io::Error) {
+        self.queue.lock().failure.get_or_insert(error);
+        self.changed.notify_one();
+    }
+
+    /// Whether the machine has closed it, or the error that has broken it.
+    pub fn is_closed(&self) -> io::Result<bool> {
+        let mut queue = self.queue.lock();
+        queue.failure.take().map_or(Ok(queue.closed), Err)
+    }
+
+    /// Returns once there is no point in finishing the handshake.
+    pub async fn abandoned(&self) -> io::Error {
+        loop {
+            match self.is_closed() {
+                Err(error) => return error,
+                Ok(true) if self.queue.lock().messages.is_empty() => {
+                    return io::ErrorKind::Interrupted.into();
+                }
+                Ok(_) => self.changed.notified().await,
+            }
+        }
+    }
+}

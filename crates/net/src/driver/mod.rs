@@ -1,0 +1,70 @@
+//! Runs a [`Machine`] on real sockets.
+//!
+//! A machine has no thread of its own. Whichever thread has an event takes the machine's lock for
+//! one *turn*: it hands over the event, polls, and queues the messages that result. It then lets go
+//! of the lock, and encodes, encrypts and writes them itself. So a request and its answer cost one
+//! read, one write and no hand-off between threads.
+
+mod accept;
+mod connection;
+mod lanes;
+mod link;
+mod shared;
+mod timer;
+
+use std::{net::TcpListener, sync::Arc};
+
+use rankfs_proto::{
+    Now,
+    machine::{Effect, Machine},
+};
+
+use self::shared::Shared;
+use crate::{Credential, Refusal, clock};
+
+/// Dropping it stops the machine.
+pub struct Driver<M: Machine + Send + 'static> {
+    shared: Arc<Shared<M>>,
+}
+
+impl<M: Machine + Send + 'static> Driver<M> {
+    /// Call it inside a tokio runtime. The listener comes from [`listen`](crate::listen).
+    pub fn start(machine: M, credential: Credential, listener: Option<TcpListener>) -> Driver<M> {
+        let shared = Arc::new(Shared::new(machine, credential));
+        shared.turn(|_, _| ());
+        shared.spawn_until_stopped(timer::run(shared.clone()));
+        if let Some(listener) = listener {
+            shared.spawn_until_stopped(accept::run(shared.clone(), listener));
+        }
+        Driver { shared }
+    }
+
+    /// Runs `act` on the machine, then polls it and performs the effects. Any thread may call it,
+    /// but not from inside the machine.
+    pub fn with<R>(&self, act: impl FnOnce(&mut M, Now, &mut Vec<Effect<M::Done>>) -> R) -> R {
+        self.shared.turn(|core, now| act(&mut core.machine, now, &mut core.effects))
+    }
+
+    /// Like [`with`](Driver::with), for what has no effects and sets no timer, such as a cache hit.
+    pub fn read<R>(&self, look: impl FnOnce(&mut M, Now) -> R) -> R {
+        let mut core = self.shared.core.lock();
+        look(&mut core.machine, clock::now())
+    }
+
+    /// The last dialed address that would not talk to us, and why. The machine sees only `Closed`.
+    pub fn last_refusal(&self) -> Option<(String, Refusal)> {
+        self.shared.last_refusal.lock().clone()
+    }
+
+    /// Ends the listener, the timer and the jobs, and closes every connection. What the machine has
+    /// sent still goes out.
+    pub fn stop(&self) {
+        self.shared.stop();
+    }
+}
+
+impl<M: Machine + Send + 'static> Drop for Driver<M> {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,24 @@
+//! Polls the machine when the time that it asked for has come.
+
+use std::{sync::Arc, time::Duration};
+
+use rankfs_proto::{Instant, machine::Machine};
+use tokio::{task::yield_now, time::timeout};
+
+use super::shared::Shared;
+use crate::clock;
+
+/// The runtime's clock stops during a suspension and ours does not, so look at ours this often.
+const LONGEST_SLEEP: Duration = Duration::from_secs(5);
+
+pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>) {
+    loop {
+        let left = shared.core.lock().alarm - clock::instant();
+        if left.is_zero() {
+            shared.turn(|core, _| core.alarm = Instant::NEVER);
+            yield_now().await;
+        } else {
+            let _ = timeout(left.min(LONGEST_SLEEP), shared.alarm_moved.notified()).await;
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! A frame is a message's length, as four little-endian bytes, and then the message in postcard.
+
+use rankfs_proto::{Message, message::MAX_MESSAGE_BYTES};
+
+use super::Refusal;
+
+const HEADER_BYTES: usize = 4;
+
+/// Appends a frame to `out`.
+pub fn encode(message: &Message, out: &mut Vec<u8>) -> Result<(), Refusal> {
+    let start = out.len();
+    out.extend([0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *out).map_err(|_| Refusal::Malformed)?;
+    let length = out.len() - start - HEADER_BYTES;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Refusal::Oversized(length));
+    }
+    out[start..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(())
+}
+
+/// Takes one frame off the front of `bytes`, if all of it has arrived. A claimed length allocates
+/// nothing.
+pub fn decode(bytes: &mut &[u8]) -> Result<Option<Message>, Refusal> {
+    let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Refusal::Oversized(length));
+    }
+    let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    let Ok((message, [])) = postcard::take_from_bytes(body) else { return Err(Refusal::Malformed) };
+    *bytes = rest;
+    Ok(Some(message))
+}

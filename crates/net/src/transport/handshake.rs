@@ -1,0 +1,122 @@
+//! Opening a connection. Each end puts a preamble in front of its first TLS flight, so checking the
+//! version costs no round trip.
+
+use std::{io, time::Duration};
+
+use rankfs_proto::{Identity, Role, message::WIRE_VERSION};
+use rustls::{ClientConnection, Connection, ServerConnection};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+use super::{Refusal, socket};
+use crate::{
+    Credential,
+    credential::{HOST_NAME, identity_in},
+};
+
+/// Long enough for the last of a storm of clients on a small, busy server.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAGIC: &[u8; 6] = b"rankfs";
+
+/// A connection whose ends have proved who they are. Boxed, because it passes through futures that
+/// outlive it.
+pub struct Secured {
+    pub socket: TcpStream,
+    pub tls: Box<Connection>,
+    pub peer: Identity,
+}
+
+pub fn is_daemon(role: Role) -> bool {
+    matches!(role, Role::Monitor | Role::Server)
+}
+
+pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::Result<Secured> {
+    let mut socket = socket::connect(address).await?;
+    let name = HOST_NAME.try_into().expect("a valid host name");
+    let tls = ClientConnection::new(credential.dialing.clone(), name).map_err(Refusal::from)?;
+    let mut tls = Box::new(Connection::from(tls));
+    let handshake = async {
+        send_flight(&mut socket, &mut tls, preamble(credential)).await?;
+        read_preamble(&mut socket).await?;
+        secure(socket, tls, Vec::new()).await
+    };
+    let secured = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    match secured.peer.role {
+        found if found == wanted => Ok(secured),
+        found => Err(Refusal::Role { wanted, found }.into()),
+    }
+}
+
+/// The cheap first step of accepting. Returns whether the dialer claims to be a daemon, which is
+/// only a hint for scheduling the rest.
+pub async fn greet(socket: &mut TcpStream, credential: &Credential) -> io::Result<bool> {
+    let greeting = read_preamble(socket).await;
+    if greeting.as_ref().is_err_and(|error| Refusal::behind(error).is_some()) {
+        socket.write_all(&preamble(credential)).await?;
+        socket::linger(socket).await;
+    }
+    greeting
+}
+
+/// Follows [`greet`].
+pub async fn accept(socket: TcpStream, credential: &Credential) -> io::Result<Secured> {
+    let tls = ServerConnection::new(credential.accepting.clone()).map_err(Refusal::from)?;
+    secure(socket, Box::new(tls.into()), preamble(credential)).await
+}
+
+fn preamble(credential: &Credential) -> Vec<u8> {
+    [MAGIC, &WIRE_VERSION.to_le_bytes()[..], &[is_daemon(credential.identity().role).into()]].concat()
+}
+
+async fn read_preamble(socket: &mut TcpStream) -> io::Result<bool> {
+    let mut bytes = [0; MAGIC.len() + 3];
+    socket.read_exact(&mut bytes).await?;
+    let [magic @ .., low, high, daemon] = bytes;
+    match u16::from_le_bytes([low, high]) {
+        _ if magic != *MAGIC => Err(Refusal::NotRankfs.into()),
+        WIRE_VERSION => Ok(daemon != 0),
+        other => Err(Refusal::Version(other).into()),
+    }
+}
+
+/// Runs TLS's handshake, with `prefix` in front of what it sends next. A dialer's last flight is left
+/// in `tls`, to travel with its first messages.
+async fn secure(mut socket: TcpStream, mut tls: Box<Connection>, mut prefix: Vec<u8>) -> io::Result<Secured> {
+    while tls.is_handshaking() {
+        if tls.wants_write() {
+            send_flight(&mut socket, &mut tls, std::mem::take(&mut prefix)).await?;
+        }
+        socket.readable().await?;
+        match tls.read_tls(&mut Unblocked(&socket)) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        }
+        if let Err(error) = tls.process_new_packets() {
+            // The alert tells the other end why.
+            let _ = send_flight(&mut socket, &mut tls, prefix).await;
+            socket::linger(&socket).await;
+            return Err(Refusal::from(error).into());
+        }
+    }
+    let peer = tls.peer_certificates().and_then(|chain| identity_in(chain.first()?));
+    Ok(Secured { socket, peer: peer.ok_or(Refusal::Stranger)?, tls })
+}
+
+async fn send_flight(socket: &mut TcpStream, tls: &mut Connection, mut bytes: Vec<u8>) -> io::Result<()> {
+    while tls.wants_write() {
+        tls.write_tls(&mut bytes)?;
+    }
+    socket.write_all(&bytes).await
+}
+
+struct Unblocked<'a>(&'a TcpStream);
+
+impl io::Read for Unblocked<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.try_read(buffer)
+    }
+}

@@ -1,0 +1,59 @@
+//! One connection: a plain preamble, a TLS handshake, then length-framed messages.
+
+pub mod frame;
+pub mod handshake;
+pub mod socket;
+pub mod wire;
+
+use std::io;
+
+use rankfs_proto::{
+    Role,
+    message::{MAX_MESSAGE_BYTES, WIRE_VERSION},
+};
+
+/// Why two ends will not talk. Unlike a broken connection, it takes a person to mend.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("it does not speak the rankfs protocol: check the address")]
+    NotRankfs,
+    #[error("it speaks wire version {0} and this program speaks {WIRE_VERSION}: upgrade the older one")]
+    Version(u16),
+    #[error("its certificate is not from this cluster's authority: check the cluster folder")]
+    Stranger,
+    #[error("it does not accept this credential: use one that this cluster's authority issued")]
+    Unwelcome,
+    #[error("it has the role {found:?}, where a {wanted:?} was expected: check the address")]
+    Role { wanted: Role, found: Role },
+    #[error("TLS failed: {0}")]
+    Tls(rustls::Error),
+    #[error("a message of {0} bytes is over the limit of {MAX_MESSAGE_BYTES}")]
+    Oversized(usize),
+    #[error("a message is malformed")]
+    Malformed,
+}
+
+impl From<rustls::Error> for Refusal {
+    fn from(error: rustls::Error) -> Refusal {
+        use rustls::AlertDescription::{BadCertificate, DecryptError, UnknownCA};
+        match error {
+            rustls::Error::InvalidCertificate(_) | rustls::Error::NoCertificatesPresented => {
+                Refusal::Stranger
+            }
+            rustls::Error::AlertReceived(BadCertificate | DecryptError | UnknownCA) => Refusal::Unwelcome,
+            other => Refusal::Tls(other),
+        }
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> io::Error {
+        io::Error::new(io::ErrorKind::InvalidData, refusal)
+    }
+}
+
+impl Refusal {
+    pub(crate) fn behind(error: &io::Error) -> Option<&Refusal> {
+        error.get_ref()?.downcast_ref()
+    }
+}

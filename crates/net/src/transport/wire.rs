@@ -1,0 +1,188 @@
+//! An open connection, which any thread can write to without waiting. An idle one holds almost no
+//! buffers: bytes pass through the calling thread's.
+
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    io::{self, BufRead, Write},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::Message;
+use rustls::Connection;
+use tokio::{io::Interest, net::TcpStream};
+
+use super::{Refusal, frame};
+
+/// The most that one system call reads, and about the most that is encrypted at once.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// A peer with this much unsent is slow.
+const SLOW_BYTES: usize = 256 << 10;
+/// A slow peer is dropped when it has this much unsent, or when all of them together have the second.
+const MAX_UNSENT_BYTES: usize = 128 << 20;
+const MAX_PROCESS_UNSENT_BYTES: usize = 1 << 30;
+static PROCESS_UNSENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static RECEIVED: RefCell<Box<[u8]>> = RefCell::new(vec![0; CHUNK_BYTES].into());
+    static PLAIN: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+pub struct Wire {
+    pub socket: TcpStream,
+    state: Mutex<State>,
+    /// The length of `State::unsent`, readable without the lock.
+    unsent_bytes: AtomicUsize,
+}
+
+struct State {
+    tls: Box<Connection>,
+    /// Encrypted, but the socket had no room.
+    unsent: VecDeque<u8>,
+    /// A message was left out, so none may follow.
+    broken: bool,
+}
+
+impl Wire {
+    pub fn new(socket: TcpStream, mut tls: Box<Connection>) -> Wire {
+        tls.set_buffer_limit(None);
+        let state = Mutex::new(State { tls, unsent: VecDeque::new(), broken: false });
+        Wire { socket, state, unsent_bytes: AtomicUsize::new(0) }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.unsent_bytes.load(Relaxed) > 0
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.unsent_bytes.load(Relaxed) > SLOW_BYTES
+    }
+
+    /// Sends what `take` returns. It is called under the wire's lock, which keeps messages in order.
+    pub fn send<I: IntoIterator<Item = Message>>(&self, take: impl FnOnce() -> I) -> io::Result<()> {
+        let state = &mut *self.state.lock();
+        let messages = take();
+        if state.broken {
+            return Ok(());
+        }
+        let sent = PLAIN.with_borrow_mut(|plain| {
+            plain.clear();
+            for message in messages {
+                frame::encode(&message, plain)?;
+                if plain.len() >= CHUNK_BYTES {
+                    self.transmit(state, plain)?;
+                    plain.clear();
+                    plain.shrink_to(2 * CHUNK_BYTES);
+                }
+            }
+            self.transmit(state, plain)
+        });
+        state.broken = sent.is_err();
+        sent
+    }
+
+    fn transmit(&self, state: &mut State, plain: &[u8]) -> io::Result<()> {
+        state.tls.writer().write_all(plain)?;
+        SEALED.with_borrow_mut(|sealed| {
+            sealed.clear();
+            while state.tls.wants_write() {
+                state.tls.write_tls(sealed)?;
+            }
+            let written = if state.unsent.is_empty() { self.write(sealed)? } else { 0 };
+            let kept = self.keep(state, &sealed[written..]);
+            sealed.clear();
+            sealed.shrink_to(4 * CHUNK_BYTES);
+            kept
+        })
+    }
+
+    fn keep(&self, state: &mut State, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        state.unsent.extend(bytes);
+        self.unsent_bytes.store(state.unsent.len(), Relaxed);
+        let in_process = PROCESS_UNSENT_BYTES.fetch_add(bytes.len(), Relaxed);
+        if state.unsent.len() > MAX_UNSENT_BYTES || self.is_slow() && in_process > MAX_PROCESS_UNSENT_BYTES {
+            return Err(io::Error::other("the peer does not read what it is sent"));
+        }
+        Ok(())
+    }
+
+    /// Writes some of what the socket had no room for.
+    pub fn send_unsent(&self) -> io::Result<()> {
+        let unsent = &mut self.state.lock().unsent;
+        let written = self.write(unsent.as_slices().0)?;
+        unsent.drain(..written);
+        if unsent.is_empty() {
+            unsent.shrink_to_fit();
+        }
+        self.unsent_bytes.store(unsent.len(), Relaxed);
+        PROCESS_UNSENT_BYTES.fetch_sub(written, Relaxed);
+        Ok(())
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<usize> {
+        if bytes.is_empty() {
+            return Ok(0);
+        }
+        match self.socket.try_write(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+            other => other,
+        }
+    }
+
+    /// Reads the socket once, and appends all that can be decrypted to `plain`.
+    pub fn receive(&self, plain: &mut Vec<u8>) -> io::Result<()> {
+        RECEIVED.with_borrow_mut(|buffer| {
+            let length = self.read(buffer)?;
+            self.decrypt(&buffer[..length], plain)
+        })
+    }
+
+    fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut length = 0;
+        // A short read has emptied the socket. Saying that it would block spares a second system call.
+        let outcome = self.socket.try_io(Interest::READABLE, || {
+            length = self.socket.try_read(buffer)?;
+            match length {
+                0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                CHUNK_BYTES => Ok(()),
+                _ => Err(io::ErrorKind::WouldBlock.into()),
+            }
+        });
+        match outcome {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(length),
+        }
+    }
+
+    /// With nothing `sealed`, it yields what arrived along with the handshake.
+    pub fn decrypt(&self, mut sealed: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+        let tls = &mut self.state.lock().tls;
+        loop {
+            let mut reader = tls.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                plain.extend_from_slice(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+            if sealed.is_empty() {
+                return Ok(());
+            }
+            if tls.read_tls(&mut sealed)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            tls.process_new_packets().map_err(Refusal::from)?;
+        }
+    }
+}
+
+impl Drop for Wire {
+    fn drop(&mut self) {
+        PROCESS_UNSENT_BYTES.fetch_sub(*self.unsent_bytes.get_mut(), Relaxed);
+    }
+}

@@ -1,0 +1,6 @@
+//! The driver on real sockets, against well-behaved and hostile peers.
+
+mod files;
+mod hostile;
+mod ordinary;
+mod probe;
