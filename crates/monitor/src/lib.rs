@@ -1,1 +1,281 @@
-//! The monitor as a state machine: who holds which rank.
+//! The monitor: who holds which rank, and at which epoch.
+//!
+//! Each monitor [`watch`]es the servers' beacons, and gossips what it sees to the others, which form
+//! a [`quorum`] behind one leader. The leader merges their views into a [`survey`], [`plan`]s the next
+//! [`record`], and has the [`keeper`] swap it into the store. Every monitor passes the result on to
+//! servers and [`subscribers`].
+//!
+//! None of this needs to be right for the file system to be safe: the swap keeps two leaders from
+//! issuing one epoch twice, and the store fences a deposed holder. A mistake here costs a takeover.
+
+mod keeper;
+mod plan;
+mod quorum;
+mod record;
+mod requests;
+mod status;
+mod subscribers;
+mod survey;
+mod watch;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rankfs_proto::{
+    Identity, Instant, Message, Now, Role,
+    control::{Action, AdminRequest, AdminResponse, Control, RankMap},
+    machine::{Conn, Effect, Event, Machine},
+    mark,
+};
+use rankfs_store::SharedStore;
+
+pub use self::keeper::Done;
+use self::{
+    keeper::Keeper,
+    quorum::{Quorum, View},
+    record::Record,
+    requests::Requests,
+    subscribers::Subscribers,
+    survey::Survey,
+    watch::Watch,
+};
+
+/// The longest that the monitor goes without looking at its timers.
+const TICK: Duration = Duration::from_millis(100);
+
+type Out = Vec<Effect<Done>>;
+
+fn send(out: &mut Out, conn: Conn, control: Control) {
+    out.push(Effect::Send { conn, message: control.into() });
+}
+
+#[derive(Clone, Debug)]
+pub struct MonitorConfig {
+    /// This monitor's place in `monitors`.
+    pub index: usize,
+    /// Every monitor's address, in the same order everywhere.
+    pub monitors: Vec<String>,
+    /// Used only if the store has no rank map yet.
+    pub initial_ranks: u16,
+    pub pid: u32,
+    /// Different for each run of the process.
+    pub incarnation: u64,
+}
+
+pub struct Monitor {
+    config: MonitorConfig,
+    accepted: BTreeMap<Conn, Identity>,
+    watch: Watch,
+    quorum: Quorum,
+    keeper: Keeper,
+    subscribers: Subscribers,
+    requests: Requests,
+    /// The version of the record that servers and subscribers have been told of.
+    published: Option<u64>,
+    /// Events that may call for a decision bring this forward. A flood of subscribers does not.
+    next_round: Instant,
+}
+
+impl Monitor {
+    pub fn new(config: MonitorConfig, metadata: SharedStore) -> Monitor {
+        assert!(config.index < config.monitors.len(), "a monitor must be among the configured ones");
+        Monitor {
+            accepted: BTreeMap::new(),
+            watch: Watch::default(),
+            quorum: Quorum::new(&config),
+            keeper: Keeper::new(metadata, Record::first(config.initial_ranks)),
+            subscribers: Subscribers::default(),
+            requests: Requests::default(),
+            published: None,
+            next_round: Instant(0),
+            config,
+        }
+    }
+
+    pub fn map(&self) -> Option<&Arc<RankMap>> {
+        self.keeper.record().map(|record| &record.map)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.quorum.leads()
+    }
+
+    fn accept(&mut self, conn: Conn, peer: Identity, out: &mut Out) {
+        if self.map().is_some_and(|map| map.revoked.contains(&peer.name)) {
+            out.push(Effect::Close { conn });
+        } else {
+            self.accepted.insert(conn, peer);
+        }
+    }
+
+    fn receive(&mut self, now: Instant, conn: Conn, message: Message, out: &mut Out) {
+        let role = match (conn, self.accepted.get(&conn)) {
+            (Conn::Dialed(_), _) => Role::Monitor,
+            (_, Some(peer)) => peer.role,
+            (_, None) => return,
+        };
+        let understood = match message {
+            Message::Control(control) => self.dispatch(now, conn, role, *control, out),
+            _ => false,
+        };
+        if !understood {
+            tracing::warn!(?conn, ?role, "closing a connection that sent a message that it may not");
+            self.disconnect(now, conn, out);
+        }
+    }
+
+    /// False if the message is malformed, or is not one that `role` may send.
+    fn dispatch(&mut self, now: Instant, conn: Conn, role: Role, control: Control, out: &mut Out) -> bool {
+        match (role, control) {
+            (_, Control::Subscribe) => self.subscribers.add(now, conn, out),
+            (_, Control::AdminRequest { id, request }) => self.ask(now, conn, id, request, out),
+            (Role::Server, Control::Beacon(beacon)) => {
+                let Some(news) = self.watch.hear(now, conn, Arc::from(beacon)) else { return false };
+                if news {
+                    self.next_round = now;
+                }
+                if let Some(record) = self.keeper.record() {
+                    self.watch.answer(now, conn, record, out);
+                }
+            }
+            (Role::Monitor, Control::Gossip(bytes)) => {
+                let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
+                record.into_iter().for_each(|record| self.keeper.adopt(record));
+                self.next_round = now;
+            }
+            (Role::Monitor, Control::AdminResponse { id, response }) => {
+                self.requests.relay(id, response);
+                self.next_round = now;
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn ask(&mut self, now: Instant, conn: Conn, id: u64, request: AdminRequest, out: &mut Out) {
+        let Some(asker) = self.accepted.get(&conn) else { return };
+        let response = match request {
+            AdminRequest::Status => AdminResponse::Status(Box::new(self.status(now))),
+            AdminRequest::Act(action) => match self.permit(asker, &action) {
+                Err(reason) => AdminResponse::Refused(reason),
+                Ok(()) => {
+                    self.next_round = now;
+                    return self.requests.add(now, conn, id, asker.role, action, out);
+                }
+            },
+        };
+        send(out, conn, Control::AdminResponse { id, response });
+    }
+
+    fn permit(&self, asker: &Identity, action: &Action) -> Result<(), String> {
+        // A monitor asks only on behalf of an administrator whom it has checked.
+        if !matches!(asker.role, Role::Admin | Role::Monitor) {
+            return Err(format!("`{}` is not an administrator's credential", asker.name));
+        }
+        let Action::Revoke { credential } = action else { return Ok(()) };
+        let users = |role| self.accepted.values().filter(move |peer| peer.role == role);
+        let uses_it = |peer: &Identity| peer.name == *credential;
+        let vital = uses_it(asker)
+            || users(Role::Monitor).any(uses_it)
+            || (users(Role::Server).any(uses_it) && users(Role::Server).all(uses_it));
+        if vital {
+            return Err(format!(
+                "revoking `{credential}` would lock out you, a monitor or every server: give them another first"
+            ));
+        }
+        Ok(())
+    }
+
+    fn disconnect(&mut self, now: Instant, conn: Conn, out: &mut Out) {
+        out.push(Effect::Close { conn });
+        self.forget(now, conn);
+    }
+
+    fn forget(&mut self, now: Instant, conn: Conn) {
+        self.accepted.remove(&conn);
+        self.subscribers.remove(conn);
+        if self.watch.closed(now, conn) | self.quorum.closed(now, conn) {
+            self.next_round = now;
+        }
+    }
+
+    /// Tells servers and subscribers of a new record, however this monitor came by it.
+    fn publish(&mut self, now: Instant, out: &mut Out) {
+        let Some(record) = self.keeper.record().cloned() else { return };
+        if self.published.replace(record.version) == Some(record.version) {
+            return;
+        }
+        if self.subscribers.set_map(&record.map) {
+            let revoked = self.accepted.iter().filter(|(_, peer)| record.map.revoked.contains(&peer.name));
+            for conn in revoked.map(|(conn, _)| *conn).collect::<Vec<_>>() {
+                mark!("monitor: dropped a revoked credential");
+                self.disconnect(now, conn, out);
+            }
+        }
+        self.watch.publish(now, &record, out);
+    }
+
+    fn view(&self, now: Instant) -> View {
+        View {
+            pid: self.config.pid,
+            subscribers: self.subscribers.len() as u64,
+            trouble: self.keeper.trouble(now),
+            sightings: self.watch.sightings(now),
+        }
+    }
+
+    /// One round of looking, telling the other monitors, and deciding.
+    fn round(&mut self, now: Now, out: &mut Out) {
+        self.publish(now.instant, out);
+        for conn in self.watch.abandoned(now.instant) {
+            self.disconnect(now.instant, conn, out);
+        }
+        let view = self.view(now.instant);
+        self.quorum.poll(now.instant, &view, self.keeper.record(), out);
+        self.requests.poll(now.instant, self.quorum.route_to_leader(now.instant), out);
+        if self.quorum.leads() {
+            self.lead(now, &view, out);
+        }
+        self.keeper.poll(now.instant, out);
+    }
+
+    fn lead(&mut self, now: Now, view: &View, out: &mut Out) {
+        let Some(record) = self.keeper.writable(now.instant) else { return };
+        let survey = Survey::new(self.quorum.views(now.instant, view), self.quorum.majority());
+        let mut draft = plan::Draft::new(record, &survey, now.wall);
+        // Even a request that changes nothing is answered by a swap, which proves the record current.
+        let asked = self.requests.decide(|action| draft.act(action));
+        let next = draft.finish();
+        if asked || next != **record {
+            self.keeper.write(now.instant, next, out);
+        }
+    }
+}
+
+impl Machine for Monitor {
+    type Done = Done;
+
+    fn handle(&mut self, now: Now, event: Event<Done>, out: &mut Out) {
+        match event {
+            Event::Accepted { conn, peer } => self.accept(conn, peer, out),
+            Event::Message { conn, message } => self.receive(now.instant, conn, message, out),
+            Event::Closed { conn } => self.forget(now.instant, conn),
+            Event::Done(done) => {
+                if let Some(written) = self.keeper.finish(now.instant, done) {
+                    self.requests.settle(written);
+                }
+                self.next_round = now.instant;
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+        if now.instant >= self.next_round {
+            self.round(now, out);
+            self.next_round = self.watch.next_verdict(now.instant).min(now.instant + TICK);
+        }
+        // A monitor with no source of new maps falls silent, so that its subscribers try another.
+        let informed = self.quorum.in_majority() || self.keeper.trouble(now.instant).is_none();
+        let more = self.subscribers.poll(now.instant, informed, out);
+        if more { now.instant } else { self.next_round }
+    }
+}

@@ -15,7 +15,7 @@ use crate::{Epoch, RankId};
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
 /// One run of a server process. A restarted server is a stranger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ServerId {
     pub name: String,
     pub incarnation: u64,
@@ -62,6 +62,12 @@ impl RankMap {
             rank = *heir;
         }
         rank
+    }
+
+    /// The rank that the map gives to `server`, and its epoch.
+    pub fn held_by(&self, server: &ServerId) -> Option<(RankId, Epoch)> {
+        let held = (0..=RankId::MAX).zip(&self.ranks).find(|(_, slot)| slot.holder.as_ref() == Some(server));
+        held.map(|(rank, slot)| (rank, slot.epoch))
     }
 
     /// The ranks that accept new subtrees.

@@ -51,12 +51,18 @@ pub enum Duty {
         active: bool,
         drained: bool,
     },
-    /// It has given up a rank that its map still says it holds, and can take any rank.
+    /// It has given up a rank that its map still says it holds, and could take it again.
     Released {
         rank: RankId,
         epoch: Epoch,
         why: Release,
     },
+}
+
+impl Duty {
+    pub fn holds(&self, rank: RankId, epoch: Epoch) -> bool {
+        matches!(*self, Duty::Holding { rank: held, epoch: at, .. } if (held, at) == (rank, epoch))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,124 @@
+//! The leader's decisions: a pure function from a record and a survey to the next record. It
+//! remembers nothing, so a new leader carries on where the last one stopped.
+
+mod action;
+mod follow;
+mod handover;
+mod takeover;
+
+use std::sync::Arc;
+
+use rankfs_proto::{
+    RankId, Timestamp,
+    control::{Beacon, Duty, RankMap, RankSlot, Reach, ServerId, Service},
+    mark,
+};
+
+use crate::{
+    record::{RankNote, Record},
+    survey::Survey,
+};
+
+pub struct Draft<'a> {
+    before: &'a Record,
+    record: Record,
+    survey: &'a Survey<'a>,
+    wall: Timestamp,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(before: &'a Record, survey: &'a Survey<'a>, wall: Timestamp) -> Draft<'a> {
+        Draft { before, record: before.clone(), survey, wall }
+    }
+
+    pub fn finish(mut self) -> Record {
+        for rank in self.wanted_ranks() {
+            self.note_progress(rank);
+        }
+        self.replace_holders();
+        for rank in self.wanted_ranks() {
+            self.advance_handover(rank);
+        }
+        self.assign_followers();
+        if self.record.map != self.before.map {
+            self.map_mut().version += 1;
+        }
+        self.record
+    }
+
+    /// Records the phases of a takeover that has ended, and retires a rank that has drained.
+    fn note_progress(&mut self, rank: RankId) {
+        let Some(beacon) = self.working_holder(rank) else { return };
+        let Duty::Holding { epoch, active: true, drained, .. } = beacon.standing.duty else { return };
+        let takeover = self.record.takeovers.iter_mut().find(|past| (past.rank, past.epoch) == (rank, epoch));
+        if let Some(takeover) = takeover.filter(|takeover| takeover.phase_micros.is_empty()) {
+            takeover.phase_micros = beacon.status.iter().flat_map(|s| s.phase_micros.clone()).collect();
+        }
+        if let (Service::Draining { heir }, true) = (self.slot(rank).service, drained) {
+            mark!("monitor: a drained rank retired");
+            *self.slot_mut(rank) = RankSlot { epoch, holder: None, service: Service::Retired { heir } };
+            *self.note_mut(rank) = RankNote::default();
+        }
+    }
+
+    /// The ranks that should have a holder.
+    fn wanted_ranks(&self) -> Vec<RankId> {
+        let wanted = |rank: &RankId| {
+            !matches!(self.slot(*rank).service, Service::Retired { .. }) && self.note(*rank).damage.is_none()
+        };
+        (0..).take(self.record.notes.len()).filter(wanted).collect()
+    }
+
+    /// The holder's beacon, if it lives and knows that it holds the rank.
+    fn working_holder(&self, rank: RankId) -> Option<&'a Beacon> {
+        let slot = self.slot(rank);
+        self.survey
+            .living(slot.holder.as_ref()?)
+            .filter(|beacon| beacon.standing.duty.holds(rank, slot.epoch))
+    }
+
+    /// The servers that could take a rank now.
+    fn standbys(&self) -> impl Iterator<Item = &'a Beacon> {
+        self.survey.all_living().filter(|beacon| {
+            is_fit(beacon)
+                && matches!(beacon.standing.duty, Duty::Standby { .. })
+                && self.record.map.held_by(&beacon.server).is_none()
+        })
+    }
+
+    fn shares_host_with_holder(&self, rank: RankId, server: &ServerId) -> bool {
+        fn host(server: &ServerId) -> &str {
+            server.address.rsplit_once(':').map_or(&server.address, |(host, _)| host)
+        }
+        self.slot(rank).holder.as_ref().is_some_and(|holder| host(holder) == host(server))
+    }
+
+    fn slot(&self, rank: RankId) -> &RankSlot {
+        &self.record.map.ranks[usize::from(rank)]
+    }
+
+    fn note(&self, rank: RankId) -> &RankNote {
+        &self.record.notes[usize::from(rank)]
+    }
+
+    fn map_mut(&mut self) -> &mut RankMap {
+        Arc::make_mut(&mut self.record.map)
+    }
+
+    fn slot_mut(&mut self, rank: RankId) -> &mut RankSlot {
+        &mut self.map_mut().ranks[usize::from(rank)]
+    }
+
+    fn note_mut(&mut self, rank: RankId) -> &mut RankNote {
+        &mut self.record.notes[usize::from(rank)]
+    }
+}
+
+fn is_fit(beacon: &Beacon) -> bool {
+    let standing = &beacon.standing;
+    !standing.stopping && standing.hears_monitors && standing.store <= Reach::Recovering
+}
+
+fn is_warm(beacon: &Beacon, rank: RankId) -> bool {
+    beacon.standing.duty == Duty::Standby { following: Some(rank), warm: true }
+}

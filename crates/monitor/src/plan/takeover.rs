@@ -1,0 +1,97 @@
+//! When a holder is replaced, and by whom.
+
+use rankfs_proto::{
+    RankId,
+    control::{Beacon, Cause, Duty, Reach, Release, ServerId, Takeover},
+    mark,
+};
+
+use super::{Draft, is_fit, is_warm};
+use crate::record::RankNote;
+
+const HISTORY: usize = 64;
+
+impl<'a> Draft<'a> {
+    pub(super) fn replace_holders(&mut self) {
+        let mut failed: Vec<_> =
+            self.wanted_ranks().into_iter().filter_map(|rank| Some((rank, self.failure(rank)?))).collect();
+        // A new rank takes no standby from a failed one, nor a rank without a follower another's.
+        failed.sort_by_key(|(rank, _)| (self.slot(*rank).epoch == 0, self.followers(*rank).next().is_none()));
+        for (rank, cause) in failed {
+            match cause {
+                Cause::Damaged(damage) if self.note(rank).suspect => self.set_aside(rank, damage),
+                // With no successor the holder keeps its rank: it may yet come back.
+                cause => _ = self.replace(rank, cause),
+            }
+        }
+    }
+
+    fn failure(&self, rank: RankId) -> Option<Cause> {
+        let Some(holder) = &self.slot(rank).holder else { return Some(Cause::Vacant) };
+        if let Some(why) = self.release(rank) {
+            return Some(match why {
+                Release::HandedOver => Cause::HandedOver,
+                Release::Fenced => Cause::Fenced,
+                Release::Damaged(damage) => Cause::Damaged(damage.clone()),
+            });
+        }
+        let Some(beacon) = self.survey.living(holder) else { return self.survey.death(holder) };
+        if beacon.standing.store == Reach::Lost {
+            Some(Cause::StoreUnreachable)
+        } else if !beacon.standing.hears_monitors && self.working_holder(rank).is_none() {
+            Some(Cause::Deaf)
+        } else {
+            None
+        }
+    }
+
+    /// Why the holder has given up the rank, if it has.
+    fn release(&self, rank: RankId) -> Option<&'a Release> {
+        let slot = self.slot(rank);
+        match &self.survey.last_word(slot.holder.as_ref()?)?.standing.duty {
+            Duty::Released { rank: its, epoch, why } if (*its, *epoch) == (rank, slot.epoch) => Some(why),
+            _ => None,
+        }
+    }
+
+    /// Says whether there was a successor.
+    pub(super) fn replace(&mut self, rank: RankId, cause: Cause) -> bool {
+        let Some(successor) = self.successor(rank, &cause) else { return false };
+        *self.note_mut(rank) =
+            RankNote { suspect: matches!(cause, Cause::Damaged(_)), ..RankNote::default() };
+        self.record.follows.remove(successor);
+        let slot = self.slot_mut(rank);
+        slot.epoch += 1;
+        let (epoch, from) = (slot.epoch, slot.holder.replace(successor.clone()).map(|holder| holder.name));
+        if self.record.takeovers.len() >= HISTORY {
+            self.record.takeovers.pop_front();
+        }
+        let (at, to) = (self.wall, successor.name.clone());
+        self.record.takeovers.push_back(Takeover { rank, epoch, at, cause, from, to, phase_micros: vec![] });
+        true
+    }
+
+    fn successor(&self, rank: RankId, cause: &Cause) -> Option<&'a ServerId> {
+        // Only a server that the store has answered all along shows that the holder alone is cut off.
+        let credible =
+            |beacon: &&Beacon| *cause != Cause::StoreUnreachable || beacon.standing.store == Reach::Steady;
+        let best = self.standbys().filter(credible).min_by_key(|beacon| {
+            let follows = self.record.follows.get(&beacon.server).copied();
+            let needed_elsewhere =
+                follows.is_some_and(|other| other != rank && self.followers(other).count() == 1);
+            let same_host = self.shares_host_with_holder(rank, &beacon.server);
+            (!is_warm(beacon, rank), follows != Some(rank), same_host, needed_elsewhere)
+        });
+        let itself = || {
+            self.release(rank)?;
+            self.survey.living(self.slot(rank).holder.as_ref()?).filter(|beacon| is_fit(beacon))
+        };
+        best.or_else(itself).map(|beacon| &beacon.server)
+    }
+
+    fn set_aside(&mut self, rank: RankId, damage: String) {
+        mark!("monitor: a damaged rank was set aside");
+        self.slot_mut(rank).holder = None;
+        *self.note_mut(rank) = RankNote { damage: Some(damage), ..RankNote::default() };
+    }
+}

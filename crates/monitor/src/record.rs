@@ -1,0 +1,127 @@
+//! All that the monitors have decided, and its form in the store.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use rankfs_proto::{
+    RankId,
+    control::{MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
+    ids::MAX_RANKS,
+};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 4] = b"RKMP";
+const FORMAT: u16 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The object's position. The map has a version of its own, since most records leave it alone.
+    pub version: u64,
+    pub map: Arc<RankMap>,
+    /// Indexed like the map's ranks.
+    pub notes: Vec<RankNote>,
+    pub follows: BTreeMap<ServerId, RankId>,
+    pub takeovers: VecDeque<Takeover>,
+}
+
+/// What clients need not know of a rank. Each new holder starts with a fresh one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankNote {
+    pub handover: Option<Handover>,
+    /// The last holder found damage, and this one is the second opinion.
+    pub suspect: bool,
+    /// Two holders in a row found damage, so the rank is given to no other.
+    pub damage: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handover {
+    /// Waiting for a standby to catch up with the journal.
+    Warming,
+    Ordered,
+}
+
+impl Record {
+    pub fn first(ranks: u16) -> Record {
+        let mut record = Record::default();
+        record.add_ranks(usize::from(ranks.clamp(1, MAX_RANKS)));
+        Arc::make_mut(&mut record.map).version = 1;
+        record
+    }
+
+    pub fn add_ranks(&mut self, count: usize) {
+        let total = self.notes.len() + count;
+        let vacant = RankSlot { epoch: 0, holder: None, service: Service::Serving };
+        Arc::make_mut(&mut self.map).ranks.resize(total, vacant);
+        self.notes.resize(total, RankNote::default());
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = &ServerId> {
+        self.map.ranks.iter().filter_map(|slot| slot.holder.as_ref())
+    }
+
+    pub fn orders_for(&self, server: &ServerId) -> Orders {
+        let held = self.map.held_by(server).and_then(|(rank, _)| self.notes.get(usize::from(rank)));
+        Orders {
+            version: self.version,
+            map: self.map.clone(),
+            follow: self.follows.get(server).copied(),
+            hand_over: held.is_some_and(|note| note.handover == Some(Handover::Ordered)),
+        }
+    }
+
+    pub fn is_coherent(&self) -> bool {
+        self.notes.len() == self.map.ranks.len() && self.notes.len() <= usize::from(MAX_RANKS)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let header = [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(self, header).expect("a record always encodes");
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Record, String> {
+        let damaged = |how| format!("the object `{MAP_OBJECT}` is damaged ({how}): restore it from a copy");
+        let (body, checksum) = bytes.split_last_chunk().ok_or_else(|| damaged("too short"))?;
+        if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
+            return Err(damaged("wrong checksum"));
+        }
+        let header = body.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+        let (format, fields) = header.ok_or_else(|| damaged("not a rank map"))?;
+        let format = u16::from_le_bytes(*format);
+        if format != FORMAT {
+            return Err(format!(
+                "the rank map has format {format}, and this monitor reads only {FORMAT}: upgrade it"
+            ));
+        }
+        postcard::from_bytes(fields).ok().filter(Record::is_coherent).ok_or_else(|| damaged("malformed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_or_missing_byte_is_noticed() {
+        let bytes = Record::first(3).encode();
+        assert_eq!(Record::decode(&bytes), Ok(Record::first(3)));
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.to_vec();
+            flipped[at] ^= 1;
+            assert!(Record::decode(&flipped).unwrap_err().contains("damaged"));
+            assert!(Record::decode(&bytes[..at]).unwrap_err().contains("damaged"));
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_refused_by_name() {
+        let mut bytes = [MAGIC.as_slice(), &7u16.to_le_bytes()].concat();
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        assert!(Record::decode(&bytes).unwrap_err().contains("format 7"));
+    }
+}

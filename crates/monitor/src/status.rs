@@ -1,0 +1,75 @@
+//! The cluster as this monitor sees it, for `rankfs status` and the web page.
+
+use rankfs_proto::{
+    Instant, RankId,
+    control::{Beacon, ClusterStatus, Duty, MonitorInfo, RankInfo, StandbyInfo},
+};
+
+use crate::{Monitor, quorum::View, record::Record, survey::Survey};
+
+impl Monitor {
+    pub fn status(&self, now: Instant) -> ClusterStatus {
+        let view = self.view(now);
+        let monitors = (0..self.config.monitors.len()).map(|index| self.monitor_info(now, index, &view));
+        let status = ClusterStatus { monitors: monitors.collect(), ..ClusterStatus::default() };
+        let Some(record) = self.keeper.record() else { return status };
+        let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
+        let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
+        ClusterStatus {
+            map_version: record.map.version,
+            ranks: (0..).take(record.notes.len()).map(|rank| rank_info(rank, record, &survey)).collect(),
+            standbys: idle.filter_map(standby_info).collect(),
+            takeovers: record.takeovers.iter().cloned().collect(),
+            revoked: record.map.revoked.clone(),
+            balancer: record.map.balancer,
+            ..status
+        }
+    }
+
+    fn monitor_info(&self, now: Instant, index: usize, own: &View) -> MonitorInfo {
+        let view = if index == self.config.index { Some(own) } else { self.quorum.view_of(now, index) };
+        MonitorInfo {
+            name: ('a'..='z').nth(index).map_or_else(|| index.to_string(), String::from),
+            leader: self.quorum.leader(now) == Some(index),
+            pid: view.map(|view| view.pid),
+            address: self.config.monitors[index].clone(),
+            subscribers: view.map_or(0, |view| view.subscribers),
+            trouble: view.and_then(|view| view.trouble.clone()),
+        }
+    }
+}
+
+fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
+    let (slot, note) = (&record.map.ranks[usize::from(rank)], &record.notes[usize::from(rank)]);
+    let holder = slot.holder.as_ref();
+    let living = holder.and_then(|holder| survey.living(holder));
+    let working = living.filter(|beacon| beacon.standing.duty.holds(rank, slot.epoch));
+    let status = working.and_then(|beacon| beacon.status.clone());
+    RankInfo {
+        rank,
+        epoch: slot.epoch,
+        phase: status.as_ref().map(|status| status.phase),
+        server: holder.map(|holder| holder.name.clone()),
+        pid: holder.and_then(|holder| survey.last_word(holder)).map(|beacon| beacon.pid),
+        address: holder.map(|holder| holder.address.clone()),
+        service: slot.service,
+        status,
+        handing_over: note.handover.is_some(),
+        trouble: living.and_then(|beacon| beacon.trouble.clone()),
+        damage: note.damage.clone(),
+    }
+}
+
+fn standby_info(beacon: &Beacon) -> Option<StandbyInfo> {
+    let Duty::Standby { following, warm } = beacon.standing.duty else { return None };
+    (!beacon.standing.stopping).then(|| StandbyInfo {
+        server: beacon.server.name.clone(),
+        pid: beacon.pid,
+        address: beacon.server.address.clone(),
+        following,
+        warm,
+        progress: beacon.progress.clone(),
+        store: beacon.standing.store,
+        trouble: beacon.trouble.clone(),
+    })
+}

@@ -1,0 +1,90 @@
+//! Pushes the map to clients, a slice at a time, so that beacons are heard in between.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rankfs_proto::{
+    Instant,
+    control::{Control, REPEAT_MAP_EVERY, RankMap},
+    machine::Conn,
+};
+
+use crate::{Out, send};
+
+const SLICE: usize = 512;
+/// Subscribers that arrive together are dealt into this many turns.
+const TURNS: u32 = 16;
+
+#[derive(Default)]
+pub struct Subscribers {
+    map: Option<Arc<RankMap>>,
+    /// When each is next due a repeat.
+    due: BTreeMap<Conn, Instant>,
+    schedule: BTreeSet<(Instant, Conn)>,
+    /// Those that have not been sent the present map.
+    behind: Vec<Conn>,
+    turn: u32,
+}
+
+impl Subscribers {
+    pub fn len(&self) -> usize {
+        self.due.len()
+    }
+
+    pub fn add(&mut self, now: Instant, conn: Conn, out: &mut Out) {
+        if !self.due.contains_key(&conn) {
+            self.turn = self.turn % TURNS + 1;
+            self.book(conn, now + REPEAT_MAP_EVERY * self.turn / TURNS);
+            self.push(conn, out);
+        }
+    }
+
+    pub fn remove(&mut self, conn: Conn) {
+        if let Some(due) = self.due.remove(&conn) {
+            self.schedule.remove(&(due, conn));
+        }
+    }
+
+    /// Says whether the map is new.
+    pub fn set_map(&mut self, map: &Arc<RankMap>) -> bool {
+        let new = self.map.as_ref().is_none_or(|old| old.version != map.version);
+        if new {
+            self.map = Some(map.clone());
+            self.behind = self.due.keys().copied().collect();
+        }
+        new
+    }
+
+    /// Says whether there is more to send at once.
+    pub fn poll(&mut self, now: Instant, repeat: bool, out: &mut Out) -> bool {
+        for _ in 0..SLICE {
+            if let Some(conn) = self.behind.pop() {
+                self.push(conn, out);
+            } else if let Some(&(due, conn)) = self.schedule.first().filter(|(due, _)| *due <= now) {
+                self.remove(conn);
+                // Keeps its turn, even if the monitor has slept through several.
+                let missed = (now - due).as_millis() / REPEAT_MAP_EVERY.as_millis();
+                self.book(conn, due + REPEAT_MAP_EVERY * (missed as u32 + 1));
+                if repeat {
+                    self.push(conn, out);
+                }
+            } else {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn book(&mut self, conn: Conn, due: Instant) {
+        self.due.insert(conn, due);
+        self.schedule.insert((due, conn));
+    }
+
+    fn push(&self, conn: Conn, out: &mut Out) {
+        if let Some(map) = self.map.as_ref().filter(|_| self.due.contains_key(&conn)) {
+            send(out, conn, Control::Map(map.clone()));
+        }
+    }
+}

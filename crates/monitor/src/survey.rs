@@ -1,0 +1,58 @@
+//! What the monitors know of the servers, taken together. The leader needs no link of its own to any.
+
+use std::collections::BTreeMap;
+
+use rankfs_proto::control::{Beacon, Cause, ServerId};
+
+use crate::{quorum::View, watch::Health};
+
+#[derive(Default)]
+struct Tally<'a> {
+    latest: Option<&'a Beacon>,
+    alive: usize,
+    silent: usize,
+    exited: usize,
+}
+
+pub struct Survey<'a> {
+    servers: BTreeMap<&'a ServerId, Tally<'a>>,
+    majority: usize,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(views: impl Iterator<Item = &'a View>, majority: usize) -> Survey<'a> {
+        let mut servers = BTreeMap::<_, Tally>::new();
+        for sighting in views.flat_map(|view| &view.sightings) {
+            let tally = servers.entry(&sighting.server).or_default();
+            let beacons = tally.latest.into_iter().chain(sighting.beacon.as_deref());
+            tally.latest = beacons.max_by_key(|beacon| beacon.serial);
+            match sighting.health {
+                Health::Alive => tally.alive += 1,
+                Health::Doubtful => {}
+                Health::Silent => tally.silent += 1,
+                Health::Exited => tally.exited += 1,
+            }
+        }
+        Survey { servers, majority }
+    }
+
+    /// How the server died, if a majority of all the monitors say that it did.
+    pub fn death(&self, server: &ServerId) -> Option<Cause> {
+        let tally = self.servers.get(server).filter(|tally| tally.silent + tally.exited >= self.majority)?;
+        Some(if tally.exited > 0 { Cause::Exited } else { Cause::Silent })
+    }
+
+    /// The server's latest beacon, however old.
+    pub fn last_word(&self, server: &ServerId) -> Option<&'a Beacon> {
+        self.servers.get(server)?.latest
+    }
+
+    /// The server's latest beacon, if some monitor still hears it and no majority has given it up.
+    pub fn living(&self, server: &ServerId) -> Option<&'a Beacon> {
+        self.servers.get(server).filter(|tally| tally.alive > 0 && self.death(server).is_none())?.latest
+    }
+
+    pub fn all_living(&self) -> impl Iterator<Item = &'a Beacon> {
+        self.servers.keys().filter_map(|server| self.living(server))
+    }
+}

@@ -1,0 +1,194 @@
+//! One monitor's own opinion of each server, and its connections to them.
+//!
+//! Silence is measured on a clock that runs only while beacons, from anyone, keep arriving. So a
+//! monitor that is paused, starved, swamped or cut off accuses nobody, and needs no test for which.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rankfs_proto::{
+    Instant,
+    control::{Beacon, Control, REPEAT_ORDERS_EVERY, ServerId},
+    machine::Conn,
+    mark,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Out, record::Record, send};
+
+/// Five missed beacons and a half.
+const SILENCE: Duration = Duration::from_millis(1100);
+/// After this much silence a server is given no new work.
+const DOUBT: Duration = Duration::from_millis(800);
+/// A live server whose connection was reset dials again within this.
+const REDIAL: Duration = Duration::from_millis(25);
+/// The clock stops this long after the last beacon.
+const COAST: Duration = Duration::from_millis(300);
+/// After hearing nobody for this long, the monitor assumes that the fault was its own.
+const OUTAGE: Duration = Duration::from_secs(1);
+/// Then servers get this long to find it again, each in its own time.
+const GRACE: Duration = Duration::from_secs(3);
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    Alive,
+    Doubtful,
+    Silent,
+    Exited,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub server: ServerId,
+    pub health: Health,
+    /// None for a holder that this monitor has never heard.
+    pub beacon: Option<Arc<Beacon>>,
+}
+
+#[derive(Default)]
+struct Watched {
+    beacon: Option<Arc<Beacon>>,
+    heard_at: Instant,
+    /// The same moment on the listening clock.
+    heard_after: Duration,
+    connections: usize,
+    /// When the last connection closed, unless the monitor has had an outage since.
+    closed_at: Option<Instant>,
+    holds_rank: bool,
+}
+
+struct Link {
+    server: ServerId,
+    next_orders: Instant,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    servers: BTreeMap<ServerId, Watched>,
+    links: BTreeMap<Conn, Link>,
+    last_beacon: Option<Instant>,
+    /// The listening clock, as of the last beacon.
+    listened: Duration,
+    grace_until: Duration,
+}
+
+impl Watch {
+    fn clock(&self, now: Instant) -> Duration {
+        self.listened + self.last_beacon.map_or(Duration::ZERO, |last| (now - last).min(COAST))
+    }
+
+    fn advance(&mut self, now: Instant) {
+        self.listened = self.clock(now);
+        if self.links.is_empty() || self.last_beacon.is_none_or(|last| now - last > OUTAGE) {
+            mark!("monitor: servers were given time to come back after an outage");
+            self.grace_until = self.listened + GRACE;
+            self.servers.values_mut().for_each(|watched| watched.closed_at = None);
+        }
+        self.last_beacon = Some(now);
+    }
+
+    /// Says whether the beacon calls for a fresh look. None if the connection is another server's.
+    pub fn hear(&mut self, now: Instant, conn: Conn, beacon: Arc<Beacon>) -> Option<bool> {
+        if self.links.get(&conn).is_some_and(|link| link.server != beacon.server) {
+            return None;
+        }
+        self.advance(now);
+        let watched = self.servers.entry(beacon.server.clone()).or_default();
+        let mut news = watched.connections == 0 || now - watched.heard_at >= DOUBT;
+        self.links.entry(conn).or_insert_with(|| {
+            watched.connections += 1;
+            Link { server: beacon.server.clone(), next_orders: now }
+        });
+        (watched.heard_at, watched.heard_after, watched.closed_at) = (now, self.listened, None);
+        if watched.beacon.as_ref().is_none_or(|last| last.serial < beacon.serial) {
+            news |= watched.beacon.as_ref().is_none_or(|last| last.standing != beacon.standing);
+            watched.beacon = Some(beacon);
+        }
+        Some(news)
+    }
+
+    /// Orders are repeated only in answer to beacons, so none pile up behind a paused server.
+    pub fn answer(&mut self, now: Instant, conn: Conn, record: &Record, out: &mut Out) {
+        if let Some(link) = self.links.get_mut(&conn).filter(|link| now >= link.next_orders) {
+            link.give_orders(now, conn, record, out);
+        }
+    }
+
+    pub fn publish(&mut self, now: Instant, record: &Record, out: &mut Out) {
+        for (conn, link) in &mut self.links {
+            link.give_orders(now, *conn, record, out);
+        }
+        self.servers.values_mut().for_each(|watched| watched.holds_rank = false);
+        let heard_after = self.clock(now);
+        for holder in record.holders() {
+            let unheard = || Watched { heard_after, ..Watched::default() };
+            self.servers.entry(holder.clone()).or_insert_with(unheard).holds_rank = true;
+        }
+    }
+
+    /// Says whether it was a server's.
+    pub fn closed(&mut self, now: Instant, conn: Conn) -> bool {
+        let Some(link) = self.links.remove(&conn) else { return false };
+        if let Some(watched) = self.servers.get_mut(&link.server) {
+            watched.connections -= 1;
+            watched.closed_at = (watched.connections == 0).then_some(now);
+        }
+        true
+    }
+
+    /// Forgets servers that are long gone, and returns the connections that they left half open.
+    pub fn abandoned(&mut self, now: Instant) -> Vec<Conn> {
+        let clock = self.clock(now);
+        self.servers.retain(|_, watched| watched.holds_rank || clock - watched.heard_after < FORGET_AFTER);
+        let orphans = self.links.iter().filter(|(_, link)| !self.servers.contains_key(&link.server));
+        orphans.map(|(conn, _)| *conn).collect()
+    }
+
+    /// When a closed connection next turns into a verdict. Silence can wait for the next tick.
+    pub fn next_verdict(&self, now: Instant) -> Instant {
+        let verdicts = self.servers.values().filter_map(|watched| watched.closed_at).map(|at| at + REDIAL);
+        verdicts.filter(|at| *at > now).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn sightings(&self, now: Instant) -> Vec<Sighting> {
+        let sight = |(server, watched): (&ServerId, &Watched)| Sighting {
+            server: server.clone(),
+            health: self.health(now, server, watched),
+            beacon: watched.beacon.clone(),
+        };
+        self.servers.iter().map(sight).collect()
+    }
+
+    fn health(&self, now: Instant, server: &ServerId, watched: &Watched) -> Health {
+        let clock = self.clock(now);
+        if watched.is_alive(now) {
+            Health::Alive
+        } else if watched.closed_at.is_some_and(|at| now - at >= REDIAL) || self.restarted(now, server) {
+            Health::Exited
+        } else if clock >= self.grace_until && clock - watched.heard_after >= SILENCE {
+            Health::Silent
+        } else {
+            Health::Doubtful
+        }
+    }
+
+    /// Another process answers at its address, under its name.
+    fn restarted(&self, now: Instant, server: &ServerId) -> bool {
+        self.servers.iter().any(|(other, watched)| {
+            other.name == server.name && other.address == server.address && watched.is_alive(now)
+        })
+    }
+}
+
+impl Watched {
+    fn is_alive(&self, now: Instant) -> bool {
+        self.connections > 0 && now - self.heard_at < DOUBT
+    }
+}
+
+impl Link {
+    fn give_orders(&mut self, now: Instant, conn: Conn, record: &Record, out: &mut Out) {
+        send(out, conn, Control::Orders(record.orders_for(&self.server)));
+        self.next_orders = now + REPEAT_ORDERS_EVERY;
+    }
+}
