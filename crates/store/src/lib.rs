@@ -1,19 +1,29 @@
 //! The object store: the only durable part of rankfs, and the part that does the fencing.
 
+mod config;
+pub mod conformance;
+mod local;
 mod memory;
+mod rados;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+pub use config::StoreConfig;
+pub use local::LocalStore;
 pub use memory::MemoryStore;
+pub use rados::{Login, RadosStore};
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.
 pub type Pending<T> = BoxFuture<'static, Result<T, StoreError>>;
 
 pub type SharedStore = Arc<dyn Store>;
+
+/// Keep objects within this size: RADOS refuses a write of over 90 MiB, and an object of over 128 MiB.
+pub const MAX_OBJECT_BYTES: usize = 90 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -30,6 +40,11 @@ pub enum StoreError {
     #[error("the object store gave no answer: {0}")]
     Unknown(String),
 }
+
+/// A store could not be opened or started. The text says what to do about it.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("{0}")]
+pub struct SetupError(String);
 
 /// What guards an object against stale writers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -82,4 +97,16 @@ pub trait Store: Send + Sync + 'static {
 pub struct Space {
     pub total_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// Runs `work` on a pool of threads, once the future is polled. It needs no particular executor.
+fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+) -> Pending<T> {
+    Box::pin(async { blocking::unblock(work).await })
+}
+
+/// A real pause that needs no particular executor.
+fn sleep(duration: Duration) -> BoxFuture<'static, ()> {
+    Box::pin(async move { futures_timer::Delay::new(duration).await })
 }

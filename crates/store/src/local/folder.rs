@@ -1,0 +1,139 @@
+//! The store's directory: where names lead, and how objects come and go.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+use super::{
+    extent::{Extent, Header},
+    found,
+    object::Object,
+    sync_dir, unknown,
+};
+use crate::{Space, StoreError};
+
+/// Names are spread over this many directories, so that millions of blocks leave each one small.
+const SHARDS: u32 = 256;
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
+/// A draft this old was left by a crash. If its writer is alive after all, its write merely fails.
+const ABANDONED: Duration = Duration::from_secs(3600);
+
+pub struct Folder {
+    root: PathBuf,
+    drafts: PathBuf,
+}
+
+impl Folder {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        let root = dir.canonicalize()?;
+        let folder = Self { drafts: root.join("drafts"), root };
+        if !folder.drafts.exists() {
+            folder.lay_out()?;
+        }
+        folder.remove_abandoned_drafts()?;
+        Ok(folder)
+    }
+
+    /// `drafts` comes last, so it shows that the rest is durable.
+    fn lay_out(&self) -> io::Result<()> {
+        self.shards().try_for_each(fs::create_dir_all)?;
+        sync_dir(&self.root)?;
+        // The path may be new too. A directory that we cannot read is not one that we made.
+        self.root
+            .ancestors()
+            .skip(1)
+            .try_for_each(|dir| fs::File::open(dir).map_or(Ok(()), |dir| dir.sync_all()))?;
+        fs::create_dir_all(&self.drafts)
+    }
+
+    fn remove_abandoned_drafts(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.drafts)? {
+            let path = entry?.path();
+            let age = path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+            if age.is_some_and(|age| age > ABANDONED) {
+                let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+            }
+        }
+        Ok(())
+    }
+
+    fn shard(&self, number: u32) -> PathBuf {
+        self.root.join(format!("{number:02x}"))
+    }
+
+    fn shards(&self) -> impl Iterator<Item = PathBuf> {
+        (0..SHARDS).map(|number| self.shard(number))
+    }
+
+    fn shard_of(&self, name: &str) -> PathBuf {
+        self.shard(crc32c::crc32c(name.as_bytes()) % SHARDS)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.shard_of(name).join(utf8_percent_encode(name, ESCAPED).to_string())
+    }
+
+    pub fn object(&self, name: &str) -> Result<Object, StoreError> {
+        Object::open(self.path(name), &self.drafts)
+    }
+
+    /// The same, and a loss of power cannot take the object back even if its creator has yet to sync.
+    pub fn durable_object(&self, name: &str) -> Result<Object, StoreError> {
+        let object = self.object(name)?;
+        sync_dir(&self.shard_of(name))?;
+        Ok(object)
+    }
+
+    pub fn create(&self, name: &str, epoch: u64, data: &[u8]) -> Result<(), StoreError> {
+        let id: u64 = rand::random();
+        let draft = self.drafts.join(format!("{id:016x}"));
+        let linked = Extent::create(&draft, Header::original(id, epoch), data)
+            .and_then(|_| fs::hard_link(&draft, self.path(name)));
+        let _ = fs::remove_file(&draft);
+        let outcome = match linked {
+            Ok(()) => Ok(()),
+            // The caller may take `Exists` to mean that its own earlier attempt is durable.
+            Err(_) if self.path(name).exists() => Err(StoreError::Exists),
+            Err(error) => return Err(error.into()),
+        };
+        sync_dir(&self.shard_of(name)).map_err(unknown)?;
+        outcome
+    }
+
+    pub fn delete(&self, name: &str) -> Result<(), StoreError> {
+        // A damaged object has no usable id, but must still go.
+        let object = self.object(name).ok();
+        found(fs::remove_file(self.path(name)))?;
+        sync_dir(&self.shard_of(name)).map_err(unknown)?;
+        if let Some(object) = object {
+            object.remove_changes();
+        }
+        Ok(())
+    }
+
+    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for shard in self.shards() {
+            for entry in fs::read_dir(shard)? {
+                let file_name = entry?.file_name();
+                let Some(escaped) = file_name.to_str().filter(|name| !name.contains('~')) else { continue };
+                let name = percent_decode_str(escaped).decode_utf8_lossy();
+                if name.starts_with(prefix) {
+                    names.push(name.into_owned());
+                }
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    pub fn space(&self) -> io::Result<Space> {
+        let disk = rustix::fs::statvfs(&self.root)?;
+        Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
+    }
+}

@@ -1,0 +1,155 @@
+//! A store in a directory, shared by the processes of one machine.
+//!
+//! It takes no lock, so a process that is stopped or killed at any point holds nobody up. An object's
+//! guard is the *name* of an empty file, and a change commits by renaming that file: the rename fails if
+//! anyone else got there first. The bytes go beforehand to a file that only their writer ever writes,
+//! so a stale writer has nothing to overwrite.
+//!
+//! ```text
+//! 3f/NAME                                    the object as created; most never have more than this
+//! 3f/NAME~ID/head.EPOCH.POSITION.LENGTH.EXTENT   made by its first change
+//! 3f/NAME~ID/extent.EXTENT                   the bytes of one swap, or of one writer's run of appends
+//! drafts/                                    what is about to be linked or renamed into place
+//! ```
+
+mod extent;
+mod folder;
+mod head;
+mod object;
+
+use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use self::{folder::Folder, object::Tail};
+use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
+
+/// How many journals' files stay open between appends.
+const MAX_TAILS: usize = 64;
+
+#[derive(Clone)]
+pub struct LocalStore(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    /// An append takes its tail out of here, so two at once never write the same file.
+    tails: Mutex<HashMap<String, Tail>>,
+}
+
+impl LocalStore {
+    /// Makes the directory if it is missing.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self, SetupError> {
+        let dir = dir.as_ref();
+        let folder = Folder::open(dir).map_err(|error| {
+            SetupError(format!("cannot keep the object store in {}: {error}", dir.display()))
+        })?;
+        Ok(Self(Arc::new(Shared { folder, tails: Mutex::default() })))
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        name: &str,
+        operation: impl FnOnce(&Shared, &str) -> Result<T, StoreError> + Send + 'static,
+    ) -> Pending<T> {
+        let (shared, name) = (self.0.clone(), name.to_owned());
+        off_thread(move || operation(&shared, &name))
+    }
+}
+
+impl Shared {
+    fn append(&self, name: &str, expected: Guard, data: &[u8]) -> Result<(), StoreError> {
+        if data.is_empty() {
+            return self.folder.object(name)?.expect(expected).map(drop);
+        }
+        let kept = self.tails.lock().remove(name).filter(|tail| tail.guard() == expected);
+        let tail = match kept {
+            Some(tail) => tail.append(data)?,
+            None => self.folder.object(name)?.append(expected, data)?,
+        };
+        let mut tails = self.tails.lock();
+        if tails.len() >= MAX_TAILS {
+            // Most are of journals that were rolled over. One that is still in use starts a new extent.
+            tails.clear();
+        }
+        tails.insert(name.to_owned(), tail);
+        Ok(())
+    }
+}
+
+impl Store for LocalStore {
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        self.run(name, move |shared, name| Ok(shared.folder.object(name)?.read(offset, length)?.0))
+    }
+
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
+        self.run(name, |shared, name| shared.folder.durable_object(name)?.read(0, usize::MAX))
+    }
+
+    fn guard(&self, name: &str) -> Pending<Guard> {
+        self.run(name, |shared, name| Ok(shared.folder.durable_object(name)?.head()?.guard))
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
+        self.run(name, move |shared, name| shared.folder.create(name, epoch, &data))
+    }
+
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.run(name, move |shared, name| shared.append(name, expected, &data))
+    }
+
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.run(name, move |shared, name| shared.folder.object(name)?.swap(expected, &data))
+    }
+
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.run(name, move |shared, name| shared.folder.durable_object(name)?.seal(epoch))
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.run(name, |shared, name| {
+            // An open file would keep its space.
+            shared.tails.lock().remove(name);
+            shared.folder.delete(name)
+        })
+    }
+
+    fn list(&self, prefix: &str) -> Pending<Vec<String>> {
+        self.run(prefix, |shared, prefix| Ok(shared.folder.list(prefix)?))
+    }
+
+    fn space(&self) -> Pending<Space> {
+        self.run("", |shared, _| Ok(shared.folder.space()?))
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        sleep(duration)
+    }
+}
+
+/// For failures before a change's commit point. After it, even a full disk leaves the outcome unknown.
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => unknown(error),
+        }
+    }
+}
+
+fn unknown(error: io::Error) -> StoreError {
+    StoreError::Unknown(error.to_string())
+}
+
+/// Turns "no such file" into `None`.
+fn found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    std::fs::File::open(dir)?.sync_all()
+}

@@ -1,0 +1,145 @@
+//! A connection to a Ceph cluster, and its blocking calls.
+
+use std::{
+    ffi::{CStr, CString, c_char},
+    io,
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    ptr::{null, null_mut},
+};
+
+use serde_json::Value;
+
+use super::ffi::{self, Api, Handle, check};
+use crate::SetupError;
+
+/// These override the configuration file.
+const SETTINGS: &[(&CStr, &CStr)] = &[
+    // Seconds that connecting, or a command to the monitors, may take.
+    (c"client_mount_timeout", c"10"),
+    (c"rados_mon_op_timeout", c"30"),
+    // Reads and writes wait through a paused store.
+    (c"rados_osd_op_timeout", c"0"),
+    // At its own limits librados blocks the calling thread. `Pool` has a limit that does not.
+    (c"objecter_inflight_ops", c"0"),
+    (c"objecter_inflight_op_bytes", c"0"),
+];
+
+/// How to reach a cluster, and as whom.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Login {
+    pub ceph_conf: PathBuf,
+    /// The cephx user, without `client.`. By default, `admin`.
+    pub user: Option<String>,
+    /// By default, the one that `ceph_conf` names.
+    pub keyring: Option<PathBuf>,
+}
+
+/// Who answers a command.
+#[derive(Clone, Copy)]
+pub enum Service {
+    Monitor,
+    #[allow(dead_code)]
+    Manager,
+}
+
+pub struct Cluster {
+    pub(super) api: &'static Api,
+    pub(super) handle: Handle,
+}
+
+// SAFETY: a connected handle may be used from many threads at once.
+unsafe impl Send for Cluster {}
+unsafe impl Sync for Cluster {}
+
+impl Cluster {
+    pub fn connect(login: &Login) -> Result<Self, SetupError> {
+        let (conf, user) = (login.ceph_conf.display(), login.user.as_deref().unwrap_or("admin"));
+        let cluster = Self::configure(ffi::api()?, login)
+            .map_err(|error| SetupError(format!("cannot use {conf} as Ceph's configuration: {error}")))?;
+        // SAFETY: the handle is live.
+        check(unsafe { (cluster.api.connect)(cluster.handle) }).map_err(|error| {
+            let advice = match error.kind() {
+                io::ErrorKind::TimedOut => "check that its monitors are running and can be reached",
+                _ => "check mon_host, and that the keyring is readable and has this user's key",
+            };
+            SetupError(format!(
+                "cannot connect to the Ceph cluster of {conf} as client.{user}: {error}; {advice}"
+            ))
+        })?;
+        Ok(cluster)
+    }
+
+    fn configure(api: &'static Api, login: &Login) -> io::Result<Self> {
+        let path = |path: &PathBuf| CString::new(path.as_os_str().as_bytes());
+        let user = CString::new(login.user.as_deref().unwrap_or("admin"))?;
+        let (conf, keyring) = (path(&login.ceph_conf)?, login.keyring.as_ref().map(path).transpose()?);
+        let keyring = keyring.as_deref().map(|keyring| (c"keyring", keyring));
+        let mut handle = null_mut();
+        // SAFETY: the strings outlive the calls, and the handle is used only once it has been made.
+        unsafe {
+            check((api.create)(&mut handle, user.as_ptr()))?;
+            let cluster = Self { api, handle };
+            check((api.conf_read_file)(handle, conf.as_ptr()))?;
+            for (name, value) in SETTINGS.iter().copied().chain(keyring) {
+                check((api.conf_set)(handle, name.as_ptr(), value.as_ptr()))?;
+            }
+            Ok(cluster)
+        }
+    }
+
+    /// Runs what the `ceph` program would send, such as `{"prefix": "df"}`, and returns its output.
+    pub fn command(&self, service: Service, command: &Value) -> io::Result<String> {
+        let call = match service {
+            Service::Monitor => self.api.mon_command,
+            Service::Manager => self.api.mgr_command,
+        };
+        let text = CString::new(command.to_string())?;
+        let (mut output, mut output_length, mut status, mut status_length) = (null_mut(), 0, null_mut(), 0);
+        // SAFETY: librados fills in two buffers and their lengths, and we free each once.
+        let (code, output, status) = unsafe {
+            let code = call(
+                self.handle,
+                &text.as_ptr(),
+                1,
+                null(),
+                0,
+                &mut output,
+                &mut output_length,
+                &mut status,
+                &mut status_length,
+            );
+            (code, self.take_text(output, output_length), self.take_text(status, status_length))
+        };
+        check(code)
+            .map_err(|error| io::Error::new(error.kind(), format!("{command}: {status} ({error})")))?;
+        Ok(output)
+    }
+
+    /// The same, for a command that can answer in JSON.
+    pub fn query(&self, service: Service, mut command: Value) -> io::Result<Value> {
+        command["format"] = "json".into();
+        Ok(serde_json::from_str(&self.command(service, &command)?)?)
+    }
+
+    /// `buffer` must be null, or `length` bytes from librados that nobody else frees.
+    unsafe fn take_text(&self, buffer: *mut c_char, length: usize) -> String {
+        if buffer.is_null() {
+            return String::new();
+        }
+        // SAFETY: as required of the caller.
+        unsafe {
+            let text =
+                String::from_utf8_lossy(std::slice::from_raw_parts(buffer.cast(), length)).into_owned();
+            (self.api.buffer_free)(buffer);
+            text
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // SAFETY: nothing is in flight, since a cluster that has an open `Pool` is never dropped.
+        unsafe { (self.api.shutdown)(self.handle) }
+    }
+}

@@ -1,0 +1,200 @@
+//! The store on a RADOS pool. A guard is two attributes of the object, which the OSD compares and
+//! changes in the same transaction as the write.
+
+#[allow(unsafe_code, reason = "calls librados")]
+mod cluster;
+#[allow(unsafe_code, reason = "loads librados")]
+mod ffi;
+#[allow(unsafe_code, reason = "calls librados")]
+mod pool;
+
+use std::{collections::HashMap, ffi::CStr, fs, io, sync::LazyLock, time::Duration};
+
+use bytes::Bytes;
+use futures::{TryFutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use serde_json::json;
+
+pub use self::cluster::Login;
+use self::cluster::{Cluster, Service};
+use self::pool::{Pool, Snapshot, Step};
+use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
+
+const EPOCH: &CStr = c"rankfs.epoch";
+const POSITION: &CStr = c"rankfs.position";
+
+/// The buffer comes before the object's size is known. A larger object costs a second round trip.
+const FIRST_BUFFER_BYTES: usize = 16 << 20;
+
+/// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
+#[derive(Clone, Copy)]
+pub struct RadosStore(&'static Pool);
+
+impl RadosStore {
+    /// Blocks, for about 10 s if the cluster does not answer. A connection costs a dozen threads, so
+    /// a process makes one for each login and pool, and keeps it.
+    pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
+        /// The configuration's text tells a cluster from an earlier one in the same place.
+        type Key = (Login, String, String);
+        static OPEN: LazyLock<Mutex<HashMap<Key, RadosStore>>> = LazyLock::new(Mutex::default);
+
+        let conf = login.ceph_conf.display();
+        let text = fs::read_to_string(&login.ceph_conf)
+            .map_err(|error| SetupError(format!("cannot read Ceph's configuration from {conf}: {error}")))?;
+        let key = (login.clone(), text, pool.to_owned());
+        let mut open = OPEN.lock();
+        if let Some(store) = open.get(&key) {
+            return Ok(*store);
+        }
+        let store = Pool::open(Cluster::connect(login)?, pool).map(Self).map_err(|error| {
+            SetupError(match error.kind() {
+                io::ErrorKind::NotFound => {
+                    format!("the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`")
+                }
+                _ => format!("cannot open the pool {pool:?} of {conf}: {error}"),
+            })
+        })?;
+        open.insert(key, store);
+        Ok(store)
+    }
+
+    fn write(&self, name: &str, steps: Vec<Step>) -> Pending<()> {
+        let (pool, name) = (self.0, name.to_owned());
+        Box::pin(async move { pool.write(&name, &steps).await.map_err(translate) })
+    }
+
+    /// Does `change` and moves to `position`, if the guard is `expected`.
+    fn write_guarded(&self, name: &str, expected: Guard, change: Step, position: u64) -> Pending<()> {
+        let steps = vec![
+            Step::MustExist,
+            Step::MustEqual(EPOCH, expected.epoch),
+            Step::MustEqual(POSITION, expected.position),
+            change,
+            Step::Set(POSITION, position),
+        ];
+        self.write(name, steps)
+    }
+
+    fn snapshot(&self, name: &str, offset: u64, length: usize) -> Pending<Snapshot> {
+        let (pool, name) = (self.0, name.to_owned());
+        Box::pin(async move {
+            let mut buffer_bytes = length.min(FIRST_BUFFER_BYTES);
+            loop {
+                let snapshot = pool.read(&name, offset, buffer_bytes).await.map_err(translate)?;
+                let wanted = snapshot.size.saturating_sub(offset).min(length as u64) as usize;
+                if wanted <= buffer_bytes {
+                    return Ok(snapshot);
+                }
+                // With room to spare, in case it is growing.
+                buffer_bytes = length.min(2 * wanted);
+            }
+        })
+    }
+}
+
+impl Store for RadosStore {
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        Box::pin(self.snapshot(name, offset, length).map_ok(|mut snapshot| take_data(&mut snapshot)))
+    }
+
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
+        let snapshot = self.snapshot(name, 0, usize::MAX);
+        Box::pin(async {
+            let mut snapshot = snapshot.await?;
+            Ok((take_data(&mut snapshot), take_guard(&mut snapshot)?))
+        })
+    }
+
+    fn guard(&self, name: &str) -> Pending<Guard> {
+        let snapshot = self.snapshot(name, 0, 0);
+        Box::pin(async { take_guard(&mut snapshot.await?) })
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
+        self.write(
+            name,
+            vec![Step::MustBeNew, Step::Replace(data), Step::Set(EPOCH, epoch), Step::Set(POSITION, 0)],
+        )
+    }
+
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        let end = expected.position + data.len() as u64;
+        self.write_guarded(name, expected, Step::Write(expected.position, data), end)
+    }
+
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.write_guarded(name, expected, Step::Replace(data), expected.position + 1)
+    }
+
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.write(name, vec![Step::MustExist, Step::MustNotExceed(EPOCH, epoch), Step::Set(EPOCH, epoch)])
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        let removal = self.write(name, vec![Step::Remove]);
+        Box::pin(async {
+            match removal.await {
+                Err(StoreError::Missing) => Ok(()),
+                other => other,
+            }
+        })
+    }
+
+    fn list(&self, prefix: &str) -> Pending<Vec<String>> {
+        let (pool, prefix) = (self.0, prefix.to_owned());
+        off_thread(move || {
+            let mut names = pool.list(&prefix).map_err(translate)?;
+            names.sort_unstable();
+            Ok(names)
+        })
+    }
+
+    fn space(&self) -> Pending<Space> {
+        let pool = self.0;
+        off_thread(move || {
+            let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
+            let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
+            let mut pools = usage["pools"].as_array().into_iter().flatten();
+            let ours = pools.find(|entry| entry["name"] == pool.name);
+            let ours =
+                ours.ok_or_else(|| StoreError::Unknown("Ceph has not measured the pool yet".into()))?;
+            let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
+            let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
+            let total_bytes = quota.min(figure("stored") + figure("max_avail"));
+            Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")) })
+        })
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        sleep(duration)
+    }
+}
+
+fn take_data(snapshot: &mut Snapshot) -> Bytes {
+    snapshot.data.shrink_to_fit();
+    std::mem::take(&mut snapshot.data).into()
+}
+
+fn take_guard(snapshot: &mut Snapshot) -> Result<Guard, StoreError> {
+    let numbers = snapshot.take_numbers();
+    let number = |wanted: &CStr| {
+        let found = numbers.iter().find(|(name, _)| **name == *wanted).map(|(_, number)| *number);
+        found.ok_or_else(|| {
+            StoreError::Unknown(format!("the object lacks {wanted:?}, so rankfs did not make it"))
+        })
+    };
+    Ok(Guard { epoch: number(EPOCH)?, position: number(POSITION)? })
+}
+
+fn translate(error: io::Error) -> StoreError {
+    match error.raw_os_error() {
+        Some(libc::ENOENT) => StoreError::Missing,
+        Some(libc::EEXIST) => StoreError::Exists,
+        Some(libc::ECANCELED) => StoreError::Refused,
+        Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
+        Some(libc::EPERM | libc::EACCES) => {
+            StoreError::Unknown("permission denied: give this cephx user `allow rw` on the pool".into())
+        }
+        _ => StoreError::Unknown(format!("RADOS: {error}")),
+    }
+}

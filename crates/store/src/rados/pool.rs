@@ -1,0 +1,247 @@
+//! Asynchronous compound operations on one pool. Each is atomic, and takes one round trip.
+
+use std::{
+    ffi::{CStr, CString, c_int, c_void},
+    io,
+    ptr::{null, null_mut},
+};
+
+use async_lock::{Semaphore, SemaphoreGuard};
+use bytes::Bytes;
+use futures::channel::oneshot;
+
+use super::{
+    cluster::Cluster,
+    ffi::{self, Api, Handle, check},
+};
+
+/// Further operations wait their turn, without holding a thread.
+const MAX_IN_FLIGHT: usize = 2048;
+
+pub struct Pool {
+    pub cluster: Cluster,
+    pub name: String,
+    io: Handle,
+    slots: Semaphore,
+}
+
+// SAFETY: an I/O context may be used from many threads, as long as none changes its settings.
+unsafe impl Send for Pool {}
+unsafe impl Sync for Pool {}
+
+/// A part of a write. If any fails, none takes effect.
+pub enum Step {
+    MustExist,
+    MustBeNew,
+    /// Fails with `ECANCELED` unless the attribute is this number.
+    MustEqual(&'static CStr, u64),
+    /// Fails with `ECANCELED` if the attribute is above this number.
+    MustNotExceed(&'static CStr, u64),
+    Set(&'static CStr, u64),
+    Write(u64, Bytes),
+    Replace(Bytes),
+    Remove,
+}
+
+/// An object as of one instant. librados writes into this until the operation completes.
+pub struct Snapshot {
+    api: &'static Api,
+    pub size: u64,
+    pub data: Vec<u8>,
+    filled: usize,
+    attributes: Handle,
+}
+
+// SAFETY: the iterator of attributes is plain memory, which only the owner touches.
+unsafe impl Send for Snapshot {}
+
+/// Belongs to librados's callback, so that it outlives a future that is dropped.
+struct InFlight<T> {
+    api: &'static Api,
+    output: Box<T>,
+    done: oneshot::Sender<(c_int, Box<T>)>,
+    _slot: SemaphoreGuard<'static>,
+}
+
+impl Pool {
+    /// The pool stays open for the life of the process, so no operation can outlive it.
+    pub fn open(cluster: Cluster, name: &str) -> io::Result<&'static Self> {
+        let (c_name, mut io) = (CString::new(name)?, null_mut());
+        // SAFETY: the cluster is connected, and the name outlives the call.
+        check(unsafe { (cluster.api.ioctx_create)(cluster.handle, c_name.as_ptr(), &mut io) })?;
+        Ok(Box::leak(Box::new(Self {
+            cluster,
+            name: name.to_owned(),
+            io,
+            slots: Semaphore::new(MAX_IN_FLIGHT),
+        })))
+    }
+
+    pub async fn write(&'static self, object: &str, steps: &[Step]) -> io::Result<()> {
+        let (api, object) = (self.cluster.api, CString::new(object)?);
+        // SAFETY: librados copies what each step is given, and needs the operation only until it is sent.
+        let start = move |completion, _| unsafe {
+            let op = (api.create_write_op)();
+            steps.iter().for_each(|step| step.add_to(api, op));
+            let code = (api.aio_write_op_operate)(
+                op,
+                self.io,
+                completion,
+                object.as_ptr(),
+                null_mut(),
+                ffi::FULL_TRY,
+            );
+            (api.release_write_op)(op);
+            code
+        };
+        self.submit((), start).await
+    }
+
+    /// The object's size and attributes, with up to `length` bytes from `offset`.
+    pub async fn read(&'static self, object: &str, offset: u64, length: usize) -> io::Result<Snapshot> {
+        let (api, object) = (self.cluster.api, CString::new(object)?);
+        let blank =
+            Snapshot { api, size: 0, data: Vec::with_capacity(length), filled: 0, attributes: null_mut() };
+        // SAFETY: `submit` keeps the snapshot in place until the operation completes.
+        let start = move |completion, into: *mut Snapshot| unsafe {
+            let op = (api.create_read_op)();
+            (api.read_op_stat)(op, &raw mut (*into).size, null_mut(), null_mut());
+            (api.read_op_getxattrs)(op, &raw mut (*into).attributes, null_mut());
+            // To RADOS, a length of zero means the whole object.
+            if length > 0 {
+                (api.read_op_read)(
+                    op,
+                    offset,
+                    length,
+                    (*into).data.as_mut_ptr(),
+                    &raw mut (*into).filled,
+                    null_mut(),
+                );
+            }
+            let code = (api.aio_read_op_operate)(op, self.io, completion, object.as_ptr(), 0);
+            (api.release_read_op)(op);
+            code
+        };
+        let mut snapshot = self.submit(blank, start).await?;
+        // SAFETY: librados has written this many bytes.
+        unsafe { snapshot.data.set_len(snapshot.filled.min(length)) };
+        Ok(snapshot)
+    }
+
+    /// `start` sends an operation with the completion that it is given, and may point it at `output`.
+    async fn submit<T: Send>(
+        &'static self,
+        output: T,
+        start: impl FnOnce(Handle, *mut T) -> c_int,
+    ) -> io::Result<T> {
+        let (api, slot) = (self.cluster.api, self.slots.acquire().await);
+        let (done, finished) = oneshot::channel();
+        // SAFETY: `flight` is freed once: by the callback, or here if there will be none. A sent operation
+        // holds its own reference to the completion.
+        unsafe {
+            let flight =
+                Box::into_raw(Box::new(InFlight { api, output: Box::new(output), done, _slot: slot }));
+            let mut completion = null_mut();
+            let mut code = (api.aio_create_completion2)(flight.cast(), complete::<T>, &mut completion);
+            if code >= 0 {
+                code = start(completion, &raw mut *(*flight).output);
+                (api.aio_release)(completion);
+            }
+            check(code).inspect_err(|_| drop(Box::from_raw(flight)))?;
+        }
+        let (code, output) = finished.await.map_err(io::Error::other)?;
+        check(code).map(|()| *output)
+    }
+
+    /// Blocks while it walks the whole pool.
+    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (api, mut listing, mut entry, mut names) = (self.cluster.api, null_mut(), null(), Vec::new());
+        // SAFETY: an entry is valid until the next call, and the listing is closed once.
+        unsafe {
+            check((api.nobjects_list_open)(self.io, &mut listing))?;
+            let end = loop {
+                if let Err(error) =
+                    check((api.nobjects_list_next)(listing, &mut entry, null_mut(), null_mut()))
+                {
+                    break error;
+                }
+                let name = CStr::from_ptr(entry).to_string_lossy();
+                if name.starts_with(prefix) {
+                    names.push(name.into_owned());
+                }
+            };
+            (api.nobjects_list_close)(listing);
+            if end.kind() == io::ErrorKind::NotFound { Ok(names) } else { Err(end) }
+        }
+    }
+}
+
+/// Runs on a thread of librados's, and must not block.
+unsafe extern "C" fn complete<T>(completion: Handle, flight: *mut c_void) {
+    // SAFETY: `submit` made `flight` for this call, which comes once.
+    unsafe {
+        let InFlight { api, output, done, .. } = *Box::from_raw(flight.cast::<InFlight<T>>());
+        let _ = done.send(((api.aio_get_return_value)(completion), output));
+    }
+}
+
+impl Step {
+    /// `op` must be a live write operation.
+    unsafe fn add_to(&self, api: &Api, op: Handle) {
+        // SAFETY: every pointer is valid for the length given with it, during its call.
+        unsafe {
+            let compare = |name: &CStr, how, value: u64| {
+                (api.write_op_cmpxattr)(op, name.as_ptr(), how, digits(value).as_ptr(), DIGITS)
+            };
+            match self {
+                Self::MustExist => (api.write_op_assert_exists)(op),
+                Self::MustBeNew => (api.write_op_create)(op, ffi::CREATE_EXCLUSIVE, null()),
+                Self::MustEqual(name, value) => compare(name, ffi::COMPARE_EQUAL, *value),
+                Self::MustNotExceed(name, value) => compare(name, ffi::COMPARE_AT_LEAST, *value),
+                Self::Set(name, value) => {
+                    (api.write_op_setxattr)(op, name.as_ptr(), digits(*value).as_ptr(), DIGITS)
+                }
+                Self::Write(offset, data) => (api.write_op_write)(op, data.as_ptr(), data.len(), *offset),
+                Self::Replace(data) => (api.write_op_write_full)(op, data.as_ptr(), data.len()),
+                Self::Remove => (api.write_op_remove)(op),
+            }
+        }
+    }
+}
+
+const DIGITS: usize = 20;
+
+/// The C API compares attributes as text, so numbers have a fixed width.
+fn digits(number: u64) -> String {
+    format!("{number:0DIGITS$}")
+}
+
+impl Snapshot {
+    /// The attributes that hold numbers. They can be taken once.
+    pub fn take_numbers(&mut self) -> Vec<(CString, u64)> {
+        let (mut name, mut value, mut length, mut numbers) = (null(), null(), 0, Vec::new());
+        // SAFETY: the iterator is live, and what it gives is valid until its next call.
+        unsafe {
+            while (self.api.getxattrs_next)(self.attributes, &mut name, &mut value, &mut length) >= 0
+                && !name.is_null()
+            {
+                if length == DIGITS
+                    && let Ok(number) =
+                        String::from_utf8_lossy(std::slice::from_raw_parts(value, length)).parse()
+                {
+                    numbers.push((CStr::from_ptr(name).to_owned(), number));
+                }
+            }
+        }
+        numbers
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        if !self.attributes.is_null() {
+            // SAFETY: the operation that filled the iterator is over.
+            unsafe { (self.api.getxattrs_end)(self.attributes) }
+        }
+    }
+}
