@@ -1,5 +1,6 @@
 //! The object store: the only durable part of rankfs, and the part that does the fencing.
 
+pub mod ceph;
 mod config;
 pub mod conformance;
 mod local;

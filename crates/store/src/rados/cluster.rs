@@ -39,7 +39,6 @@ pub struct Login {
 #[derive(Clone, Copy)]
 pub enum Service {
     Monitor,
-    #[allow(dead_code)]
     Manager,
 }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 pub use self::cluster::Login;
-use self::cluster::{Cluster, Service};
+pub(crate) use self::cluster::{Cluster, Service};
 use self::pool::{Pool, Snapshot, Step};
 use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
 

@@ -1,0 +1,56 @@
+//! The folder of a local cluster, and its `ceph.conf`.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::Write,
+    net::TcpListener,
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+};
+
+use super::{LocalCeph, Options, Result};
+use crate::SetupError;
+
+/// Does nothing to a cluster that has been made already.
+pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
+    if ceph.conf_path().exists() {
+        return Ok(());
+    }
+    fs::create_dir_all(&ceph.dir)?;
+    for folder in ["keys", "log", "run"] {
+        DirBuilder::new().recursive(true).mode(0o700).create(ceph.dir.join(folder))?;
+    }
+    let local = include_str!("local.conf")
+        .replace("{fsid}", &random_uuid())
+        .replace("{port}", &free_port()?.to_string())
+        .replace("{osd_bytes}", &options.osd_bytes.to_string())
+        .replace("{dir}", &ceph.dir.to_string_lossy());
+    let failover = include_str!("../../../../deploy/ceph/fast-failover.conf");
+    replace_file(&ceph.conf_path(), &format!("{local}\n{failover}\n[global]\n{}\n", options.extra_conf))
+}
+
+pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
+    let text = fs::read_to_string(ceph.conf_path())?;
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(" = "));
+    value.map(str::to_owned).ok_or_else(|| SetupError(format!("{} lacks {name}", ceph.conf_path().display())))
+}
+
+/// Whole or not at all, even through a loss of power.
+pub fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let draft = format!("{}.draft", path.display());
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    Ok(fs::rename(draft, path)?)
+}
+
+pub fn random_uuid() -> String {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string()
+}
+
+/// The monitor keeps its port for good, so the port is below those that outgoing connections are given.
+fn free_port() -> Result<u16> {
+    let mut candidates = (0..1000).map(|_| rand::random_range(10_000..30_000));
+    let free = candidates.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    free.ok_or_else(|| SetupError("cannot listen on 127.0.0.1: is the loopback interface up?".into()))
+}
