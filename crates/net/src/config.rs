@@ -6,6 +6,7 @@ use std::{
 };
 
 use rankfs_proto::{RankId, ids::MAX_RANKS};
+use rankfs_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +29,7 @@ pub struct ClusterConfig {
     pub web: Option<String>,
     /// How many ranks a new file system starts with.
     pub initial_ranks: RankId,
-    pub store: toml::Table,
+    pub store: StoreConfig,
     #[serde(default)]
     pub tuning: Tuning,
 }

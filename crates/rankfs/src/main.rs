@@ -1,3 +1,19 @@
-//! The `rankfs` command.
+use std::process::ExitCode;
 
-fn main() {}
+use clap::Parser;
+use rankfs::commands::{Cli, OutputClosed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match Cli::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader has seen enough, as with `rankfs fs ls | head`.
+        Err(error) if error.is::<OutputClosed>() => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("rankfs: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Asking the monitors for the cluster's status, or to act.
+
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+use anyhow::{Result, anyhow, bail};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rankfs_net::{ClusterConfig, Credential, Driver};
+use rankfs_proto::{
+    Instant, Message, Now, Role,
+    control::{Action, AdminRequest, AdminResponse, ClusterStatus, Control},
+    machine::{Conn, Effect, Event, Machine},
+};
+use tokio::{
+    sync::oneshot,
+    time::{self, sleep, timeout_at},
+};
+
+/// A monitor that takes longer than this has its connection closed.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long to hope for the leader's status, once another monitor has given its own.
+const LEADER_PATIENCE: Duration = Duration::from_millis(100);
+const ACTION_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Admin {
+    monitors: Vec<String>,
+    driver: Driver<Asker>,
+}
+
+impl Admin {
+    /// Uses the credential `admin`. Call it inside a tokio runtime.
+    pub fn open(dir: &Path) -> Result<Admin> {
+        Admin::open_as(dir, "admin")
+    }
+
+    /// Any credential may ask for the status.
+    pub fn open_as(dir: &Path, credential: &str) -> Result<Admin> {
+        let monitors = ClusterConfig::load(dir)?.monitors;
+        Ok(Admin {
+            monitors,
+            driver: Driver::start(Asker::default(), Credential::load(dir, credential)?, None),
+        })
+    }
+
+    /// The leader's view if it answers promptly, and otherwise the newest.
+    pub async fn status(&self) -> Result<ClusterStatus> {
+        let ask = |address| async move { (address, self.ask(address, AdminRequest::Status).await) };
+        let mut answers: FuturesUnordered<_> = self.monitors.iter().map(String::as_str).map(ask).collect();
+        let mut deadline = time::Instant::now() + ANSWER_PATIENCE;
+        let mut views = Vec::new();
+        while let Ok(Some((address, answer))) = timeout_at(deadline, answers.next()).await {
+            let Some(AdminResponse::Status(status)) = answer else { continue };
+            if status.monitors.iter().any(|monitor| monitor.leader && monitor.address == address) {
+                return Ok(*status);
+            }
+            deadline = deadline.min(time::Instant::now() + LEADER_PATIENCE);
+            views.push(*status);
+        }
+        views.into_iter().max_by_key(|status| status.map_version).ok_or_else(|| self.no_answer())
+    }
+
+    /// Returns once the monitors have made the action durable.
+    pub async fn act(&self, action: Action) -> Result<()> {
+        let deadline = time::Instant::now() + ACTION_PATIENCE;
+        loop {
+            let status = self.status().await?;
+            let leader = status.monitors.iter().find(|monitor| monitor.leader);
+            let answer = match leader {
+                Some(leader) => self.ask(&leader.address, AdminRequest::Act(action.clone())).await,
+                None => None,
+            };
+            let obstacle = match answer {
+                Some(AdminResponse::Done) => return Ok(()),
+                Some(AdminResponse::Refused(reason)) => bail!(reason),
+                Some(AdminResponse::Unavailable(reason)) => reason,
+                _ => "no monitor leads".to_owned(),
+            };
+            if time::Instant::now() > deadline {
+                bail!("{obstacle}; the request may yet take effect, so look at `rankfs status`");
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Polls the status until `check` finds something in it, or fails.
+    pub async fn wait_for<T>(
+        &self,
+        patience: Duration,
+        mut check: impl FnMut(&ClusterStatus) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let started = time::Instant::now();
+        loop {
+            let status = self.status().await;
+            if let Some(found) = status.as_ref().map_or(Ok(None), &mut check)? {
+                return Ok(found);
+            }
+            if started.elapsed() > patience {
+                bail!(
+                    "gave up after {patience:?}, with the cluster like this:\n{}",
+                    crate::report::Report(&status?)
+                );
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn ask(&self, address: &str, request: AdminRequest) -> Option<AdminResponse> {
+        self.driver.with(|asker, now, out| asker.ask(now, address, request, out)).await.ok()
+    }
+
+    fn no_answer(&self) -> anyhow::Error {
+        match self.driver.last_refusal() {
+            Some((address, refusal)) => anyhow!("cannot talk to the monitor at {address}: {refusal}"),
+            None => anyhow!("no monitor answers at {}: is the cluster up?", self.monitors.join(", ")),
+        }
+    }
+}
+
+/// Keeps a connection to each monitor, and matches answers to questions.
+#[derive(Default)]
+struct Asker {
+    conns: BTreeMap<String, Conn>,
+    /// By id, and so by age.
+    questions: BTreeMap<u64, Question>,
+    last_id: u64,
+}
+
+struct Question {
+    conn: Conn,
+    deadline: Instant,
+    answer: oneshot::Sender<AdminResponse>,
+}
+
+impl Asker {
+    fn ask(
+        &mut self,
+        now: Now,
+        address: &str,
+        request: AdminRequest,
+        out: &mut Vec<Effect<()>>,
+    ) -> oneshot::Receiver<AdminResponse> {
+        self.last_id += 1;
+        let id = self.last_id;
+        let conn = *self.conns.entry(address.to_owned()).or_insert_with(|| {
+            out.push(Effect::Dial {
+                conn: Conn::Dialed(id),
+                address: address.to_owned(),
+                role: Role::Monitor,
+            });
+            Conn::Dialed(id)
+        });
+        out.push(Effect::Send { conn, message: Control::AdminRequest { id, request }.into() });
+        let (answer, answered) = oneshot::channel();
+        self.questions.insert(id, Question { conn, deadline: now.instant + ANSWER_PATIENCE, answer });
+        answered
+    }
+
+    fn forget(&mut self, conn: Conn) {
+        self.conns.retain(|_, other| *other != conn);
+        self.questions.retain(|_, question| question.conn != conn);
+    }
+}
+
+impl Machine for Asker {
+    type Done = ();
+
+    fn handle(&mut self, _: Now, event: Event<()>, _: &mut Vec<Effect<()>>) {
+        match event {
+            Event::Message { message: Message::Control(control), .. } => {
+                if let Control::AdminResponse { id, response } = *control
+                    && let Some(question) = self.questions.remove(&id)
+                {
+                    let _ = question.answer.send(response);
+                }
+            }
+            Event::Closed { conn } => self.forget(conn),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
+        while let Some(&Question { conn, deadline, .. }) = self.questions.values().next() {
+            if deadline > now.instant {
+                return deadline;
+            }
+            self.forget(conn);
+            out.push(Effect::Close { conn });
+        }
+        Instant::NEVER
+    }
+}

@@ -1,0 +1,95 @@
+//! One monitor's or server's process. A file records it, so that a later command can find it.
+
+use std::{
+    ffi::OsString,
+    fs,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::Launch;
+
+const LOG_LINES_SHOWN: usize = 5;
+
+pub struct Node<'a> {
+    pub dir: &'a Path,
+    pub name: &'a str,
+}
+
+impl Node<'_> {
+    pub fn log(&self) -> PathBuf {
+        self.dir.join("logs").join(self.name).with_extension("log")
+    }
+
+    fn record(&self) -> PathBuf {
+        self.dir.join("run").join(self.name).with_extension("pid")
+    }
+
+    pub fn start(&self, launch: &Launch, arguments: &[&str]) -> Result<()> {
+        let mut words: Vec<OsString> = launch.place(self.name).prefix.into_iter().map(Into::into).collect();
+        words.extend([launch.binary.clone().into(), "--cluster".into(), self.dir.into()]);
+        words.extend(arguments.iter().chain(launch.tied.then_some(&"--exit-with-stdin")).map(Into::into));
+        let log = fs::File::options().create(true).append(true).open(self.log())?;
+        let mut child = Command::new(&words[0])
+            .args(&words[1..])
+            .envs(launch.environment.iter().cloned())
+            .current_dir(self.dir)
+            .stdin(if launch.tied { Stdio::piped() } else { Stdio::null() })
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", words[0].display()))?;
+        let pid = child.id();
+        let recorded = fs::write(self.record(), format!("{pid}\n{}\n", birthmark(pid).unwrap_or_default()));
+        let lifeline = child.stdin.take();
+        std::thread::spawn(move || (child.wait(), lifeline));
+        Ok(recorded?)
+    }
+
+    /// None unless the process that was started still lives.
+    pub fn pid(&self) -> Option<u32> {
+        let record = fs::read_to_string(self.record()).ok()?;
+        let (pid, mark) = record.trim_end().split_once('\n')?;
+        let pid = pid.parse().ok()?;
+        (birthmark(pid)? == mark).then_some(pid)
+    }
+
+    /// Does nothing if the node is down.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    pub async fn exited(&self) {
+        while self.pid().is_some() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    pub fn last_words(&self) -> String {
+        let log = fs::read(self.log()).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+    }
+}
+
+/// Tells a living process from any other that has had its id: the boot, and the tick of its start.
+fn birthmark(pid: u32) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // proc(5) numbers the fields from 1, and the name in parentheses is the second.
+    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+    if state == "X" || state == "Z" && threads == "1" {
+        return None;
+    }
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    Some(format!("{} {started}", boot.trim()))
+}

@@ -1,0 +1,89 @@
+//! The command line: one module for each command, each with its `Args` and its `run`.
+
+mod down;
+mod mon;
+mod rank;
+mod status;
+mod up;
+
+use std::{
+    fmt,
+    io::{self, IsTerminal, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+/// A shared file system whose metadata service survives the death of its servers
+#[derive(Parser)]
+#[command(name = "rankfs", version)]
+pub struct Cli {
+    /// The folder that holds rankfs.toml and the credentials [default: .rankfs]
+    #[arg(long, global = true, env = "RANKFS_CLUSTER", value_name = "DIR")]
+    cluster: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a cluster on this machine, or whatever is missing of it
+    Up(up::Args),
+    /// Unmount and stop all that `up` started; the data stays
+    Down,
+    /// Show the ranks, standbys and monitors
+    Status(status::Args),
+    /// Add, drain, hand over or fail a rank
+    #[command(subcommand)]
+    Rank(rank::Args),
+    /// Run one monitor in the foreground
+    Mon(mon::Args),
+}
+
+impl Cli {
+    pub fn run(self) -> Result<()> {
+        start_logging(if matches!(self.command, Command::Mon(_)) { "info" } else { "warn" });
+        let dir = self.cluster.as_deref().unwrap_or(Path::new(".rankfs"));
+        match self.command {
+            Command::Up(args) => block_on(up::run(dir, args)),
+            Command::Down => block_on(down::run(dir)),
+            Command::Status(args) => block_on(status::run(dir, args)),
+            Command::Rank(args) => block_on(rank::run(dir, args)),
+            Command::Mon(args) => mon::run(dir, args),
+        }
+    }
+}
+
+/// Runs a command that needs only one thread.
+pub(crate) fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+/// `RANKFS_LOG` overrides the level, in the syntax of `RUST_LOG`.
+fn start_logging(level: &str) {
+    let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| level.into());
+    let colors = io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(colors).with_writer(io::stderr).init();
+}
+
+/// Whoever was reading standard output has gone.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct OutputClosed;
+
+/// Prints a line. Unlike `println!`, it does not panic on a closed pipe.
+pub(crate) fn say(line: impl fmt::Display) -> Result<()> {
+    say_bytes(line.to_string().as_bytes())
+}
+
+pub(crate) fn say_bytes(line: &[u8]) -> Result<()> {
+    match io::stdout().write_all(&[line, b"\n"].concat()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
+        written => Ok(written?),
+    }
+}

@@ -1,0 +1,45 @@
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rankfs_monitor::{Monitor, MonitorConfig};
+use rankfs_net::{ClusterConfig, Credential, Driver};
+
+use crate::daemon::{self, DaemonArgs, StopRequests};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which monitor this is: `a` for the first in rankfs.toml, `b` for the second, and so on
+    #[arg(long)]
+    name: char,
+    /// Listen here instead of on the monitor's address in rankfs.toml
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    #[command(flatten)]
+    daemon: DaemonArgs,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    let ClusterConfig { monitors, initial_ranks, store, tuning, .. } = ClusterConfig::load(dir)?;
+    let index = ('a'..).take(monitors.len()).position(|name| name == args.name).with_context(|| {
+        format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
+    })?;
+    let credential = Credential::load(dir, "monitor")?;
+    let runtime = args.daemon.begin(&tuning)?;
+    let metadata = store.open_metadata()?;
+    let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
+    tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);
+
+    let config = MonitorConfig {
+        index,
+        monitors,
+        initial_ranks,
+        pid: std::process::id(),
+        incarnation: rand::random(),
+    };
+    runtime.block_on(async {
+        let mut stop = StopRequests::new()?;
+        let _driver = Driver::start(Monitor::new(config, metadata), credential, Some(listener));
+        stop.next().await;
+        daemon::exit()
+    })
+}

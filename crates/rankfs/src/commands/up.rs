@@ -1,0 +1,77 @@
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use rankfs_net::ClusterConfig;
+use rankfs_proto::control::{Action, Service};
+use rankfs_store::StoreConfig;
+
+use super::say;
+use crate::{
+    cluster::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice},
+    report::Report,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many ranks share the namespace [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    ranks: Option<u16>,
+    /// How many servers wait to take a rank over [default: 2]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(0..=256))]
+    standbys: Option<u16>,
+    #[command(flatten)]
+    store: StoreArgs,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let store = args.store.choice()?;
+    let _only_one = LocalCluster::lock(dir)?;
+    let cluster = if ClusterConfig::path(dir).exists() {
+        let cluster = LocalCluster::open(dir, Launch::lasting()?)?;
+        check_store(&cluster, store)?;
+        cluster
+    } else {
+        let usual = Plan::default();
+        let (ranks, standbys) = (args.ranks.unwrap_or(usual.ranks), args.standbys.unwrap_or(usual.standbys));
+        let plan = Plan { ranks, standbys, store: store.unwrap_or_default(), ..usual };
+        LocalCluster::create(dir, plan, Launch::lasting()?).await?
+    };
+    cluster.start_missing().await?;
+    cluster.unless_a_node_exits(grow(&cluster, &args)).await?;
+    say(Report(&cluster.wait_until_serving().await?))
+}
+
+fn check_store(cluster: &LocalCluster, wanted: Option<StoreChoice>) -> Result<()> {
+    let store = cluster.config()?.store;
+    let same = match wanted {
+        None => true,
+        Some(StoreChoice::Folder) => matches!(store, StoreConfig::Local { .. }),
+        Some(StoreChoice::OwnCeph) => matches!(store, StoreConfig::Rados { .. }),
+        Some(StoreChoice::Given(given)) => given == store,
+    };
+    ensure!(
+        same,
+        "the cluster in {} uses another store: choose a new folder with --cluster",
+        cluster.dir().display()
+    );
+    Ok(())
+}
+
+/// Adds the ranks and standbys that are asked for beyond those that exist.
+async fn grow(cluster: &LocalCluster, args: &Args) -> Result<()> {
+    let status = cluster.wait_for(|status| (!status.ranks.is_empty()).then(|| status.clone())).await?;
+    let serving = status.ranks.iter().filter(|rank| rank.service == Service::Serving).count();
+    let ranks = args.ranks.map_or(serving, usize::from);
+    if ranks < serving {
+        bail!("the cluster already has {serving} ranks: remove some with `rankfs rank drain`");
+    }
+    let standbys = args.standbys.map_or(cluster.servers().len().saturating_sub(serving), usize::from);
+    while cluster.servers().len() < ranks + standbys {
+        cluster.add_server()?;
+    }
+    if ranks > serving {
+        cluster.admin().act(Action::Grow { serving: ranks as u16 }).await?;
+        cluster.wait_for(|now| (now.ranks.len() > status.ranks.len()).then_some(())).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,7 @@
+//! The `rankfs` command, as a library so that tests and benchmarks share its parts.
+
+pub mod admin;
+pub mod cluster;
+pub mod commands;
+mod daemon;
+pub mod report;

@@ -1,0 +1,118 @@
+//! The cluster's status, for a person.
+
+use std::fmt::{self, Display};
+
+use comfy_table::{Table, presets::NOTHING};
+use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
+
+const TAKEOVERS_SHOWN: usize = 3;
+
+pub struct Report<'a>(pub &'a ClusterStatus);
+
+impl Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = self.0;
+        let mut sections = vec![ranks(status), standbys(status), monitors(status), takeovers(status)];
+        sections.push(status.ranks.iter().flat_map(waits).collect::<Vec<_>>().join("\n"));
+        sections.retain(|section| !section.is_empty());
+        f.write_str(&sections.join("\n\n"))
+    }
+}
+
+fn ranks(status: &ClusterStatus) -> String {
+    let living = status.ranks.iter().filter(|rank| !matches!(rank.service, Service::Retired { .. }));
+    let rows = living.map(|rank| {
+        let counters = rank.status.as_ref().map(|status| status.counters);
+        [
+            rank.rank.to_string(),
+            state(rank),
+            rank.epoch.to_string(),
+            or_dash(rank.server.as_ref()),
+            or_dash(rank.pid),
+            or_dash(rank.address.as_ref()),
+            or_dash(counters.map(|counters| counters.sessions)),
+            or_dash(counters.map(|counters| counters.inodes)),
+            rank.status.as_ref().map_or(String::new(), |status| phases(&status.phase_micros)),
+        ]
+    });
+    table(["RANK", "PHASE", "EPOCH", "SERVER", "PID", "ADDRESS", "CLIENTS", "INODES", "TAKEOVER (ms)"], rows)
+}
+
+fn state(rank: &RankInfo) -> String {
+    let phase = match rank.phase {
+        _ if rank.damage.is_some() => "damaged".to_owned(),
+        Some(phase) => phase_name(phase),
+        None => "down".to_owned(),
+    };
+    match rank.service {
+        Service::Draining { heir } => format!("{phase}, draining to {heir}"),
+        _ if rank.handing_over => format!("{phase}, handing over"),
+        _ => phase,
+    }
+}
+
+fn waits(rank: &RankInfo) -> impl Iterator<Item = String> {
+    let waits =
+        rank.status.iter().flat_map(|status| &status.waiting_for).map(|what| format!("waits for {what}"));
+    let trouble = rank.trouble.iter().map(|trouble| format!("is in trouble: {trouble}"));
+    let damage = rank.damage.iter().map(|damage| format!("is damaged: {damage}"));
+    waits.chain(trouble).chain(damage).map(|line| format!("rank {} {line}", rank.rank))
+}
+
+fn standbys(status: &ClusterStatus) -> String {
+    let rows = status.standbys.iter().map(|standby| {
+        let state = if standby.warm { "warm" } else { &standby.progress };
+        [
+            standby.server.clone(),
+            or_dash(standby.following),
+            standby.pid.to_string(),
+            standby.address.clone(),
+            standby.trouble.as_deref().unwrap_or(state).to_owned(),
+        ]
+    });
+    table(["STANDBY", "FOLLOWS", "PID", "ADDRESS", "STATE"], rows)
+}
+
+fn monitors(status: &ClusterStatus) -> String {
+    let rows = status.monitors.iter().map(|monitor| {
+        let state = match (monitor.pid, monitor.leader) {
+            (None, _) => "down",
+            (_, true) => "leader",
+            (_, false) => "up",
+        };
+        let trouble = monitor.trouble.as_ref().map_or(String::new(), |trouble| format!(", but {trouble}"));
+        [monitor.name.clone(), or_dash(monitor.pid), monitor.address.clone(), format!("{state}{trouble}")]
+    });
+    table(["MONITOR", "PID", "ADDRESS", "STATE"], rows)
+}
+
+fn takeovers(status: &ClusterStatus) -> String {
+    let describe = |Takeover { rank, epoch, cause, from, to, .. }: &Takeover| {
+        Some(format!("rank {rank} moved from {} to {to} at epoch {epoch}: {cause}", from.as_ref()?))
+    };
+    let lines: Vec<_> = status.takeovers.iter().filter_map(describe).collect();
+    lines[lines.len().saturating_sub(TAKEOVERS_SHOWN)..].join("\n")
+}
+
+fn phases(micros: &[(Phase, u64)]) -> String {
+    let recovery = micros.iter().filter(|(phase, _)| *phase != Phase::Active);
+    let times =
+        recovery.map(|&(phase, micros)| format!("{} {:.0}", phase_name(phase), micros as f64 / 1000.0));
+    times.collect::<Vec<_>>().join(", ")
+}
+
+fn phase_name(phase: Phase) -> String {
+    format!("{phase:?}").to_lowercase()
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+/// Aligned columns, or nothing if there are no rows.
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    if table.is_empty() { String::new() } else { table.trim_fmt() }
+}
