@@ -1,1 +1,37 @@
-//! A rank's durable state: journal, tables and manifest.
+//! A rank's durable state: a fenced journal, and log-structured tables of rows.
+//!
+//! A [`Follower`] tails a rank and can take it over, which turns it into a [`Database`]. Neither does
+//! I/O or reads a clock: both hand out jobs, and are given the results.
+//!
+//! ```text
+//!  commit ─┬─ journal/   frames appended under the epoch guard ─────────── tailed by follower/
+//!          └─ memory/    memtable → sorted runs ──checkpoint──┐
+//!                        table/   layers in the store, cached ┴─ named by the manifest
+//! ```
+
+mod database;
+mod failure;
+mod follower;
+mod format;
+mod journal;
+mod ledger;
+mod manifest;
+mod memory;
+mod objects;
+mod rows;
+mod table;
+mod tuning;
+mod work;
+
+pub use database::{Database, Sizes};
+pub use failure::Halt;
+pub use follower::Follower;
+pub use ledger::Ledger;
+pub use table::Cold;
+pub use tuning::Tuning;
+pub use work::Done;
+
+/// Numbers records from 1. It rises for ever, across epochs.
+pub type Seq = u64;
+pub type Key = smallvec::SmallVec<[u8; 40]>;
+pub type Value = smallvec::SmallVec<[u8; 40]>;

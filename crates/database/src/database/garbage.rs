@@ -1,0 +1,94 @@
+//! Deletes what the manifest has dropped, and now and then what a crash or a failed job has leaked.
+//!
+//! This is safe for a deposed holder too. An object from its epoch or an earlier one that it does not need
+//! can never be needed again, and it leaves those of later epochs alone.
+
+use futures::future::try_join_all;
+use rankfs_proto::{Instant, machine::Job, mark};
+
+use super::{Database, Finished};
+use crate::{
+    Ledger,
+    failure::{Failure, Fallible},
+    objects::{Id, Object},
+    work::Jobs,
+};
+
+const DELETIONS_AT_ONCE: usize = 8;
+/// A zombie or a late write can leak at any time, so the listing is repeated, this much more rarely.
+const ROUTINE_LISTING: u32 = 20;
+
+pub struct Garbage {
+    doomed: Vec<Object>,
+    deleting: bool,
+    list_at: Instant,
+}
+
+impl Garbage {
+    pub fn new(list_at: Instant) -> Garbage {
+        Garbage { doomed: Vec::new(), deleting: false, list_at }
+    }
+
+    pub fn doom(&mut self, objects: impl Iterator<Item = Object>) {
+        self.doomed.extend(objects);
+    }
+
+    pub fn suspect_leak(&mut self, list_at: Instant) {
+        self.list_at = self.list_at.min(list_at);
+    }
+
+    /// What could not be deleted is found again by a listing.
+    pub fn deleted(&mut self, result: Fallible<()>) -> Fallible<()> {
+        self.deleting = false;
+        result
+    }
+}
+
+impl<L: Ledger> Database<L> {
+    pub(super) fn collect_garbage(&mut self, now: Instant, jobs: &mut Jobs<L>) {
+        let garbage = &mut self.garbage;
+        if !garbage.deleting && !garbage.doomed.is_empty() {
+            garbage.deleting = true;
+            let batch = garbage.doomed.split_off(garbage.doomed.len().saturating_sub(DELETIONS_AT_ONCE));
+            let objects = self.objects.clone();
+            let delete = async move {
+                try_join_all(batch.iter().map(|object| objects.delete(*object))).await.map(drop)
+            };
+            jobs.run(Job::light(delete), Finished::Deletion);
+        }
+        if now >= garbage.list_at {
+            garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
+            let objects = self.objects.clone();
+            let list = async move {
+                let names = objects.store.list(&objects.prefix()).await.map_err(Failure::Store)?;
+                Ok(names.iter().filter_map(|name| objects.parse(name)).collect())
+            };
+            jobs.run(Job::light(list), Finished::Listing);
+        }
+    }
+
+    pub(super) fn listed(&mut self, result: Fallible<Vec<Object>>) -> Fallible<()> {
+        for object in result? {
+            if !self.needs(object) && !self.garbage.doomed.contains(&object) {
+                mark!("database: a leaked object was found");
+                self.garbage.doomed.push(object);
+            }
+        }
+        Ok(())
+    }
+
+    fn needs(&self, object: Object) -> bool {
+        let is_unfinished = |id: Id| {
+            id > self.last_id
+                || self.checkpoints.writing == Some(id)
+                || self.compactions.iter().any(|compaction| compaction.output == id)
+        };
+        let in_use = match object {
+            Object::Manifest | Object::Formatted => true,
+            Object::Segment(id) => self.journal.needs(id),
+            Object::Table(id, _) => is_unfinished(id) || self.rows.tables.position(id).is_some(),
+            Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,
+        };
+        in_use || self.publisher.may_still_name(object)
+    }
+}

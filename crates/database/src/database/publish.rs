@@ -1,0 +1,80 @@
+//! Writes the manifest after the layers have changed. What it drops becomes garbage only once it is stored.
+
+use bytes::Bytes;
+use rankfs_proto::{Instant, machine::Job};
+use rankfs_store::Guard;
+
+use super::{Database, Finished};
+use crate::{Ledger, failure::Fallible, manifest::Manifest, objects::Object, work::Jobs};
+
+pub struct Publisher {
+    pub guard: Guard,
+    changed: bool,
+    /// No longer in use, though the stored manifest may name them.
+    dropped: Vec<Object>,
+    /// The list of hot blocks is refreshed now and then, even if nothing is written.
+    pub cache_changed: bool,
+    refresh_at: Instant,
+    swap: Option<Swap>,
+}
+
+/// Repeated unchanged until it succeeds, since an earlier try may yet land.
+struct Swap {
+    bytes: Bytes,
+    volume: u64,
+    dropped: Vec<Object>,
+    running: bool,
+}
+
+impl Publisher {
+    pub fn new(guard: Guard, refresh_at: Instant) -> Publisher {
+        Publisher { guard, changed: false, dropped: Vec::new(), cache_changed: false, refresh_at, swap: None }
+    }
+
+    pub fn change(&mut self, dropped: impl Iterator<Item = Object>) {
+        self.changed = true;
+        self.dropped.extend(dropped);
+    }
+
+    pub fn may_still_name(&self, object: Object) -> bool {
+        self.dropped.contains(&object)
+            || self.swap.as_ref().is_some_and(|swap| swap.dropped.contains(&object))
+    }
+}
+
+impl<L: Ledger> Database<L> {
+    pub(super) fn publish(&mut self, now: Instant, jobs: &mut Jobs<L>) {
+        let publisher = &mut self.publisher;
+        if publisher.swap.is_none()
+            && (publisher.changed || (publisher.cache_changed && now >= publisher.refresh_at))
+        {
+            let (checkpoint, tables) = (self.checkpoints.latest, &self.rows.tables);
+            let bytes = Manifest { checkpoint, layers: tables.stored(), hot: tables.hot_blocks() }
+                .encode(&self.objects);
+            let dropped = std::mem::take(&mut publisher.dropped);
+            publisher.swap =
+                Some(Swap { bytes, volume: checkpoint.position.volume, dropped, running: false });
+            (publisher.changed, publisher.cache_changed) = (false, false);
+            publisher.refresh_at = now + self.tuning.tidy_after;
+        }
+        if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {
+            swap.running = true;
+            let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
+            jobs.run(
+                Job::light(async move { objects.swap(Object::Manifest, guard, bytes).await }),
+                Finished::Manifest,
+            );
+        }
+    }
+
+    pub(super) fn published(&mut self, result: Fallible<()>) -> Fallible<()> {
+        let swap = self.publisher.swap.as_mut().expect("a swap was running");
+        swap.running = false;
+        result?;
+        self.checkpoints.note_published(swap.volume);
+        self.garbage.doom(swap.dropped.drain(..));
+        self.publisher.guard.position += 1;
+        self.publisher.swap = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,269 @@
+//! A standby's view of a rank: it tails the journal, verifies it, and can take over.
+//!
+//! Taking over is tailing with a seal before each read. It is complete when the manifest was read after
+//! its seal, and a segment that was read after its seal names no next.
+
+mod replay;
+
+use rankfs_proto::{Epoch, Instant, RankId, machine::Job, mark};
+use rankfs_store::{Guard, SharedStore};
+use replay::Replay;
+
+use crate::{
+    Database, Done, Halt, Ledger, Tuning,
+    database::Inheritance,
+    failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
+    journal::{Ticket, stretch::Stretch},
+    manifest::Manifest,
+    memory::Packed,
+    objects::{Id, Objects},
+    rows::Rows,
+    table::Fetched,
+    work::{Jobs, Outcome, Owner},
+};
+
+pub struct Follower<L: Ledger> {
+    objects: Objects,
+    tuning: Tuning,
+    owner: Owner,
+    /// While taking over: the epoch, and a name for the first segment in case the rank is new.
+    claim: Option<Id>,
+    manifest: Option<KnownManifest>,
+    reading_manifest: Option<Access>,
+    replay: Option<Replay<L>>,
+    rows: Rows,
+    /// What was last found missing. If a fresh manifest leads to it again, it was not trimmed but lost.
+    missing: Option<String>,
+    backoff: Backoff,
+    rest_until: Instant,
+    halt: Option<Halt>,
+}
+
+struct KnownManifest {
+    contents: Manifest,
+    guard: Guard,
+    access: Access,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Tailed,
+    Sealed,
+}
+
+pub enum Finished<L: Ledger> {
+    Manifest(Access, Fallible<Option<(Manifest, Guard)>>),
+    Ledger(Fallible<L>),
+    Stretch(Ticket, Fallible<Stretch<L::Note>>),
+    Packed(Packed),
+    Fetched(Fetched),
+}
+
+impl<L: Ledger> From<Finished<L>> for Outcome<L> {
+    fn from(finished: Finished<L>) -> Outcome<L> {
+        Outcome::Follower(finished)
+    }
+}
+
+impl<L: Ledger> Follower<L> {
+    pub fn new(store: SharedStore, rank: RankId, tuning: Tuning) -> Self {
+        Follower {
+            objects: Objects { store, rank },
+            rows: Rows::new(&tuning),
+            tuning,
+            owner: Owner::default(),
+            claim: None,
+            manifest: None,
+            reading_manifest: None,
+            replay: None,
+            missing: None,
+            backoff: Backoff::default(),
+            rest_until: Instant(0),
+            halt: None,
+        }
+    }
+
+    /// Seals the rank and replays the rest, or formats it if it has never existed. No other follower may
+    /// ever be given the same epoch. Calling it again with a higher one starts afresh.
+    pub fn take_over(&mut self, epoch: Epoch) {
+        match self.claim {
+            Some(claim) if claim.epoch >= epoch => return,
+            Some(_) => self.start_afresh(),
+            None => self.replay.iter_mut().for_each(|replay| replay.chain.hurry()),
+        }
+        self.claim = Some(Id { epoch, number: 0 });
+        self.rest_until = Instant(0);
+    }
+
+    pub fn poll(&mut self, now: Instant, out: &mut Vec<Job<Done<L>>>) -> Instant {
+        let jobs = &mut Jobs { owner: self.owner.clone(), out };
+        jobs.empty(&mut self.rows.trash);
+        if self.halt.is_some() {
+            return Instant::NEVER;
+        }
+        if let Some(until) = self.backoff.pending(now).or(Some(self.rest_until).filter(|until| *until > now))
+        {
+            return until;
+        }
+        self.read_manifest(jobs);
+        let Some(replay) = &mut self.replay else { return Instant::NEVER };
+        replay.poll(now, self.claim.map(|claim| claim.epoch), &self.objects, &self.tuning, jobs);
+        // A takeover would throw these jobs away, and needs the store and the cores for itself.
+        if self.claim.is_none() {
+            jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
+            self.rows.tables.maintain(now, None);
+            while let Some(job) = self.rows.fetcher.next_job(&self.rows.tables, &self.objects, None) {
+                jobs.run(job, Finished::Fetched);
+            }
+        }
+        replay.chain.wake(now)
+    }
+
+    pub fn finish(&mut self, now: Instant, done: Done<L>) {
+        let Some(Outcome::Follower(finished)) = self.owner.accept(done) else { return };
+        if self.halt.is_none()
+            && let Err(failure) = self.absorb(now, finished)
+        {
+            self.fail(now, failure);
+        }
+    }
+
+    pub fn halted(&self) -> Option<&Halt> {
+        self.halt.as_ref()
+    }
+
+    pub fn progress(&self) -> String {
+        let doing = match (&self.replay, &self.manifest) {
+            (Some(replay), Some(manifest)) => {
+                let at = replay.chain.at;
+                let read = at.volume.saturating_sub(manifest.contents.checkpoint.position.volume);
+                format!("at record {}, {} MiB past the checkpoint", at.seq, read >> 20)
+            }
+            _ => "reading the manifest".to_owned(),
+        };
+        self.backoff.error().map_or_else(|| doing.clone(), |error| format!("{doing}; {error}"))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let sealed = self.manifest.as_ref().is_some_and(|manifest| manifest.access == Access::Sealed);
+        self.halt.is_none() && sealed && self.replay.as_ref().is_some_and(Replay::is_complete)
+    }
+
+    /// Panics unless [`is_ready`](Self::is_ready).
+    pub fn into_database(mut self) -> Database<L> {
+        assert!(self.is_ready(), "the takeover is not complete");
+        let KnownManifest { contents, guard, .. } = self.manifest.expect("it is ready");
+        let (chain, ledger) = self.replay.and_then(Replay::into_parts).expect("it is ready");
+        self.rows.forget_jobs();
+        let (objects, tuning, rows) = (self.objects, self.tuning, self.rows);
+        Database::new(Inheritance {
+            objects,
+            tuning,
+            rows,
+            ledger,
+            chain,
+            checkpoint: contents.checkpoint,
+            guard,
+        })
+    }
+
+    fn read_manifest(&mut self, jobs: &mut Jobs<L>) {
+        let objects = self.objects.clone();
+        let known = self.manifest.as_ref();
+        if let Some(claim) = &mut self.claim {
+            if ![self.reading_manifest, known.map(|known| known.access)].contains(&Some(Access::Sealed)) {
+                self.reading_manifest = Some(Access::Sealed);
+                let first_segment = std::mem::replace(claim, claim.next());
+                let job = Job::light(async move { Manifest::claim(&objects, first_segment).await.map(Some) });
+                jobs.run(job, |result| Finished::Manifest(Access::Sealed, result));
+            }
+            return;
+        }
+        let announced =
+            self.replay.as_ref().and_then(|replay| replay.chain.label).map_or(0, |label| label.manifest);
+        if self.reading_manifest.is_none() && known.is_none_or(|known| known.guard.position < announced) {
+            self.reading_manifest = Some(Access::Tailed);
+            let job = Job::light(async move { Manifest::read(&objects).await });
+            jobs.run(job, |result| Finished::Manifest(Access::Tailed, result));
+        }
+    }
+
+    fn absorb(&mut self, now: Instant, finished: Finished<L>) -> Fallible<()> {
+        match (finished, &mut self.replay) {
+            (Finished::Manifest(Access::Tailed, _), _) if self.claim.is_some() => {}
+            (Finished::Manifest(access, result), _) => {
+                self.reading_manifest = None;
+                match result? {
+                    Some((contents, guard)) => self.adopt(KnownManifest { contents, guard, access }),
+                    None => self.rest_until = now + self.tuning.tail_every,
+                }
+            }
+            (Finished::Ledger(result), Some(replay)) => replay.ledger_returned(result)?,
+            (Finished::Stretch(ticket, result), Some(replay)) => {
+                replay.chain.deliver(now, ticket, result);
+                self.apply_stretches()?;
+            }
+            (Finished::Packed(packed), _) => self.rows.recent.packed(packed, &mut self.rows.trash),
+            (Finished::Fetched(fetched), _) => {
+                match self.rows.fetcher.fetched(fetched, &mut self.rows.tables) {
+                    // Only the holder can tell a lost table from one that it has just compacted away.
+                    Err(Failure::Missing(_)) => {}
+                    other => other?,
+                }
+            }
+            (Finished::Ledger(_) | Finished::Stretch(..), None) => {}
+        }
+        Ok(())
+    }
+
+    fn apply_stretches(&mut self) -> Fallible<()> {
+        while let Some(replay) = &mut self.replay
+            && let Some(stretch) = replay.chain.pop(&self.objects, &self.tuning, self.claim.is_some())
+        {
+            let stretch = stretch?;
+            self.backoff.succeed();
+            if stretch.cuts_earlier {
+                self.start_afresh();
+            } else {
+                replay.apply(stretch, &mut self.rows.recent);
+            }
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, manifest: KnownManifest) {
+        let checkpoint = manifest.contents.checkpoint;
+        if self.replay.as_ref().is_some_and(|replay| replay.chain.at.volume < checkpoint.position.volume) {
+            mark!("database: a follower skipped ahead to a checkpoint");
+            self.start_afresh();
+        }
+        let replay = self.replay.get_or_insert_with(|| Replay::new(checkpoint));
+        replay.chain.segments.retain(|segment| *segment >= checkpoint.position.segment);
+        self.rows.adopt(&manifest.contents);
+        self.manifest = Some(manifest);
+    }
+
+    /// Forgets all but the cache.
+    fn start_afresh(&mut self) {
+        self.owner = Owner::default();
+        (self.manifest, self.reading_manifest) = (None, None);
+        self.rows.trash.put((self.replay.take(), std::mem::take(&mut self.rows.recent)));
+        self.rows.forget_jobs();
+    }
+
+    fn fail(&mut self, now: Instant, failure: Failure) {
+        match failure {
+            Failure::Store(error) => self.backoff.fail(now + SHORT_PAUSE, error),
+            Failure::Missing(name) if self.missing.as_ref() != Some(&name) => {
+                mark!("database: the journal was trimmed past a follower");
+                self.missing = Some(name);
+                self.start_afresh();
+            }
+            Failure::Fenced => {
+                mark!("database: a successor lost to a later one");
+                self.halt = Some(Halt::Fenced);
+            }
+            damage => self.halt = Some(Halt::Damaged(damage.to_string())),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! One row, encoded alike in journal records and in blocks.
+
+use crate::{Key, failure::Flaw};
+
+/// A row with no value is a tombstone, which hides older rows with its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row<'a> {
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+}
+
+impl<'a> Row<'a> {
+    pub fn put(self, out: &mut Vec<u8>) {
+        put_length(out, self.key.len());
+        put_length(out, self.value.map_or(0, |value| value.len() + 1));
+        out.extend_from_slice(self.key);
+        out.extend_from_slice(self.value.unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn take(input: &mut &'a [u8]) -> Result<Row<'a>, Flaw> {
+        let (key_length, value_length) = (take_length(input)?, take_length(input)?);
+        let key = take_bytes(input, key_length)?;
+        let value = value_length.checked_sub(1).map(|length| take_bytes(input, length)).transpose()?;
+        Ok(Row { key, value })
+    }
+}
+
+/// The smallest key after `key`.
+pub fn successor(key: &[u8]) -> Key {
+    let mut next = Key::from_slice(key);
+    next.push(0);
+    next
+}
+
+/// The first `N` bytes, padded with zeros. Where two of these differ, they order as the keys do.
+#[inline]
+pub fn head<const N: usize>(key: &[u8]) -> [u8; N] {
+    key.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|i| key.get(i).copied().unwrap_or(0)))
+}
+
+pub fn put_length(out: &mut Vec<u8>, mut length: usize) {
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+}
+
+#[inline]
+pub fn take_length(input: &mut &[u8]) -> Result<usize, Flaw> {
+    let mut length = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let (&byte, rest) = input.split_first().ok_or(Flaw::Malformed)?;
+        *input = rest;
+        length |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(length);
+        }
+    }
+    Err(Flaw::Malformed)
+}
+
+#[inline]
+pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], Flaw> {
+    let (bytes, rest) = input.split_at_checked(length).ok_or(Flaw::Malformed)?;
+    *input = rest;
+    Ok(bytes)
+}

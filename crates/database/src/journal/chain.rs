@@ -1,0 +1,141 @@
+//! Follows the chain of segments. When it is behind, it guesses the next names and reads them in parallel;
+//! a guess is used only once the segment before it has named it.
+
+use std::collections::VecDeque;
+
+use rankfs_proto::{Epoch, Instant, machine::Job, mark};
+use serde::de::DeserializeOwned;
+
+use super::{
+    Position,
+    frame::Label,
+    stretch::{self, Request, Stretch},
+};
+use crate::{
+    Tuning,
+    failure::{Failure, Fallible, Flaw},
+    objects::{Id, Object, Objects},
+};
+
+const MAX_PARALLEL_READS: usize = 12;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ticket(u64);
+
+pub struct Chain<N> {
+    pub at: Position,
+    /// Every segment that has not been seen trimmed, in order.
+    pub segments: Vec<Id>,
+    /// Of the last frame read.
+    pub label: Option<Label>,
+    reads: VecDeque<Read<N>>,
+    /// Doubles with each segment that turns out to be complete.
+    width: usize,
+    tickets: u64,
+    /// When to look again, having found the end.
+    rest_until: Instant,
+    pub end: Option<End>,
+}
+
+/// The sealed end of the journal.
+#[derive(Clone, Copy)]
+pub struct End {
+    /// Beyond the last sound frame if the tail is torn.
+    pub offset: u64,
+    pub sealed_at: Instant,
+}
+
+struct Read<N> {
+    ticket: Ticket,
+    request: Request,
+    guessed: bool,
+    result: Option<(Instant, Fallible<Stretch<N>>)>,
+}
+
+pub type ReadJob<N> = (Ticket, Job<Fallible<Stretch<N>>>);
+
+impl<N: DeserializeOwned + Send + 'static> Chain<N> {
+    pub fn new(at: Position) -> Chain<N> {
+        let (segments, reads, rest_until) = (vec![at.segment], VecDeque::new(), Instant(0));
+        Chain { at, segments, label: None, reads, width: 1, tickets: 0, rest_until, end: None }
+    }
+
+    /// When there will be something to read, unless a job comes back first.
+    pub fn wake(&self, now: Instant) -> Instant {
+        if self.rest_until > now { self.rest_until } else { Instant::NEVER }
+    }
+
+    /// Stops resting, and stops waiting for reads that cannot find the sealed end.
+    pub fn hurry(&mut self) {
+        self.rest_until = Instant(0);
+        self.reads.clear();
+    }
+
+    pub fn next_read(
+        &mut self,
+        now: Instant,
+        seal: Option<Epoch>,
+        objects: &Objects,
+        tuning: &Tuning,
+    ) -> Option<ReadJob<N>> {
+        if self.reads.front().is_some_and(|read| read.request.segment != self.at.segment) {
+            self.reads.clear();
+        }
+        if self.end.is_some() || now < self.rest_until || self.reads.len() >= self.width {
+            return None;
+        }
+        let guess = self.reads.back().map(|read| read.request.segment.next());
+        let (segment, offset) = guess.map_or((self.at.segment, self.at.offset), |segment| (segment, 0));
+        let writer = self.label.map_or(0, |label| label.epoch).max(segment.epoch);
+        let request = Request { segment, offset, writer, seal, block_bytes: tuning.block_bytes };
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        self.reads.push_back(Read { ticket, request, guessed: guess.is_some(), result: None });
+        Some((ticket, Job::heavy(stretch::read(objects.clone(), request))))
+    }
+
+    pub fn deliver(&mut self, now: Instant, ticket: Ticket, result: Fallible<Stretch<N>>) {
+        if let Some(read) = self.reads.iter_mut().find(|read| read.ticket == ticket) {
+            read.result = Some((now, result));
+        }
+    }
+
+    /// The next stretch in the journal's order, if it has come. `at` is then just after it.
+    pub fn pop(&mut self, objects: &Objects, tuning: &Tuning, claimed: bool) -> Option<Fallible<Stretch<N>>> {
+        let front = self.reads.front_mut().filter(|read| read.request.segment == self.at.segment)?;
+        let ((arrived, result), request, guessed) = (front.result.take()?, front.request, front.guessed);
+        self.reads.pop_front();
+        let result = result.and_then(|stretch| self.step_over(stretch, objects));
+        let complete = self.at.segment != request.segment;
+        if !complete {
+            self.reads.clear();
+        }
+        self.width = if complete { (self.width * 2).min(MAX_PARALLEL_READS) } else { 1 };
+        match &result {
+            Err(Failure::Missing(_)) if guessed => {
+                mark!("database: a segment was guessed before it existed");
+                return None;
+            }
+            Ok(stretch) if !complete && request.seal.is_some() => {
+                self.end = Some(End { offset: stretch.position, sealed_at: arrived });
+            }
+            Ok(_) if !complete && !claimed => self.rest_until = arrived + tuning.tail_every,
+            _ => {}
+        }
+        Some(result)
+    }
+
+    fn step_over(&mut self, stretch: Stretch<N>, objects: &Objects) -> Fallible<Stretch<N>> {
+        let Some((first, last)) = stretch.labels.filter(|_| !stretch.cuts_earlier) else {
+            return Ok(stretch);
+        };
+        if first.after != self.at.seq {
+            return Err(Flaw::Malformed.at(&objects.name(Object::Segment(self.at.segment)), self.at.offset));
+        }
+        self.at.seq += stretch.records;
+        self.at.advance(stretch.end, last.next);
+        self.segments.extend(last.next);
+        self.label = Some(last);
+        Ok(stretch)
+    }
+}

@@ -1,0 +1,159 @@
+//! The contents of one append: a label, then records. A frame with no record renews the lease.
+
+use rankfs_proto::Epoch;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Seq,
+    failure::{Fallible, Flaw},
+    format::{
+        self,
+        envelope::{HEADER_BYTES, Place, VERSION},
+        row::Row,
+    },
+    objects::Id,
+};
+
+const END: u8 = 0;
+const ROW: u8 = 1;
+const NOTE: u8 = 2;
+
+/// With its header lost, a longer stretch of rubble is taken for more than one append.
+const LONGEST_BLIND_CUT: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub epoch: Epoch,
+    /// The last record before this frame.
+    pub after: Seq,
+    /// The manifest's position, so that followers need not poll it.
+    pub manifest: u64,
+    /// The bytes from this offset up to this frame were a torn tail, and are void.
+    pub cut: Option<u64>,
+    /// This frame ends its segment.
+    pub next: Option<Id>,
+    /// The holder gave up its lease before it sent this.
+    pub handover: bool,
+}
+
+pub fn put_row(out: &mut Vec<u8>, row: Row) {
+    out.push(ROW);
+    row.put(out);
+}
+
+pub fn put_note(out: &mut Vec<u8>, note: &impl Serialize) {
+    out.push(NOTE);
+    format::put(out, note);
+}
+
+pub fn end_record(out: &mut Vec<u8>) {
+    out.push(END);
+}
+
+pub fn encode(place: Place, label: &Label, records: &[u8]) -> Vec<u8> {
+    let (mut head, mut bytes) = (Vec::new(), Vec::new());
+    format::put(&mut head, label);
+    place.wrap(&[&head, records], &mut bytes);
+    bytes
+}
+
+pub struct Frame<'a> {
+    pub offset: u64,
+    pub end: u64,
+    pub label: Label,
+    records: &'a [u8],
+}
+
+pub enum Item<'a, N> {
+    Row(Row<'a>),
+    Note(N),
+    EndOfRecord,
+}
+
+impl<'a> Frame<'a> {
+    fn open(place: Place, bytes: &'a [u8]) -> Result<Frame<'a>, Flaw> {
+        let mut records = place.open(bytes)?;
+        let end = place.offset + (HEADER_BYTES + records.len()) as u64;
+        let label = format::take(&mut records)?;
+        Ok(Frame { offset: place.offset, end, label, records })
+    }
+
+    #[inline]
+    pub fn visit<N: DeserializeOwned>(&self, mut visit: impl FnMut(Item<'a, N>)) -> Result<(), Flaw> {
+        let (mut rest, mut whole) = (self.records, true);
+        while let Some((&tag, after)) = rest.split_first() {
+            (rest, whole) = (after, tag == END);
+            visit(match tag {
+                END => Item::EndOfRecord,
+                ROW => Item::Row(Row::take(&mut rest)?),
+                NOTE => Item::Note(format::take(&mut rest)?),
+                _ => return Err(Flaw::Malformed),
+            });
+        }
+        if whole { Ok(()) } else { Err(Flaw::Malformed) }
+    }
+}
+
+/// Part of a segment as it was read.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    pub object: &'a str,
+    pub offset: u64,
+    pub bytes: &'a [u8],
+    /// How long the store says that the segment is.
+    pub position: u64,
+}
+
+pub struct Frames<'a> {
+    pub sound: Vec<Frame<'a>>,
+    /// Where the sound frames end. If that is short of the position, the rest is one torn append.
+    pub end: u64,
+    /// A frame cuts off something before this span, which the reader may have applied.
+    pub cuts_earlier: bool,
+}
+
+impl<'a> Span<'a> {
+    pub fn frames(self) -> Fallible<Frames<'a>> {
+        let mut frames = Frames { sound: Vec::new(), end: self.offset, cuts_earlier: false };
+        while frames.end < self.position {
+            let Some(frame) = self.frame_from(frames.end)? else { break };
+            if let Some(cut) = frame.label.cut {
+                frames.cuts_earlier |= cut < self.offset;
+                frames.sound.retain(|earlier| earlier.offset < cut);
+            }
+            frames.end = frame.end;
+            frames.sound.push(frame);
+        }
+        Ok(frames)
+    }
+
+    /// The frame at `offset`, or the one that cut off the rubble there. `None` for a torn tail.
+    fn frame_from(self, offset: u64) -> Fallible<Option<Frame<'a>>> {
+        let flaw = match Frame::open(self.place(offset), self.from(offset)) {
+            Ok(frame) => return Ok(Some(frame)),
+            Err(flaw @ (Flaw::Checksum | Flaw::Truncated)) => flaw,
+            Err(flaw) => return Err(flaw.at(self.object, offset)),
+        };
+        let later = (offset + 1..self.offset + self.bytes.len() as u64)
+            .filter(|start| self.from(*start)[0] == VERSION)
+            .find_map(|start| Frame::open(self.place(start), self.from(start)).ok());
+        match later {
+            Some(frame) if frame.label.cut.is_some_and(|cut| cut <= offset) => Ok(Some(frame)),
+            None if self.is_one_append(offset) => Ok(None),
+            _ => Err(flaw.at(self.object, offset)),
+        }
+    }
+
+    fn is_one_append(self, offset: u64) -> bool {
+        let length = self.place(offset).measure(self.from(offset)).unwrap_or(LONGEST_BLIND_CUT);
+        offset + length as u64 >= self.position
+    }
+
+    fn place(self, offset: u64) -> Place<'a> {
+        Place { object: self.object, offset }
+    }
+
+    fn from(self, offset: u64) -> &'a [u8] {
+        &self.bytes[(offset - self.offset) as usize..]
+    }
+}

@@ -1,0 +1,34 @@
+//! The journal: a chain of segments, each a series of frames, one frame to an append.
+//!
+//! A segment counts only once a frame in the previous one names it, and that frame is the last there. So
+//! the chain has one end, and whoever has sealed that end has fenced every earlier epoch.
+
+mod chain;
+pub mod frame;
+pub mod stretch;
+mod writer;
+
+pub use chain::{Chain, End, Ticket};
+use serde::{Deserialize, Serialize};
+pub use writer::Writer;
+
+use crate::{Seq, objects::Id};
+
+/// A place between two frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub segment: Id,
+    pub offset: u64,
+    /// The last record before it.
+    pub seq: Seq,
+    /// All the journal's bytes before it, trimmed or not.
+    pub volume: u64,
+}
+
+impl Position {
+    /// Moves to `offset` in the same segment, and from there to the start of `next` if there is one.
+    fn advance(&mut self, offset: u64, next: Option<Id>) {
+        self.volume += offset - self.offset;
+        (self.segment, self.offset) = next.map_or((self.segment, offset), |next| (next, 0));
+    }
+}

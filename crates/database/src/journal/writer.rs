@@ -1,0 +1,176 @@
+//! Group commit: one append is in flight, and the next leaves as soon as it is back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+use rankfs_store::Guard;
+
+use super::{
+    End, Position,
+    frame::{self, Label},
+};
+use crate::{
+    Seq,
+    failure::Fallible,
+    format::envelope::Place,
+    objects::{Id, Object, Objects},
+};
+
+/// An idle holder appends this often, so that its lease outlasts a slow append or two.
+const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
+
+pub struct Writer {
+    objects: Objects,
+    epoch: Epoch,
+    segment_bytes: u64,
+    /// Encoded records that no frame holds yet.
+    pub unsent: Vec<u8>,
+    pub submitted: Seq,
+    /// After the last frame made, and after the last one known to be stored.
+    pub framed: Position,
+    pub durable: Position,
+    pub lease_end: Instant,
+    /// Those that the latest checkpoint needs, in order.
+    segments: Vec<Id>,
+    torn_from: Option<u64>,
+    append: Option<Append>,
+    renew_at: Instant,
+    /// The next segment is made ahead of need, so that rolling over costs no round trip.
+    spare: Spare,
+    last_named: Id,
+}
+
+struct Append {
+    segment: Id,
+    guard: Guard,
+    bytes: Bytes,
+    first_sent: Instant,
+    handover: bool,
+    running: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spare {
+    Wanted,
+    Creating,
+    Ready,
+}
+
+impl Writer {
+    pub fn new(
+        objects: Objects,
+        epoch: Epoch,
+        at: Position,
+        end: End,
+        segments: Vec<Id>,
+        limit: usize,
+    ) -> Writer {
+        let mut framed = at;
+        framed.advance(end.offset, None);
+        Writer {
+            objects,
+            epoch,
+            segment_bytes: limit as u64,
+            unsent: Vec::new(),
+            submitted: at.seq,
+            framed,
+            durable: at,
+            lease_end: Instant(0),
+            segments,
+            torn_from: (at.offset < end.offset).then_some(at.offset),
+            append: None,
+            renew_at: Instant(0),
+            spare: Spare::Wanted,
+            last_named: Id { epoch, number: at.segment.number },
+        }
+    }
+
+    /// Puts all unsent records in a frame, if one is due. `framed` is then just after them.
+    pub fn frame(&mut self, now: Instant, manifest: u64, handover: bool) -> bool {
+        if self.append.is_some() || (self.unsent.is_empty() && now < self.renew_at && !handover) {
+            return false;
+        }
+        let Position { segment, offset, seq: after, .. } = self.framed;
+        // An epoch's first frame never rolls over, so that a reader knows whose segment could come next.
+        let has_written = self.lease_end > Instant(0);
+        let full = offset + self.unsent.len() as u64 >= self.segment_bytes;
+        let next = (full && has_written && self.spare == Spare::Ready).then_some(self.last_named);
+        let label = Label { epoch: self.epoch, after, manifest, cut: self.torn_from.take(), next, handover };
+        let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
+        let bytes = Bytes::from(frame::encode(place, &label, &self.unsent));
+        self.unsent.clear();
+        self.framed.seq = self.submitted;
+        self.framed.advance(offset + bytes.len() as u64, next);
+        if let Some(next) = next {
+            mark!("database: the journal rolled over");
+            self.segments.push(next);
+            self.spare = Spare::Wanted;
+        }
+        self.renew_at = now + RENEW_EVERY;
+        let guard = Guard { epoch: self.epoch, position: offset };
+        self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
+        true
+    }
+
+    /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land.
+    pub fn send(&mut self) -> Option<Job<Fallible<()>>> {
+        let append = self.append.as_mut().filter(|append| !append.running)?;
+        append.running = true;
+        let (objects, object) = (self.objects.clone(), Object::Segment(append.segment));
+        let (mut guard, bytes) = (append.guard, append.bytes.clone());
+        Some(Job::light(async move {
+            if Breach::NoFence.planted() {
+                guard = objects.guard(object).await?;
+            }
+            objects.as_holder(guard.epoch, objects.append(object, guard, bytes).await).await
+        }))
+    }
+
+    /// Whether the frame that is now durable was a handover.
+    pub fn sent(&mut self, result: Fallible<()>) -> Fallible<bool> {
+        let append = self.append.as_mut().expect("an append was running");
+        append.running = false;
+        result?;
+        let handover = append.handover;
+        self.lease_end = append.first_sent + HOLDER_LEASE;
+        self.durable = self.framed;
+        self.append = None;
+        Ok(handover)
+    }
+
+    pub fn create_spare(&mut self) -> Option<Job<Fallible<()>>> {
+        if self.spare != Spare::Wanted {
+            return None;
+        }
+        self.spare = Spare::Creating;
+        self.last_named = self.last_named.next();
+        let (objects, id) = (self.objects.clone(), self.last_named);
+        Some(Job::light(async move { objects.create_segment(id).await }))
+    }
+
+    pub fn spare_created(&mut self, result: Fallible<()>) -> Fallible<()> {
+        self.spare = if result.is_ok() { Spare::Ready } else { Spare::Wanted };
+        result
+    }
+
+    /// When the next frame is due, unless a job comes back first.
+    pub fn wake(&self) -> Instant {
+        if self.append.is_some() { Instant::NEVER } else { self.renew_at }
+    }
+
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.append.as_ref().map(|append| append.first_sent)
+    }
+
+    /// Forgets the segments before `first`, and returns them.
+    pub fn trim(&mut self, first: Id) -> impl Iterator<Item = Object> {
+        let before = self.segments.partition_point(|segment| *segment < first);
+        self.segments.drain(..before).map(Object::Segment)
+    }
+
+    /// Whether the segment is in the chain, or may come to be.
+    pub fn needs(&self, segment: Id) -> bool {
+        segment >= self.last_named || self.segments.contains(&segment)
+    }
+}

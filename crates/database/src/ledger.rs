@@ -1,0 +1,55 @@
+//! The state that is wholly in memory, and how a checkpoint stores it.
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    failure::Fallible,
+    format::{self, envelope::Place},
+    objects::{Id, Object, Objects},
+};
+
+/// Sessions, results, grants and open transactions. A checkpoint clones it, and encodes the clone in a job.
+pub trait Ledger: Clone + Default + Send + Sync + Serialize + DeserializeOwned + 'static {
+    type Note: Send + Serialize + DeserializeOwned + 'static;
+
+    fn apply(&mut self, note: Self::Note);
+}
+
+/// The default is the ledger of a new rank, which takes no object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredLedger {
+    pub id: Id,
+    pub parts: u16,
+}
+
+impl StoredLedger {
+    pub fn objects(self) -> impl Iterator<Item = Object> {
+        (0..self.parts).map(move |part| Object::Ledger(self.id, part.into()))
+    }
+
+    pub async fn write(objects: &Objects, id: Id, ledger: &impl Ledger, part_bytes: usize) -> Fallible<Self> {
+        let mut plain = Vec::new();
+        format::put(&mut plain, ledger);
+        let pieces = plain.chunks(part_bytes.max(plain.len().div_ceil(u16::MAX.into())).max(1));
+        let stored = StoredLedger { id, parts: pieces.len() as u16 };
+        let writes = stored.objects().zip(pieces).map(|(object, piece)| {
+            let mut bytes = Vec::new();
+            Place { object: &objects.name(object), offset: 0 }.wrap(&[&format::compress(piece)], &mut bytes);
+            objects.ensure(object, id.epoch, bytes.into())
+        });
+        try_join_all(writes).await.map(|_| stored)
+    }
+
+    pub async fn read<L: Ledger>(self, objects: &Objects) -> Fallible<L> {
+        if self.parts == 0 {
+            return Ok(L::default());
+        }
+        let reads = self.objects().map(|object| async move {
+            let (bytes, _) = objects.load(object).await?;
+            Place { object: &objects.name(object), offset: 0 }.decode(&bytes, format::decompress)
+        });
+        let plain = try_join_all(reads).await?.concat();
+        format::take(&mut &plain[..]).map_err(|flaw| flaw.at(&objects.name(Object::Ledger(self.id, 0)), 0))
+    }
+}

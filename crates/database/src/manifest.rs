@@ -1,0 +1,96 @@
+//! The one mutable object, from which all others of a rank are found. Only its holder's epoch can change it.
+
+use bytes::Bytes;
+use rankfs_proto::{Epoch, mark};
+use rankfs_store::Guard;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    failure::{Failure, Fallible},
+    format::{self, envelope::Place},
+    journal::Position,
+    ledger::StoredLedger,
+    objects::{Id, Object, Objects},
+    table::{HotBlocks, StoredLayer},
+};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    pub checkpoint: Checkpoint,
+    /// Oldest first.
+    pub layers: Vec<StoredLayer>,
+    /// What the holder had cached, for followers to cache too.
+    pub hot: Vec<HotBlocks>,
+}
+
+/// The layers and this ledger hold every record before `position`, and none after.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: Position,
+    pub ledger: StoredLedger,
+}
+
+impl Manifest {
+    pub fn encode(&self, objects: &Objects) -> Bytes {
+        let (mut body, mut bytes) = (Vec::new(), Vec::new());
+        format::put(&mut body, self);
+        Place { object: &objects.name(Object::Manifest), offset: 0 }.wrap(&[&body], &mut bytes);
+        bytes.into()
+    }
+
+    /// `None` if the rank has never existed.
+    pub async fn read(objects: &Objects) -> Fallible<Option<(Manifest, Guard)>> {
+        let (bytes, guard) = match objects.load(Object::Manifest).await {
+            Err(Failure::Missing(_)) if objects.find(Object::Formatted).await?.is_none() => return Ok(None),
+            // It may have been formatted between the two reads.
+            Err(Failure::Missing(_)) => objects.load(Object::Manifest).await.map_err(lost)?,
+            other => other?,
+        };
+        let place = Place { object: &objects.name(Object::Manifest), offset: 0 };
+        Ok(Some((place.decode(&bytes, |mut body| format::take(&mut body))?, guard)))
+    }
+
+    /// Seals the manifest and then reads it, formatting the rank if need be. `first_segment` must not have
+    /// been offered before.
+    pub async fn claim(objects: &Objects, first_segment: Id) -> Fallible<(Manifest, Guard)> {
+        let epoch = first_segment.epoch;
+        if let Err(failure) = objects.seal(Object::Manifest, epoch).await {
+            let Failure::Missing(_) = failure else { return Err(failure) };
+            if Manifest::read(objects).await?.is_none() {
+                Manifest::format(objects, first_segment).await?;
+            }
+            objects.seal(Object::Manifest, epoch).await.map_err(lost)?;
+        }
+        let gone = || lost(Failure::Missing(objects.name(Object::Manifest)));
+        let (manifest, guard) = Manifest::read(objects).await?.ok_or_else(gone)?;
+        if guard.epoch != epoch {
+            mark!("database: a later successor sealed the manifest between our seal and our read");
+            return Err(Failure::Fenced);
+        }
+        mark_formatted(objects, guard, epoch).await?;
+        Ok((manifest, guard))
+    }
+
+    /// Does nothing but leak a segment if another epoch formats the rank first.
+    async fn format(objects: &Objects, segment: Id) -> Fallible<()> {
+        objects.create_segment(segment).await?;
+        let mut manifest = Manifest::default();
+        manifest.checkpoint.position.segment = segment;
+        objects.ensure(Object::Manifest, segment.epoch, manifest.encode(objects)).await
+    }
+}
+
+/// Whoever formatted the rank may have died just before this, unless the manifest has changed since.
+async fn mark_formatted(objects: &Objects, manifest: Guard, epoch: Epoch) -> Fallible<()> {
+    if manifest.position == 0 && objects.find(Object::Formatted).await?.is_none() {
+        objects.ensure(Object::Formatted, epoch, Bytes::new()).await?;
+    }
+    Ok(())
+}
+
+fn lost(failure: Failure) -> Failure {
+    match failure {
+        Failure::Missing(_) => Failure::Damaged(failure.to_string()),
+        other => other,
+    }
+}

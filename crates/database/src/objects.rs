@@ -1,0 +1,162 @@
+//! A rank's objects: their names, and store operations that settle an unknown outcome.
+
+use bytes::Bytes;
+use rankfs_proto::{Epoch, RankId, mark};
+use rankfs_store::{Guard, Pending, SharedStore, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{Failure, Fallible, SHORT_PAUSE};
+
+/// Tries within one job, so that a long compaction survives a hiccup.
+const ATTEMPTS: u32 = 4;
+
+/// Never reused: an epoch has one holder, and it counts upwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Id {
+    pub epoch: Epoch,
+    pub number: u64,
+}
+
+impl Id {
+    pub fn next(self) -> Id {
+        Id { number: self.number.wrapping_add(1), ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Object {
+    Manifest,
+    /// Exists once the rank has been formatted, so that a lost manifest is not taken for a new rank.
+    Formatted,
+    Segment(Id),
+    Table(Id, u32),
+    Ledger(Id, u32),
+}
+
+#[derive(Clone)]
+pub struct Objects {
+    pub store: SharedStore,
+    pub rank: RankId,
+}
+
+impl Objects {
+    pub fn prefix(&self) -> String {
+        format!("rank.{}.", self.rank)
+    }
+
+    pub fn name(&self, object: Object) -> String {
+        let prefix = self.prefix();
+        match object {
+            Object::Manifest => format!("{prefix}manifest"),
+            Object::Formatted => format!("{prefix}formatted"),
+            Object::Segment(id) => format!("{prefix}journal.{:08}.{:08}", id.epoch, id.number),
+            Object::Table(id, part) => format!("{prefix}table.{:08}.{:08}.{part}", id.epoch, id.number),
+            Object::Ledger(id, part) => format!("{prefix}ledger.{:08}.{:08}.{part}", id.epoch, id.number),
+        }
+    }
+
+    /// The inverse of `name`, for the objects that can become garbage.
+    pub fn parse(&self, name: &str) -> Option<Object> {
+        let fields: Vec<&str> = name.strip_prefix(&self.prefix())?.split('.').collect();
+        let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
+        match (fields[0], &fields[3..]) {
+            ("journal", []) => Some(Object::Segment(id)),
+            ("table", [part]) => Some(Object::Table(id, part.parse().ok()?)),
+            ("ledger", [part]) => Some(Object::Ledger(id, part.parse().ok()?)),
+            _ => None,
+        }
+    }
+
+    pub async fn read(&self, object: Object, offset: u64, length: usize) -> Fallible<Bytes> {
+        self.persist(object, |name| self.store.read(name, offset, length)).await
+    }
+
+    pub async fn load(&self, object: Object) -> Fallible<(Bytes, Guard)> {
+        self.persist(object, |name| self.store.load(name)).await
+    }
+
+    pub async fn guard(&self, object: Object) -> Fallible<Guard> {
+        self.persist(object, |name| self.store.guard(name)).await
+    }
+
+    pub async fn find(&self, object: Object) -> Fallible<Option<Guard>> {
+        match self.guard(object).await {
+            Err(Failure::Missing(_)) => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    pub async fn seal(&self, object: Object, epoch: Epoch) -> Fallible<()> {
+        self.persist(object, |name| self.store.seal(name, epoch)).await
+    }
+
+    pub async fn delete(&self, object: Object) -> Fallible<()> {
+        self.persist(object, |name| self.store.delete(name)).await
+    }
+
+    /// Makes an object unless it exists, which an earlier try may have seen to.
+    pub async fn ensure(&self, object: Object, epoch: Epoch, data: Bytes) -> Fallible<()> {
+        match self.persist(object, |name| self.store.create(name, epoch, data.clone())).await {
+            Err(Failure::Store(StoreError::Exists)) => Ok(()),
+            other => other,
+        }
+    }
+
+    /// Tries once only, and after a failure the name must not be used. A second try could leave the first
+    /// in flight, to bring the segment back unsealed after a successor had trimmed it.
+    pub async fn create_segment(&self, id: Id) -> Fallible<()> {
+        self.store
+            .create(&self.name(Object::Segment(id)), id.epoch, Bytes::new())
+            .await
+            .map_err(Failure::Store)
+    }
+
+    /// May be repeated, with the same arguments, until it succeeds.
+    pub async fn append(&self, object: Object, expected: Guard, data: Bytes) -> Fallible<()> {
+        let after = Guard { position: expected.position + data.len() as u64, ..expected };
+        let result = self.persist(object, |name| self.store.append(name, expected, data.clone())).await;
+        self.settle(object, after, result).await
+    }
+
+    /// May be repeated, with the same arguments, until it succeeds.
+    pub async fn swap(&self, object: Object, expected: Guard, data: Bytes) -> Fallible<()> {
+        let after = Guard { position: expected.position + 1, ..expected };
+        let result = self.persist(object, |name| self.store.swap(name, expected, data.clone())).await;
+        self.settle(object, after, result).await
+    }
+
+    /// An epoch has one writer, so a guard that moved within it was moved by an earlier try.
+    async fn settle(&self, object: Object, after: Guard, result: Fallible<()>) -> Fallible<()> {
+        if result == Err(Failure::Fenced) && self.guard(object).await? == after {
+            mark!("database: a write of unknown outcome had landed");
+            return Ok(());
+        }
+        result
+    }
+
+    /// For a holder, an object is missing either because a successor dropped it, or through damage.
+    pub async fn as_holder<T>(&self, epoch: Epoch, result: Fallible<T>) -> Fallible<T> {
+        let Err(missing @ Failure::Missing(_)) = result else { return result };
+        match self.find(Object::Manifest).await? {
+            Some(guard) if guard.epoch > epoch => Err(Failure::Fenced),
+            _ => Err(missing),
+        }
+    }
+
+    async fn persist<T>(&self, object: Object, operation: impl Fn(&str) -> Pending<T>) -> Fallible<T> {
+        let name = self.name(object);
+        let mut attempt = 1;
+        loop {
+            match operation(&name).await {
+                Ok(value) => return Ok(value),
+                Err(StoreError::Missing) => return Err(Failure::Missing(name)),
+                Err(StoreError::Refused) => return Err(Failure::Fenced),
+                Err(StoreError::Unknown(_)) if attempt < ATTEMPTS => {
+                    self.store.pause(SHORT_PAUSE * attempt).await
+                }
+                Err(error) => return Err(Failure::Store(error)),
+            }
+            attempt += 1;
+        }
+    }
+}

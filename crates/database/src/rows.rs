@@ -1,0 +1,53 @@
+//! All the rows that no longer change, which a follower builds up and a database inherits.
+
+use crate::{
+    Tuning,
+    format::{filter::Hashed, row::Row},
+    manifest::Manifest,
+    memory::Recent,
+    table::{Cold, Fetcher, Tables},
+    work::Trash,
+};
+
+pub struct Rows {
+    pub recent: Recent,
+    pub tables: Tables,
+    pub fetcher: Fetcher,
+    pub trash: Trash,
+}
+
+impl Rows {
+    pub fn new(tuning: &Tuning) -> Rows {
+        let tables = Tables::new(tuning.cache_bytes);
+        Rows { recent: Recent::default(), tables, fetcher: Fetcher::default(), trash: Trash::default() }
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: Hashed) -> Result<Option<Row<'_>>, Cold> {
+        if let Some(row) = self.recent.get(key) {
+            return Ok(Some(row));
+        }
+        let (now, mut first_miss) = (self.tables.tick, None);
+        // After a miss it goes on, so that what older layers lack is fetched at the same time.
+        for layer in self.tables.layers.iter().rev() {
+            match layer.get(key, now) {
+                Ok(None) => {}
+                Ok(row) => return first_miss.map_or(Ok(row), Err),
+                Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
+            }
+        }
+        first_miss.map_or(Ok(None), Err)
+    }
+
+    pub fn adopt(&mut self, manifest: &Manifest) {
+        self.recent.forget_through(manifest.checkpoint.position.seq, &mut self.trash);
+        self.tables.adopt(&manifest.layers, &mut self.trash);
+        self.fetcher.warm_like(manifest);
+    }
+
+    /// For when the running jobs have been disowned.
+    pub fn forget_jobs(&mut self) {
+        self.recent.packing = false;
+        self.fetcher.restart();
+    }
+}

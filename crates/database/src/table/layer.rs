@@ -1,0 +1,174 @@
+//! A layer with whatever of it is cached. The cache has the tree's own shape, so finding a block takes no
+//! look-up, and a job can build a warm layer or free a dead one away from the rank's thread.
+
+use std::cell::Cell;
+
+use super::{
+    fetch::{Cold, Piece},
+    stored::{Index, Mask, StoredLayer},
+};
+use crate::format::{block::Block, filter::Hashed, merge::Keyed, row::Row};
+
+/// The cache's clock.
+pub type Tick = u32;
+
+/// Blocks that a scan asks for at once, when it has already run off the end of one.
+const READ_AHEAD: Mask = 0xffff;
+
+pub struct Layer {
+    pub stored: StoredLayer,
+    pub root: Option<Block>,
+    /// One for each row of the root.
+    pub partitions: Vec<Option<Box<Partition>>>,
+    pub cached_bytes: usize,
+    /// When it came into use. Nothing in it counts as used before that.
+    pub born: Tick,
+}
+
+pub struct Partition {
+    pub index: Index,
+    pub slots: Vec<Slot>,
+    pub used: Cell<Tick>,
+}
+
+#[derive(Default)]
+pub struct Slot {
+    pub block: Option<Block>,
+    pub used: Cell<Tick>,
+    /// Somebody has read it, as opposed to it being cached because it was written.
+    pub read: Cell<bool>,
+}
+
+impl Partition {
+    pub fn new(index: Index, now: Tick) -> Partition {
+        let slots = (0..index.directory.len()).map(|_| Slot::default()).collect();
+        Partition { index, slots, used: Cell::new(now) }
+    }
+
+    /// Without its blocks.
+    pub fn memory(&self) -> usize {
+        size_of::<Partition>() + self.index.memory() + size_of_val(&*self.slots)
+    }
+
+    pub fn mask(&self, test: impl Fn(&Slot) -> bool) -> Mask {
+        self.slots
+            .iter()
+            .rev()
+            .fold(0, |mask, slot| mask << 1 | Mask::from(slot.block.is_some() && test(slot)))
+    }
+
+    fn block(&self, number: usize, now: Tick) -> Option<&Block> {
+        let slot = &self.slots[number];
+        let block = slot.block.as_ref()?;
+        slot.used.set(now);
+        slot.read.set(true);
+        Some(block)
+    }
+}
+
+/// What a scan meets.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    Row(Row<'a>),
+    /// Nothing is known from this key on until a piece has been fetched.
+    Gap(&'a [u8], Cold),
+}
+
+impl<'a> Keyed<'a> for Step<'a> {
+    fn key(&self) -> &'a [u8] {
+        match self {
+            Step::Row(row) => row.key,
+            Step::Gap(key, _) => key,
+        }
+    }
+}
+
+impl Layer {
+    pub fn cold(stored: StoredLayer) -> Layer {
+        Layer { stored, root: None, partitions: Vec::new(), cached_bytes: 0, born: 0 }
+    }
+
+    #[inline]
+    pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Row<'_>>, Cold> {
+        let root = self.root.as_ref().ok_or(self.lacks(Piece::Root))?;
+        let Some(number) = root.floor(key.key) else { return Ok(None) };
+        let partition = self.partition(number, now)?;
+        if !partition.index.filter.may_contain(key.hash) {
+            return Ok(None);
+        }
+        let Some(block) = partition.index.directory.floor(key.key) else { return Ok(None) };
+        let block = partition.block(block, now).ok_or(self.lacks(Piece::Partition(number, 1 << block)))?;
+        Ok(block.get(key.key))
+    }
+
+    /// The rows at or after `from`, as far as the first gap.
+    pub fn steps_from<'a>(&'a self, from: &'a [u8], now: Tick) -> Cursor<'a> {
+        Cursor { layer: self, from, now, next_block: None, rows: None, ended: false }
+    }
+
+    #[inline]
+    fn partition(&self, number: usize, now: Tick) -> Result<&Partition, Cold> {
+        let partition = self.partitions[number].as_deref().ok_or(self.lacks(Piece::Partition(number, 0)))?;
+        partition.used.set(now);
+        Ok(partition)
+    }
+
+    fn lacks(&self, piece: Piece) -> Cold {
+        Cold { layer: self.stored.id, piece }
+    }
+}
+
+pub struct Cursor<'a> {
+    layer: &'a Layer,
+    from: &'a [u8],
+    now: Tick,
+    /// Partition and block; `None` before the first.
+    next_block: Option<(usize, usize)>,
+    rows: Option<(&'a Block, usize)>,
+    ended: bool,
+}
+
+impl<'a> Cursor<'a> {
+    /// The error is the gap that stands in the next block's place.
+    fn open_next_block(&mut self) -> Result<Option<&'a Block>, Step<'a>> {
+        let (layer, from) = (self.layer, self.from);
+        let gap = |first: &'a [u8], cold| Step::Gap(first.max(from), cold);
+        let root = layer.root.as_ref().ok_or(gap(from, layer.lacks(Piece::Root)))?;
+        let number = self.next_block.map_or_else(|| root.floor(from).unwrap_or(0), |(number, _)| number);
+        if number == root.len() {
+            return Ok(None);
+        }
+        let partition = layer.partition(number, self.now).map_err(|cold| gap(root.row(number).key, cold))?;
+        let directory = &partition.index.directory;
+        let (block, wanted) = match self.next_block {
+            None => (directory.floor(from).unwrap_or(0), 1),
+            Some((_, block)) => (block, READ_AHEAD),
+        };
+        self.next_block =
+            Some(if block + 1 < directory.len() { (number, block + 1) } else { (number + 1, 0) });
+        let lacking =
+            || gap(directory.row(block).key, layer.lacks(Piece::Partition(number, wanted << block)));
+        partition.block(block, self.now).map(Some).ok_or_else(lacking)
+    }
+}
+
+impl<'a> Iterator for Cursor<'a> {
+    type Item = Step<'a>;
+
+    fn next(&mut self) -> Option<Step<'a>> {
+        while !self.ended {
+            if let Some((block, next)) = self.rows.as_mut().filter(|(block, next)| *next < block.len()) {
+                *next += 1;
+                return Some(Step::Row(block.row(*next - 1)));
+            }
+            match self.open_next_block() {
+                Ok(Some(block)) => self.rows = Some((block, block.count_before(self.from))),
+                end => {
+                    self.ended = true;
+                    return end.err();
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,132 @@
+//! A layer as the store holds it, and the reading of its pieces.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    failure::{Fallible, Flaw},
+    format::{block::Block, envelope::Place, filter::Filter},
+    objects::{Id, Object, Objects},
+};
+
+/// One bit for each data block of a partition.
+pub type Mask = u64;
+pub const MAX_PARTITION_BLOCKS: usize = Mask::BITS as usize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredLayer {
+    pub id: Id,
+    /// The root is last in the last object.
+    pub root: Extent,
+    pub rows: u64,
+    pub tombstones: u64,
+    pub bytes: u64,
+}
+
+/// Where an envelope lies. In a root or an index, it is the value of the child's first key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub part: u32,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Extent {
+    pub fn encode(self) -> [u8; 12] {
+        let words = [self.part, self.offset, self.length].map(u32::to_le_bytes);
+        std::array::from_fn(|i| words[i / 4][i % 4])
+    }
+
+    /// Of a child in a block that `decode_directory` has passed.
+    pub fn of(directory: &Block, child: usize) -> Extent {
+        let (words, _) = directory.row(child).value.unwrap_or_default().as_chunks::<4>();
+        let [part, offset, length] = std::array::from_fn(|i| u32::from_le_bytes(words[i]));
+        Extent { part, offset, length }
+    }
+
+    fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+pub struct Index {
+    pub filter: Filter,
+    pub directory: Block,
+}
+
+impl Index {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.filter.put(&mut bytes);
+        bytes.extend(self.directory.encode());
+        bytes
+    }
+
+    pub fn decode(mut body: &[u8]) -> Result<Index, Flaw> {
+        let filter = Filter::take(&mut body)?;
+        let directory = decode_directory(body)?;
+        if directory.len() > MAX_PARTITION_BLOCKS {
+            return Err(Flaw::Malformed);
+        }
+        Ok(Index { filter, directory })
+    }
+
+    pub fn memory(&self) -> usize {
+        self.filter.memory() + self.directory.memory()
+    }
+
+    /// The numbers and extents of those blocks in `mask` that exist.
+    pub fn select(&self, mask: Mask) -> Vec<(usize, Extent)> {
+        let numbers = (0..self.directory.len()).filter(|number| mask >> number & 1 == 1);
+        numbers.map(|number| (number, Extent::of(&self.directory, number))).collect()
+    }
+}
+
+pub fn decode_directory(body: &[u8]) -> Result<Block, Flaw> {
+    let block = Block::decode(body)?;
+    let sound = block.rows().all(|row| row.value.is_some_and(|value| value.len() == 12));
+    if sound { Ok(block) } else { Err(Flaw::Malformed) }
+}
+
+impl StoredLayer {
+    pub fn objects(self) -> impl Iterator<Item = Object> {
+        (0..=self.root.part).map(move |part| Object::Table(self.id, part))
+    }
+
+    pub async fn read_root(self, objects: &Objects) -> Fallible<Block> {
+        self.read_one(objects, self.root, decode_directory).await
+    }
+
+    pub async fn read_index(self, objects: &Objects, extent: Extent) -> Fallible<Index> {
+        self.read_one(objects, extent, Index::decode).await
+    }
+
+    /// Blocks of one partition, in a single read.
+    pub async fn read_blocks(
+        self,
+        objects: &Objects,
+        wanted: &[(usize, Extent)],
+    ) -> Fallible<Vec<(usize, Block)>> {
+        let (Some((_, first)), Some((_, last))) = (wanted.first(), wanted.last()) else {
+            return Ok(Vec::new());
+        };
+        let (object, start) = (Object::Table(self.id, first.part), u64::from(first.offset));
+        let bytes = objects.read(object, start, last.end().saturating_sub(start) as usize).await?;
+        let name = objects.name(object);
+        let decode = |&(number, extent): &(usize, Extent)| {
+            let stored = bytes.get(extent.offset.wrapping_sub(first.offset) as usize..).unwrap_or_default();
+            Ok((number, Place { object: &name, offset: extent.offset.into() }.decode(stored, Block::decode)?))
+        };
+        wanted.iter().map(decode).collect()
+    }
+
+    async fn read_one<T>(
+        self,
+        objects: &Objects,
+        at: Extent,
+        decode: fn(&[u8]) -> Result<T, Flaw>,
+    ) -> Fallible<T> {
+        let (object, offset) = (Object::Table(self.id, at.part), at.offset.into());
+        let bytes = objects.read(object, offset, at.length as usize).await?;
+        Place { object: &objects.name(object), offset }.decode(&bytes, decode)
+    }
+}
