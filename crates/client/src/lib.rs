@@ -1,1 +1,17 @@
-//! The client library.
+//! The client library. It hides takeovers from its caller: a call waits, and takes effect exactly once.
+//!
+//! [`machine::ClientMachine`] holds all of the protocol and does no I/O. [`Client`] drives it over
+//! real sockets and offers operations by handle, and [`Paths`] offers them by path.
+
+mod client;
+mod error;
+pub mod machine;
+mod paths;
+
+pub use client::{Client, Connector, Held, Options, Reply, StatFs};
+pub use error::{ConnectError, Error, Lost, Result};
+pub use machine::{
+    Casualty, Ending, Extents, Page, PageEntry, Read, SessionEnd, SessionId, Stats, Step, Ticket, Usage,
+    Value,
+};
+pub use paths::Paths;

@@ -1,0 +1,138 @@
+//! Changes, by handle. Each returns at its first reply, which may be early.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rankfs_proto::{
+    Attr, Caller, Errno, Handle, Kind, Name, RankId,
+    lock::FileLock,
+    ops::{Change, NewNode, Outcome, RenameMode, SetAttr, Write, XattrMode},
+};
+
+use super::{Client, Reply};
+use crate::{Result, SessionId, Value, machine::Call};
+
+impl Client {
+    /// Any change. The file system's own errors come as the reply's outcome.
+    pub async fn change(&self, caller: &Caller, change: Change) -> Result<Reply> {
+        self.change_through(caller, change, None).await
+    }
+
+    /// With `session`, the change goes through that session or fails with `Error::SessionEnded`.
+    pub async fn change_through(
+        &self,
+        caller: &Caller,
+        change: Change,
+        session: Option<SessionId>,
+    ) -> Result<Reply> {
+        let finished = self.call(Call::Change { caller: caller.clone(), change, session }).await?;
+        match finished.value {
+            Value::Changed { outcome, early, session } => {
+                Ok(Reply { outcome, early, session, fate: finished.fate })
+            }
+            other => unreachable!("a change gave {other:?}"),
+        }
+    }
+
+    pub async fn make(
+        &self,
+        caller: &Caller,
+        dir: Handle,
+        name: &[u8],
+        node: NewNode,
+    ) -> Result<Reply<Attr>> {
+        self.change(caller, Change::Make { dir, name: Name::new(name), node }).await?.node()
+    }
+
+    /// Makes an empty file. It fails if the name exists.
+    pub async fn create(&self, caller: &Caller, dir: Handle, name: &[u8], mode: u16) -> Result<Reply<Attr>> {
+        self.make(caller, dir, name, NewNode { kind: Kind::File, mode, rdev: 0, target: Bytes::new() }).await
+    }
+
+    pub async fn mkdir(&self, caller: &Caller, dir: Handle, name: &[u8], mode: u16) -> Result<Reply<Attr>> {
+        self.make(caller, dir, name, NewNode { kind: Kind::Directory, mode, rdev: 0, target: Bytes::new() })
+            .await
+    }
+
+    pub async fn symlink(
+        &self,
+        caller: &Caller,
+        dir: Handle,
+        name: &[u8],
+        target: &[u8],
+    ) -> Result<Reply<Attr>> {
+        let target = Bytes::copy_from_slice(target);
+        self.make(caller, dir, name, NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target }).await
+    }
+
+    pub async fn unlink(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Reply<()>> {
+        self.change(caller, Change::Unlink { dir, name: Name::new(name) }).await?.done()
+    }
+
+    pub async fn rmdir(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Reply<()>> {
+        self.change(caller, Change::Rmdir { dir, name: Name::new(name) }).await?.done()
+    }
+
+    /// `from` and `to` are each a directory and a name in it.
+    pub async fn rename(
+        &self,
+        caller: &Caller,
+        from: (Handle, &[u8]),
+        to: (Handle, &[u8]),
+        mode: RenameMode,
+    ) -> Result<Reply<()>> {
+        let (from_name, to_name) = (Name::new(from.1), Name::new(to.1));
+        let change = Change::Rename { from_dir: from.0, from_name, to_dir: to.0, to_name, mode };
+        self.change(caller, change).await?.done()
+    }
+
+    pub async fn link(&self, caller: &Caller, file: Handle, dir: Handle, name: &[u8]) -> Result<Reply<Attr>> {
+        self.change(caller, Change::Link { file, dir, name: Name::new(name) }).await?.node()
+    }
+
+    pub async fn setattr(&self, caller: &Caller, node: Handle, set: SetAttr) -> Result<Reply<Attr>> {
+        self.change(caller, Change::SetAttr { node, set }).await?.node()
+    }
+
+    /// No value removes the attribute.
+    pub async fn setxattr(
+        &self,
+        caller: &Caller,
+        node: Handle,
+        name: &[u8],
+        value: Option<Bytes>,
+        mode: XattrMode,
+    ) -> Result<Reply<()>> {
+        self.change(caller, Change::SetXattr { node, name: Name::new(name), value, mode }).await?.done()
+    }
+
+    /// A range of block ids, which only a write through the reply's session may name.
+    pub async fn reserve_blocks(
+        &self,
+        caller: &Caller,
+        rank: RankId,
+        count: u32,
+    ) -> Result<Reply<Range<u64>>> {
+        let reply = self.change(caller, Change::ReserveBlocks { rank, count }).await?;
+        match reply.outcome {
+            Outcome::Blocks { first, count } => Ok(reply.with(first.0..first.0.saturating_add(count.into()))),
+            _ => reply.done().and(Err(Errno::Io.into())),
+        }
+    }
+
+    /// `session` is the one that reserved the blocks, if the write names any.
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        file: Handle,
+        write: Write,
+        session: Option<SessionId>,
+    ) -> Result<Reply<Attr>> {
+        self.change_through(caller, Change::Write { file, write }, session).await?.node()
+    }
+
+    /// Fails with `Again` rather than wait. The lock lasts as long as the reply's session.
+    pub async fn lock(&self, caller: &Caller, file: Handle, lock: FileLock) -> Result<Reply<()>> {
+        self.change(caller, Change::Lock { file, lock }).await?.done()
+    }
+}

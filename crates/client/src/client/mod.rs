@@ -1,0 +1,210 @@
+//! The asynchronous shell around the machine.
+
+mod changes;
+mod reads;
+mod reply;
+mod shell;
+
+use std::{
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use rankfs_net::{ClusterConfig, Credential, Driver};
+use rankfs_proto::{Caller, Ino, RankId, control::RankMap};
+use rankfs_store::{SharedStore, StoreConfig};
+use tokio::{
+    sync::{Semaphore, broadcast, oneshot},
+    time::sleep,
+};
+
+pub use reads::StatFs;
+pub use reply::Reply;
+use shell::{Finished, Shell, Waiter};
+
+use crate::{
+    ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats,
+    machine::{Call, ClientMachine, Config},
+};
+
+/// Beyond this many unanswered calls, a caller waits before its own is taken.
+const MAX_OPEN_CALLS: usize = 64 << 10;
+const REFUSAL_CHECK: Duration = Duration::from_millis(250);
+const CLOSE_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The name of a credential in the cluster's folder.
+    pub credential: String,
+    /// Roughly how many names, attribute halves and listed entries to cache. Zero caches nothing.
+    pub cache_entries: usize,
+    /// How long `connect` waits for a monitor. No later call has a time limit.
+    pub connect_timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            credential: "client".to_owned(),
+            cache_entries: Config::DEFAULT_CACHE_ENTRIES,
+            connect_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// What all of one process's clients can share: the configuration, the credential and the data store.
+#[derive(Clone)]
+pub struct Connector(Arc<Cluster>);
+
+struct Cluster {
+    monitors: Vec<String>,
+    store: StoreConfig,
+    credential: Credential,
+    options: Options,
+    data: tokio::sync::OnceCell<SharedStore>,
+}
+
+impl Connector {
+    /// Reads `rankfs.toml` and the credential from the cluster's folder.
+    pub fn load(cluster_dir: impl AsRef<Path>, options: Options) -> Result<Connector, ConnectError> {
+        let dir = cluster_dir.as_ref();
+        let setup = |error: &dyn std::fmt::Display| ConnectError::Setup(format!("{error:#}"));
+        let config = ClusterConfig::load(dir).map_err(|error| setup(&error))?;
+        let credential = Credential::load(dir, &options.credential).map_err(|error| setup(&error))?;
+        let (monitors, store) = (config.monitors, config.store);
+        Ok(Connector(Arc::new(Cluster { monitors, store, credential, options, data: Default::default() })))
+    }
+
+    /// Starts a new client on the current runtime, and returns once it has a rank map.
+    pub async fn connect(&self) -> Result<Client, ConnectError> {
+        let cluster = self.0.clone();
+        let config = Config {
+            cache_entries: cluster.options.cache_entries,
+            root_squash: cluster.credential.identity().root_squash,
+            ..Config::new(cluster.monitors.clone(), rand::random())
+        };
+        let (mapped, has_map) = oneshot::channel();
+        let shell = Shell::new(ClientMachine::new(config), mapped);
+        let driver = Driver::start(shell, cluster.credential.clone(), None);
+        tokio::select! {
+            _ = has_map => {}
+            error = refusal(&driver) => return Err(error),
+            () = sleep(cluster.options.connect_timeout) => return Err(ConnectError::NoMonitor(cluster.monitors.clone())),
+        }
+        Ok(Client(Arc::new(Inner { driver, cluster, room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) })))
+    }
+}
+
+/// Waiting longer does not help a client whose credential or version is wrong.
+async fn refusal(driver: &Driver<Shell>) -> ConnectError {
+    loop {
+        sleep(REFUSAL_CHECK).await;
+        if let Some((address, reason)) = driver.last_refusal() {
+            return ConnectError::Refused { address, reason: reason.to_string() };
+        }
+    }
+}
+
+/// One client of the file system, with its own sessions, cache and file locks. Clones share them.
+///
+/// Calls wait through takeovers. Dropping a call's future neither cancels nor repeats its change.
+/// Call [`close`](Client::close) at the end: to the ranks, dropping the last clone looks like a crash.
+#[derive(Clone)]
+pub struct Client(Arc<Inner>);
+
+struct Inner {
+    driver: Driver<Shell>,
+    cluster: Arc<Cluster>,
+    room: Arc<Semaphore>,
+}
+
+impl Client {
+    /// For many clients in one process, use one [`Connector`].
+    pub async fn connect(cluster_dir: impl AsRef<Path>, options: Options) -> Result<Client, ConnectError> {
+        Connector::load(cluster_dir, options)?.connect().await
+    }
+
+    /// Waits up to 30 s for every change to be safe, then ends the sessions. It fails as a sync does.
+    pub async fn close(&self) -> Result<()> {
+        self.close_within(CLOSE_PATIENCE).await
+    }
+
+    pub async fn close_within(&self, patience: Duration) -> Result<()> {
+        self.call(Call::Close { patience }).await.map(drop)
+    }
+
+    /// Waits until every change that has been answered so far is safe. It fails if an early reply has
+    /// been lost and no sync has reported that yet.
+    pub async fn sync(&self) -> Result<()> {
+        self.call(Call::Sync { rank: None }).await.map(drop)
+    }
+
+    /// The same for one rank's replies, so that it does not wait for another rank's takeover.
+    pub async fn sync_rank(&self, rank: RankId) -> Result<()> {
+        self.call(Call::Sync { rank: Some(rank) }).await.map(drop)
+    }
+
+    /// Operations by path, on behalf of `caller`.
+    pub fn paths(&self, caller: Caller) -> Paths {
+        Paths::new(self.clone(), caller)
+    }
+
+    /// Keeps an inode from being purged after its last name goes. Hold it first, and read its
+    /// attributes afterwards: if it still has a link then, the hold came in time.
+    pub fn hold(&self, ino: Ino) -> Held {
+        self.0.driver.read(|shell, _| shell.machine.hold(ino));
+        Held { client: Arc::downgrade(&self.0), ino }
+    }
+
+    /// Whether the session's file locks and reserved blocks still stand, as far as the client knows.
+    pub fn is_live(&self, session: SessionId) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.is_live(session))
+    }
+
+    /// Every session that ends from now on, evictions included, with the fate of its changes.
+    pub fn session_ends(&self) -> broadcast::Receiver<SessionEnd> {
+        self.0.driver.read(|shell, _| shell.session_ends())
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.0.driver.read(|shell, _| shell.machine.stats())
+    }
+
+    /// The newest rank map that the client has seen.
+    pub fn map(&self) -> RankMap {
+        self.0.driver.read(|shell, _| shell.machine.map().clone())
+    }
+
+    /// The pool of file contents. It is opened on first use, once for each [`Connector`].
+    pub async fn data_store(&self) -> Result<SharedStore> {
+        let cluster = &self.0.cluster;
+        let open = || async {
+            let store = cluster.store.clone();
+            let opened = tokio::task::spawn_blocking(move || store.open_data()).await;
+            opened.map_err(|_| Error::Closed)?.map_err(|error| Error::Store(error.to_string()))
+        };
+        cluster.data.get_or_try_init(open).await.cloned()
+    }
+
+    async fn call(&self, call: Call) -> Result<Finished> {
+        let room = self.0.room.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
+        let (finish, finished) = oneshot::channel();
+        self.0.driver.with(|shell, now, out| shell.submit(now, call, Waiter { finish, _room: room }, out));
+        finished.await.unwrap_or(Err(Error::Closed))
+    }
+}
+
+/// See [`Client::hold`]. Dropping it lets go.
+pub struct Held {
+    client: Weak<Inner>,
+    ino: Ino,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if let Some(client) = self.client.upgrade() {
+            client.driver.read(|shell, _| shell.machine.let_go(self.ino));
+        }
+    }
+}

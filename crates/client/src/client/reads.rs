@@ -1,0 +1,134 @@
+//! Reads, by handle. Each is answered from the cache if it can be.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rankfs_proto::{
+    Attr, Caller, Core, Entry, Errno, Handle, Name, RankId,
+    lock::FileLock,
+    ops::{Answer, MAX_PAGE_ENTRIES, Query},
+};
+
+use super::Client;
+use crate::{Error, Extents, Page, PageEntry, Read, Result, Step, Usage, Value, machine::Call};
+
+const SPACE_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatFs {
+    pub inodes: u64,
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// Runs a read and unwraps the value of its kind. Any other would be a rank's mistake.
+macro_rules! read {
+    ($client:ident, $caller:expr, $read:expr, $kind:ident) => {
+        match $client.read($caller, $read).await? {
+            Value::$kind(value) => Ok(value),
+            _ => Err(Errno::Io.into()),
+        }
+    };
+}
+
+impl Client {
+    pub async fn read(&self, caller: &Caller, read: Read) -> Result<Value> {
+        match self.cached(caller, &read) {
+            Some(hit) => Ok(hit?),
+            None => Ok(self.call(Call::Read { caller: caller.clone(), read }).await?.value),
+        }
+    }
+
+    /// The read's result, if the cache has it. It never waits.
+    pub fn cached(&self, caller: &Caller, read: &Read) -> Option<Result<Value, Errno>> {
+        self.0.driver.read(|shell, now| shell.machine.cached(now.instant, caller, read))
+    }
+
+    /// One step of a path walk. Above a healthy subtree it works while `dir`'s rank is down.
+    pub async fn step(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Step> {
+        read!(self, caller, Read::Step { dir, name: Name::new(name) }, Step)
+    }
+
+    pub async fn lookup(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Attr> {
+        read!(self, caller, Read::Lookup { dir, name: Name::new(name) }, Attr)
+    }
+
+    pub async fn getattr(&self, caller: &Caller, node: Handle) -> Result<Attr> {
+        read!(self, caller, Read::GetAttr { node }, Attr)
+    }
+
+    /// The half of the attributes that stays cached however busy the inode is.
+    pub async fn core(&self, caller: &Caller, node: Handle) -> Result<Core> {
+        read!(self, caller, Read::Core { node }, Core)
+    }
+
+    pub async fn parent(&self, caller: &Caller, dir: Handle) -> Result<Entry> {
+        read!(self, caller, Read::Parent { dir }, Entry)
+    }
+
+    /// Up to `limit` names after `after`, which is empty for the first page.
+    pub async fn list(
+        &self,
+        caller: &Caller,
+        dir: Handle,
+        after: &[u8],
+        limit: u32,
+        attrs: bool,
+    ) -> Result<Page> {
+        read!(self, caller, Read::List { dir, after: Name::new(after), limit, attrs }, Page)
+    }
+
+    /// Every page in turn. A name that is in the directory throughout appears exactly once.
+    pub async fn list_all(&self, caller: &Caller, dir: Handle, attrs: bool) -> Result<Vec<PageEntry>> {
+        let mut all = Vec::new();
+        let mut next = Some(Name::default());
+        while let Some(after) = next {
+            let page = self.list(caller, dir, &after, MAX_PAGE_ENTRIES, attrs).await?;
+            all.extend(page.entries);
+            next = page.next;
+        }
+        Ok(all)
+    }
+
+    pub async fn readlink(&self, caller: &Caller, node: Handle) -> Result<Bytes> {
+        read!(self, caller, Read::ReadLink { node }, Bytes)
+    }
+
+    pub async fn getxattr(&self, caller: &Caller, node: Handle, name: &[u8]) -> Result<Bytes> {
+        read!(self, caller, Read::GetXattr { node, name: Name::new(name) }, Bytes)
+    }
+
+    pub async fn listxattrs(&self, caller: &Caller, node: Handle) -> Result<Vec<Name>> {
+        read!(self, caller, Read::ListXattrs { node }, Names)
+    }
+
+    pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {
+        read!(self, caller, Read::Extents { file, first_chunk }, Extents)
+    }
+
+    /// A lock that is in the way of this one, if any.
+    pub async fn test_lock(&self, caller: &Caller, file: Handle, lock: FileLock) -> Result<Option<FileLock>> {
+        read!(self, caller, Read::TestLock { file, lock }, Lock)
+    }
+
+    /// Summed over the ranks, without waiting long for one that is down.
+    pub async fn usage(&self, caller: &Caller) -> Result<Usage> {
+        read!(self, caller, Read::Usage, Usage)
+    }
+
+    pub async fn statfs(&self, caller: &Caller) -> Result<StatFs> {
+        let space = async {
+            let store = self.data_store().await?;
+            let answer = tokio::time::timeout(SPACE_PATIENCE, store.space()).await;
+            let answer = answer.map_err(|_| Error::Store("it does not say how much space it has".into()))?;
+            answer.map_err(|error| Error::Store(error.to_string()))
+        };
+        let (usage, space) = tokio::try_join!(self.usage(caller), space)?;
+        Ok(StatFs { inodes: usage.inodes, total_bytes: space.total_bytes, free_bytes: space.free_bytes })
+    }
+
+    /// That rank's own answer to root, errors and `Moved` included, never from the cache.
+    pub async fn query(&self, rank: RankId, query: Query) -> Result<Answer> {
+        read!(self, &Caller::root(), Read::Raw { rank, query }, Raw)
+    }
+}

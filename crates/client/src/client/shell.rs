@@ -1,0 +1,117 @@
+//! Turns the machine's notices into finished futures.
+
+use std::sync::Arc;
+
+use rankfs_proto::{
+    Instant, Now,
+    machine::{Effect, Event, Machine},
+};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot};
+
+use super::reply::Fate;
+use crate::{
+    Ending, Lost, Result, SessionEnd, Ticket, Value,
+    machine::{Call, ClientMachine, Notice, Out},
+};
+
+/// How many ended sessions a slow listener may fall behind by.
+const SESSION_ENDS_KEPT: usize = 64;
+
+pub(super) struct Finished {
+    pub value: Value,
+    /// Comes with an early reply.
+    pub fate: Option<Arc<Fate>>,
+}
+
+pub(super) struct Waiter {
+    pub finish: oneshot::Sender<Result<Finished>>,
+    pub _room: OwnedSemaphorePermit,
+}
+
+pub(super) struct Shell {
+    pub machine: ClientMachine,
+    next_ticket: Ticket,
+    waiters: FxHashMap<Ticket, Waiter>,
+    unsettled: FxHashMap<Ticket, Arc<Fate>>,
+    /// Told of the first map.
+    mapped: Option<oneshot::Sender<()>>,
+    session_ends: Option<broadcast::Sender<SessionEnd>>,
+}
+
+impl Shell {
+    pub fn new(machine: ClientMachine, mapped: oneshot::Sender<()>) -> Shell {
+        Shell {
+            machine,
+            next_ticket: 0,
+            waiters: FxHashMap::default(),
+            unsettled: FxHashMap::default(),
+            mapped: Some(mapped),
+            session_ends: None,
+        }
+    }
+
+    pub fn submit(&mut self, now: Now, call: Call, waiter: Waiter, out: &mut Out) {
+        self.next_ticket += 1;
+        self.waiters.insert(self.next_ticket, waiter);
+        self.machine.submit(now, call, self.next_ticket, out);
+    }
+
+    pub fn session_ends(&mut self) -> broadcast::Receiver<SessionEnd> {
+        self.session_ends.get_or_insert_with(|| broadcast::Sender::new(SESSION_ENDS_KEPT)).subscribe()
+    }
+
+    fn deliver(&mut self, notice: Notice) {
+        match notice {
+            Notice::Done { ticket, result } => {
+                let early = matches!(result, Ok(Value::Changed { early: true, .. }));
+                let fate = early.then(|| self.unsettled.entry(ticket).or_default().clone());
+                if let Some(waiter) = self.waiters.remove(&ticket) {
+                    _ = waiter.finish.send(result.map(|value| Finished { value, fate }));
+                }
+            }
+            Notice::Settled { ticket, result } => {
+                if let Some(fate) = self.unsettled.remove(&ticket) {
+                    _ = fate.set(result.map(drop));
+                }
+            }
+            Notice::SessionEnded(end) => {
+                let lost = end.changes.iter().filter(|change| change.fate.is_err()).count();
+                if lost > 0 || end.why == Ending::Evicted {
+                    tracing::warn!(rank = end.session.rank, why = ?end.why, lost, "a session ended");
+                }
+                if let Some(listeners) = &self.session_ends {
+                    _ = listeners.send(end);
+                }
+            }
+        }
+    }
+}
+
+impl Machine for Shell {
+    type Done = ();
+
+    fn handle(&mut self, now: Now, event: Event<()>, out: &mut Vec<Effect<()>>) {
+        self.machine.handle(now, event, out);
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
+        let wake = self.machine.poll(now, out);
+        while let Some(notice) = self.machine.next_notice() {
+            self.deliver(notice);
+        }
+        if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
+            _ = mapped.send(());
+        }
+        wake
+    }
+}
+
+impl Drop for Shell {
+    /// A reply may outlive its client, and must not wait for ever.
+    fn drop(&mut self) {
+        for fate in self.unsettled.values() {
+            _ = fate.set(Err(Lost::Unknown));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Why a call failed.
+
+use rankfs_proto::Errno;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What became of a change whose session ended before the change was safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Lost {
+    /// It did not take effect, and never will.
+    #[error("the client was evicted and the change was lost")]
+    Discarded,
+    /// It may or may not have taken effect: no rank remembers, or the client closed before it knew.
+    #[error("the session ended, and it is unknown whether the change took effect")]
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The file system's answer.
+    #[error(transparent)]
+    Errno(#[from] Errno),
+    /// From a change: its own fate. From a sync: the fate of some change that was answered early.
+    #[error(transparent)]
+    Lost(#[from] Lost),
+    /// The change was tied to a session that has ended. It was not sent.
+    #[error("the session that reserved the blocks has ended")]
+    SessionEnded,
+    /// The rank gives this credential no session. Nothing was done.
+    #[error("the rank refused the session: {0}")]
+    Refused(String),
+    /// The client has been closed. Nothing was done.
+    #[error("the client is closed")]
+    Closed,
+    /// The data pool failed.
+    #[error("the data store failed: {0}")]
+    Store(String),
+}
+
+impl Error {
+    /// What a POSIX caller should see.
+    pub fn errno(&self) -> Errno {
+        match self {
+            Error::Errno(errno) => *errno,
+            Error::Refused(_) => Errno::Denied,
+            Error::Lost(_) | Error::SessionEnded | Error::Closed | Error::Store(_) => Errno::Io,
+        }
+    }
+}
+
+/// Why a client could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// The cluster's folder lacks a usable configuration or credential.
+    #[error("{0}")]
+    Setup(String),
+    #[error("the monitor at {address} would not talk to this client: {reason}")]
+    Refused { address: String, reason: String },
+    #[error("no monitor answered at {}: is the cluster up?", .0.join(", "))]
+    NoMonitor(Vec<String>),
+}

@@ -1,0 +1,186 @@
+//! What one rank has leased to us. Each session has a table of its own, so a revoke, a lapse, a rejoin
+//! or a release concerns exactly one rank, even if two have leased the same topic.
+
+mod bars;
+mod learn;
+mod touched;
+mod values;
+
+use indexmap::IndexMap;
+use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Topic, mark, time::CACHE_LEASE};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+
+use self::{bars::Bars, values::Cached};
+pub(super) use self::{
+    bars::Stamp,
+    values::{Extras, Listing},
+};
+
+/// Eviction frees this fraction of the cache at once, so that releases come in batches.
+pub(super) const BATCHES: usize = 16;
+/// With no cache, the capabilities that ranks give anyway are still given back in batches.
+const BOUND_WITHOUT_CACHE: usize = 4096;
+
+/// Topics that a change gives back.
+pub(super) type Released = SmallVec<[Topic; 6]>;
+
+/// The most that all tables together may weigh.
+pub(super) fn bound(cache_entries: usize) -> usize {
+    if cache_entries == 0 { BOUND_WITHOUT_CACHE } else { cache_entries }
+}
+
+struct Slot {
+    value: Cached,
+    /// It has been used since the hand last passed.
+    used: bool,
+}
+
+pub(super) struct Table {
+    rank: RankId,
+    /// That of the whole cache.
+    capacity: usize,
+    slots: IndexMap<Topic, Slot, FxBuildHasher>,
+    weight: usize,
+    /// Where eviction goes on, by the clock algorithm.
+    hand: usize,
+    /// None: the lease has lapsed, or not begun.
+    lease_end: Option<Instant>,
+    bars: Bars,
+}
+
+impl Table {
+    pub fn new(rank: RankId, capacity: usize) -> Table {
+        Table {
+            rank,
+            capacity,
+            slots: IndexMap::default(),
+            weight: 0,
+            hand: 0,
+            lease_end: None,
+            bars: Bars::default(),
+        }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn capabilities(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Numbers a request as it is sent. What its answer may be cached for depends on it.
+    pub fn stamp(&mut self) -> Stamp {
+        self.bars.stamp()
+    }
+
+    /// Whether the lease runs. If it has just ended, every capability goes with it, for good.
+    pub fn check_lease(&mut self, now: Instant) -> bool {
+        if self.lease_end.take_if(|end| now >= *end).is_some() {
+            mark!("client: a cache lease lapsed");
+            // The rank's clock may not have seen it end, so these are still given back in time.
+            self.slots.values_mut().for_each(|slot| *slot = Slot { value: Cached::Unused, used: false });
+            self.weight = self.slots.len();
+        }
+        self.lease_end.is_some()
+    }
+
+    /// The rank has granted the renewal that was sent at `sent`.
+    pub fn renew(&mut self, now: Instant, sent: Instant) {
+        if !self.check_lease(now) {
+            self.bars.bar_everything();
+        }
+        self.lease_end = self.lease_end.max(Some(sent.min(now) + CACHE_LEASE));
+    }
+
+    /// No topics means all. With `answers_due`, one that was worked out before the revoke may yet come.
+    pub fn revoke(&mut self, topics: &[Topic], answers_due: bool) {
+        if topics.is_empty() {
+            self.slots.clear();
+            self.weight = 0;
+            self.bars.bar_everything();
+        }
+        for &topic in topics {
+            self.remove(topic);
+            if answers_due {
+                self.bars.bar(topic);
+            }
+        }
+    }
+
+    /// The capabilities to claim on a new connection.
+    pub fn reclaim(&mut self, now: Instant) -> Vec<Topic> {
+        self.check_lease(now);
+        let before = self.slots.len();
+        self.slots.retain(|_, slot| !matches!(slot.value, Cached::Unused));
+        self.weight -= before - self.slots.len();
+        self.slots.keys().copied().collect()
+    }
+
+    /// Drops at least this much weight if it can, sparing what was used lately.
+    pub fn evict(&mut self, weight: usize) -> Vec<Topic> {
+        let goal = self.weight.saturating_sub(weight);
+        let mut evicted = Vec::new();
+        while self.weight > goal {
+            self.hand = (self.hand + 1) % self.slots.len();
+            if !std::mem::take(&mut self.slots[self.hand].used)
+                && let Some((topic, slot)) = self.slots.swap_remove_index(self.hand)
+            {
+                self.weight -= slot.value.weight();
+                evicted.push(topic);
+            }
+        }
+        self.bars.bar_everything();
+        evicted
+    }
+
+    fn remove(&mut self, topic: Topic) -> bool {
+        self.slots.swap_remove(&topic).inspect(|slot| self.weight -= slot.value.weight()).is_some()
+    }
+
+    fn get(&mut self, topic: Topic) -> Option<&Cached> {
+        let slot = self.slots.get_mut(&topic)?;
+        slot.used = true;
+        Some(&slot.value)
+    }
+}
+
+/// Look-ups. The caller has checked the lease.
+impl Table {
+    /// `Some(None)`: the name is known to be absent.
+    pub fn entry(&mut self, dir: Ino, name: &[u8]) -> Option<Option<Entry>> {
+        match self.get(Topic::name(dir, name)) {
+            Some(Cached::Name { dir: of, name: known, entry }) if *of == dir && **known == *name => {
+                Some(*entry)
+            }
+            _ => self.listing(dir)?.find(name),
+        }
+    }
+
+    pub fn core(&mut self, ino: Ino) -> Option<Core> {
+        self.core_and_extras(ino).map(|(core, _)| core)
+    }
+
+    pub fn core_and_extras(&mut self, ino: Ino) -> Option<(Core, Option<&Extras>)> {
+        match self.get(Topic::core(ino))? {
+            Cached::Core { ino: of, core, extras } if *of == ino => Some((*core, extras.as_deref())),
+            _ => None,
+        }
+    }
+
+    pub fn attr(&mut self, ino: Ino) -> Option<Attr> {
+        let counts = match self.get(Topic::counts(ino))? {
+            Cached::Counts { ino: of, counts, .. } if *of == ino => (*counts)?,
+            _ => return None,
+        };
+        Some(Attr { handle: Handle { ino, rank: self.rank }, core: self.core(ino)?, counts })
+    }
+
+    pub fn listing(&mut self, dir: Ino) -> Option<&Listing> {
+        match self.get(Topic::counts(dir))? {
+            Cached::Counts { ino, listing, .. } if *ino == dir => listing.as_deref(),
+            _ => None,
+        }
+    }
+}

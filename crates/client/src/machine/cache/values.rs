@@ -1,0 +1,86 @@
+//! What a capability holds. Topics are hashes, so each value has its real key beside it.
+
+use bytes::Bytes;
+use rankfs_proto::{Core, Counts, Entry, Ino, Name};
+
+/// The unit of weight is about one slot.
+const SLOT_BYTES: usize = 96;
+
+pub(super) enum Cached {
+    /// The rank may think that we hold this, so it is given back like any other.
+    Unused,
+    Name {
+        dir: Ino,
+        name: Name,
+        entry: Option<Entry>,
+    },
+    Core {
+        ino: Ino,
+        core: Core,
+        extras: Option<Box<Extras>>,
+    },
+    Counts {
+        ino: Ino,
+        counts: Option<Counts>,
+        listing: Option<Box<Listing>>,
+    },
+}
+
+impl Cached {
+    pub fn weight(&self) -> usize {
+        1 + match self {
+            Cached::Core { extras: Some(extras), .. } => extras.bytes().div_ceil(SLOT_BYTES),
+            Cached::Counts { listing: Some(listing), .. } => listing.entries.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// What else is leased under an inode's core.
+#[derive(Default)]
+pub struct Extras {
+    pub target: Option<Bytes>,
+    pub xattrs: Vec<(Name, Bytes)>,
+}
+
+impl Extras {
+    pub fn xattr(&self, name: &Name) -> Option<&Bytes> {
+        self.xattrs.iter().find(|(known, _)| known == name).map(|(_, value)| value)
+    }
+
+    fn bytes(&self) -> usize {
+        let xattrs: usize = self.xattrs.iter().map(|(_, value)| SLOT_BYTES + value.len()).sum();
+        xattrs + self.target.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+pub type Named = (Name, Entry);
+
+/// A directory's names from the first on, in byte order.
+pub struct Listing {
+    pub entries: Vec<Named>,
+    /// Names after this are not known. None: the listing is complete.
+    pub next: Option<Name>,
+}
+
+impl Listing {
+    /// `Some(None)`: the name is known to be absent.
+    pub fn find(&self, name: &[u8]) -> Option<Option<Entry>> {
+        match self.entries.binary_search_by(|(listed, _)| (**listed).cmp(name)) {
+            Ok(index) => Some(Some(self.entries[index].1)),
+            Err(_) => self.next.as_ref().is_none_or(|next| name <= &**next).then_some(None),
+        }
+    }
+
+    /// Up to `limit` entries after `after`, and the `after` of the following page.
+    pub fn page(&self, after: &Name, limit: usize) -> Option<(&[Named], Option<Name>)> {
+        if self.next.as_ref().is_some_and(|next| after >= next) {
+            return None;
+        }
+        let rest = &self.entries[self.entries.partition_point(|(name, _)| name <= after)..];
+        if rest.len() <= limit {
+            return Some((rest, self.next.clone()));
+        }
+        Some((&rest[..limit], Some(rest[..limit].last()?.0.clone())))
+    }
+}

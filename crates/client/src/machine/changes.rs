@@ -1,0 +1,163 @@
+//! A change's way from the caller to a rank, and its replies' way back. It stays with the rank that it
+//! was sent to until that rank gives a safe answer.
+
+use std::mem;
+
+use rankfs_proto::{
+    Errno, Ino, RankId, Timestamp, mark,
+    ops::{Change, Outcome},
+    session::RequestId,
+};
+
+use super::{
+    ClientMachine, Notice, SessionId, Value,
+    routes::{self, Routes},
+    window::{Early, Order, Sent},
+};
+use crate::{Error, Lost};
+
+impl ClientMachine {
+    /// Gives a change that is open at no rank to the right session.
+    pub(super) fn place(&mut self, mut order: Order) {
+        update_handles(&mut order.change, &self.routes);
+        let rank = match order.through {
+            Some(session) if self.is_live(session) => session.rank,
+            Some(_) => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
+            None => order.change.home().rank,
+        };
+        let (session, env) = self.session(rank);
+        session.order(order, env);
+    }
+
+    pub(super) fn on_reply(
+        &mut self,
+        rank: RankId,
+        id: RequestId,
+        outcome: Outcome,
+        early: Option<Timestamp>,
+        cacheable: bool,
+    ) {
+        let env = &mut self.env;
+        let Some(session) = self.sessions.get_mut(&rank) else { return };
+        let Some(sent) = session.window.get_mut(id) else { return };
+        let first = sent.early.is_none();
+        if first {
+            session.served_at = env.now;
+            let released = mem::take(&mut sent.released);
+            session.cache.learn_reply(
+                env.now,
+                sent.stamp,
+                &sent.order.change,
+                &released,
+                cacheable.then_some(outcome),
+            );
+        }
+        if let Outcome::Node(attr) = outcome {
+            self.routes.note_sighting(attr.handle);
+        }
+        match early {
+            Some(time) if first => {
+                if !matches!(outcome, Outcome::Moved(_)) {
+                    env.stats.early_replies += 1;
+                    env.finish(
+                        sent.order.ticket,
+                        Ok(Value::Changed { outcome, early: true, session: session.id }),
+                    );
+                }
+                session.window.answered_early(id, Early { outcome, time, serial: env.next_serial() });
+            }
+            Some(_) => {}
+            None => {
+                let (sent, id) = (session.window.close(id).expect("it was just there"), session.id);
+                session.send_changes(env);
+                self.settle(id, sent, Ok(outcome));
+            }
+        }
+    }
+
+    pub(super) fn on_safe(&mut self, rank: RankId, through: RequestId) {
+        let Some(session) = self.sessions.get(&rank) else { return };
+        let id = session.id;
+        for _ in 0..session.window.early_through(through) {
+            if let Some(sent @ Sent { early: Some(early), .. }) =
+                self.session(rank).0.window.close_oldest_early()
+            {
+                self.settle(id, sent, Ok(early.outcome));
+            }
+        }
+        let (session, env) = self.session(rank);
+        session.send_changes(env);
+    }
+
+    /// Tells the caller the change's final fate at one rank, or sends it on to another.
+    pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
+        let ticket = sent.order.ticket;
+        if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
+            if let (Err(lost), Some(early)) = (result, sent.early) {
+                self.syncs.note_loss(session.rank, early.serial, lost);
+            }
+            return self.env.notices.push_back(Notice::Settled { ticket, result });
+        }
+        match fate {
+            Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
+            Ok(outcome) => self.env.finish(ticket, Ok(Value::Changed { outcome, early: false, session })),
+            Err(lost) => self.env.finish(ticket, Err(lost.into())),
+        }
+    }
+
+    pub(super) fn tick_changes(&mut self) {
+        for (time, order) in mem::take(&mut self.resting) {
+            if self.env.is_due(time) { self.place(order) } else { self.resting.push((time, order)) }
+        }
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.resting.is_empty() || self.sessions.values().any(|session| session.has_changes())
+    }
+
+    fn send_on(&mut self, mut order: Order, to: RankId) {
+        mark!("client: a change was sent on");
+        match &mut order.change {
+            Change::ReserveBlocks { rank, .. } => *rank = to,
+            change if change.home().ino == Ino::ROOT => {
+                return self.env.finish(order.ticket, Err(Errno::Io.into()));
+            }
+            change => self.routes.note_move(change.home().ino, to),
+        }
+        order.detours += 1;
+        match routes::rest(order.detours) {
+            None => self.place(order),
+            Some(rest) => {
+                self.env.wake_by(self.env.now + rest);
+                self.resting.push((self.env.now + rest, order));
+            }
+        }
+    }
+}
+
+/// A rank that refuses a replay has not done what it had said.
+pub(super) fn fate_of_early(told: Outcome, fate: Result<Outcome, Lost>) -> Result<Outcome, Lost> {
+    match fate? {
+        refusal @ (Outcome::Error(_) | Outcome::Moved(_)) if refusal != told => Err(Lost::Discarded),
+        outcome => Ok(outcome),
+    }
+}
+
+/// Saves the rank following the forwards that we have followed already.
+fn update_handles(change: &mut Change, routes: &Routes) {
+    match change {
+        Change::Rename { from_dir: one, to_dir: other, .. } | Change::Link { file: one, dir: other, .. } => {
+            (*one, *other) = (routes.update(*one), routes.update(*other));
+        }
+        Change::Make { dir: home, .. }
+        | Change::Unlink { dir: home, .. }
+        | Change::Rmdir { dir: home, .. }
+        | Change::Move { dir: home, .. }
+        | Change::Spread { dir: home, .. }
+        | Change::SetAttr { node: home, .. }
+        | Change::SetXattr { node: home, .. }
+        | Change::Write { file: home, .. }
+        | Change::Lock { file: home, .. } => *home = routes.update(*home),
+        Change::ReserveBlocks { rank, .. } => *rank = routes.map.resolve(*rank),
+    }
+}

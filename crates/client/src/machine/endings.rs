@@ -1,0 +1,198 @@
+//! How sessions end: the rank evicts or refuses the client, the rank retires, or the client closes.
+
+use std::{mem, time::Duration};
+
+use rankfs_proto::{
+    Handle, Instant, RankId,
+    machine::Conn,
+    mark,
+    ops::Outcome,
+    session::{RequestId, ToRank},
+};
+
+use super::{
+    Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
+    changes::fate_of_early,
+    session::{Asked, Purpose, Session},
+    syncs::verdict,
+    window::Window,
+};
+use crate::{Error, Lost};
+
+/// How long a goodbye may take. One that never arrives only leaves the rank to evict an idle session.
+const GOODBYE_PATIENCE: Duration = Duration::from_secs(2);
+/// How often to see whether a session that should leave has finished its work.
+const LEAVE_CHECK: Duration = Duration::from_millis(20);
+
+/// The changes that a tombstone lists. None: nobody knows.
+type Committed = Option<Vec<(RequestId, Outcome)>>;
+
+pub(super) enum Life {
+    Open,
+    Closing { tickets: Vec<Ticket>, deadline: Instant },
+    Closed(Option<Lost>),
+}
+
+impl ClientMachine {
+    /// Settles all that was sent through the session, and finds the rest of its work another.
+    pub(super) fn end_session(&mut self, rank: RankId, why: Ending, committed: Committed) {
+        let Some(mut session) = self.sessions.remove(&rank) else { return };
+        self.lenders.retain(|lender| *lender != rank);
+        self.hang_up(&mut session, &why);
+        let queries = session.take_queries();
+        let Session { id, window, unsent, new, .. } = *session;
+        let changes = self.settle_window(id, window, committed);
+        let failure = match &why {
+            Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
+            Ending::Closed => Some(Error::Closed),
+            Ending::Evicted | Ending::Retired => None,
+        };
+        for order in unsent {
+            match &failure {
+                Some(error) => self.env.finish(order.ticket, Err(error.clone())),
+                None => self.place(order),
+            }
+        }
+        queries.into_iter().for_each(|asked| self.ask_elsewhere(rank, asked, failure.as_ref()));
+        if why == Ending::Evicted {
+            mark!("client: was evicted");
+            self.env.stats.evictions += 1;
+        }
+        // Without a session, no census would ask what we hold open.
+        if failure.is_none()
+            && matches!(self.life, Life::Open)
+            && (why == Ending::Evicted || self.sessions.is_empty())
+        {
+            self.session(if why == Ending::Evicted { rank } else { Handle::ROOT.rank });
+        }
+        if !new || why != Ending::Closed {
+            self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
+        }
+    }
+
+    pub(super) fn on_parted(&mut self, conn: Conn) {
+        if let Some(index) = self.parting.iter().position(|(parting, _)| *parting == conn) {
+            self.parting.swap_remove(index);
+            self.env.close(conn);
+        }
+    }
+
+    pub(super) fn tick_endings(&mut self) {
+        for rank in self.ranks() {
+            if self.sessions.get(&rank).is_some_and(|session| session.leaving) {
+                self.try_to_leave(rank);
+            }
+        }
+        for (conn, deadline) in self.parting.clone() {
+            if self.env.is_due(deadline) {
+                self.on_parted(conn);
+            }
+        }
+    }
+
+    pub(super) fn start_closing(&mut self, ticket: Ticket, patience: Duration) {
+        match &mut self.life {
+            Life::Closed(lost) => self.env.finish(ticket, verdict(*lost)),
+            Life::Closing { tickets, .. } => tickets.push(ticket),
+            Life::Open => {
+                self.life = Life::Closing { tickets: vec![ticket], deadline: self.env.now + patience };
+                let mut reads: Vec<_> = self.reads.drain().map(|(ticket, _)| ticket).collect();
+                reads.extend(self.tallies.take_tickets());
+                reads.sort_unstable();
+                reads.into_iter().for_each(|ticket| self.env.finish(ticket, Err(Error::Closed)));
+            }
+        }
+    }
+
+    pub(super) fn go_on_closing(&mut self) {
+        let Life::Closing { mut deadline, .. } = self.life else { return };
+        if !self.has_changes() {
+            deadline = deadline.min(self.env.now + GOODBYE_PATIENCE);
+        }
+        let out_of_time = self.env.is_due(deadline);
+        for rank in self.ranks() {
+            let session = &self.sessions[&rank];
+            let reached_or_absent = session.link.is_welcomed() || (session.new && session.link.is_down());
+            if out_of_time || (reached_or_absent && !session.has_changes()) {
+                self.end_session(rank, Ending::Closed, None);
+            }
+        }
+        if out_of_time || (self.sessions.is_empty() && self.parting.is_empty() && self.resting.is_empty()) {
+            self.finish_closing();
+        } else if let Life::Closing { deadline: kept, .. } = &mut self.life {
+            *kept = deadline;
+        }
+    }
+
+    fn finish_closing(&mut self) {
+        for (_, order) in mem::take(&mut self.resting) {
+            self.env.finish(order.ticket, Err(Error::Closed));
+        }
+        for (conn, _) in mem::take(&mut self.parting) {
+            self.env.close(conn);
+        }
+        self.monitors.close(&mut self.env);
+        self.finish_syncs();
+        let lost = self.syncs.take_loss(None);
+        if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost)) {
+            tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost)));
+        }
+    }
+
+    /// Whatever we hold open must stay known to some rank throughout.
+    fn try_to_leave(&mut self, rank: RankId) {
+        let stays_known = self.sessions.values().any(|other| !other.leaving && !other.new);
+        if !stays_known && !self.held.is_empty() && rank != Handle::ROOT.rank {
+            self.session(Handle::ROOT.rank);
+        } else if self.sessions[&rank].is_idle() {
+            mark!("client: left a retiring rank");
+            return self.end_session(rank, Ending::Retired, None);
+        }
+        self.env.wake_by(self.env.now + LEAVE_CHECK);
+    }
+
+    /// Says goodbye, unless the rank should keep the results of changes that are still undecided.
+    fn hang_up(&mut self, session: &mut Session, why: &Ending) {
+        let done_with_it =
+            *why == Ending::Evicted || (session.link.is_welcomed() && session.window.is_empty());
+        let Some(conn) = session.link.take() else { return };
+        if done_with_it {
+            self.env.send(conn, ToRank::Goodbye);
+            self.parting.push((conn, self.env.now + GOODBYE_PATIENCE));
+            self.env.wake_by(self.env.now + GOODBYE_PATIENCE);
+        } else {
+            self.env.close(conn);
+        }
+    }
+
+    /// No change that was sent is ever sent again under another session, unless it was safely `Moved`.
+    fn settle_window(&mut self, session: SessionId, window: Window, committed: Committed) -> Vec<Casualty> {
+        let mut casualties = Vec::new();
+        for (id, sent) in window.into_open() {
+            let fate = committed.as_ref().ok_or(Lost::Unknown).and_then(|committed| {
+                committed
+                    .iter()
+                    .find(|(listed, _)| *listed == id)
+                    .map(|(_, outcome)| *outcome)
+                    .ok_or(Lost::Discarded)
+            });
+            let told = sent.told();
+            if told.is_some() || !matches!(fate, Ok(Outcome::Moved(_))) {
+                let fate = told.map_or(fate, |told| fate_of_early(told, fate));
+                let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
+                casualties.push(Casualty { ticket, change, answered_early: told.is_some(), fate });
+            }
+            self.settle(session, sent, fate);
+        }
+        casualties
+    }
+
+    fn ask_elsewhere(&mut self, rank: RankId, asked: Asked, failure: Option<&Error>) {
+        match (self.take_read(&asked), failure) {
+            (Some(_), Some(error)) => self.env.finish(asked.ticket, Err(error.clone())),
+            (Some(open), None) => self.ask(asked.ticket, open),
+            (None, None) if asked.purpose == Purpose::Shadow => self.forget_shadow(rank, asked.ticket),
+            (None, _) => {}
+        }
+    }
+}

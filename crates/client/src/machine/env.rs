@@ -1,0 +1,111 @@
+//! What every part of the machine needs: the time, randomness, and somewhere to put what it does.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rankfs_proto::{
+    Instant, Message, RankId, Role,
+    machine::{Conn, Effect},
+};
+
+use super::{Config, Notice, Out, Stats, Ticket, Value};
+use crate::Result;
+
+/// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
+#[derive(Clone, Copy)]
+pub(super) enum Peer {
+    Monitor,
+    Rank(RankId),
+}
+
+impl Peer {
+    const BITS: u32 = RankId::BITS + 1;
+    const MONITOR: u64 = 1 << RankId::BITS;
+
+    pub fn of(conn: Conn) -> Peer {
+        match conn {
+            Conn::Dialed(number) if number & Peer::MONITOR == 0 => Peer::Rank(number as RankId),
+            _ => Peer::Monitor,
+        }
+    }
+}
+
+pub(super) struct Env {
+    pub config: Config,
+    /// The same in all of this client's sessions.
+    pub client: u64,
+    pub now: Instant,
+    /// When timers next fire.
+    pub wake: Instant,
+    pub rng: StdRng,
+    pub out: Out,
+    pub notices: VecDeque<Notice>,
+    pub stats: Stats,
+    serial: u64,
+}
+
+impl Env {
+    pub fn new(config: Config) -> Env {
+        let mut rng = StdRng::seed_from_u64(config.seed);
+        Env {
+            config,
+            client: rng.random(),
+            now: Instant(0),
+            wake: Instant(0),
+            rng,
+            out: Vec::new(),
+            notices: VecDeque::new(),
+            stats: Stats::default(),
+            serial: 0,
+        }
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn wake_by(&mut self, time: Instant) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Whether `time` has come. If not, timers will fire by then.
+    pub fn is_due(&mut self, time: Instant) -> bool {
+        if time > self.now {
+            self.wake_by(time);
+        }
+        time <= self.now
+    }
+
+    /// Between half of `most` and all of it, so that thousands of clients do not act in step.
+    pub fn jitter(&mut self, most: Duration) -> Duration {
+        self.rng.random_range(most / 2..=most)
+    }
+
+    pub fn dial(&mut self, peer: Peer, address: String) -> Conn {
+        let (tag, role) = match peer {
+            Peer::Monitor => (Peer::MONITOR, Role::Monitor),
+            Peer::Rank(rank) => (rank.into(), Role::Server),
+        };
+        let conn = Conn::Dialed(self.next_serial() << Peer::BITS | tag);
+        self.out.push(Effect::Dial { conn, address, role });
+        conn
+    }
+
+    pub fn send(&mut self, conn: Conn, message: impl Into<Message>) {
+        self.out.push(Effect::Send { conn, message: message.into() });
+    }
+
+    pub fn close(&mut self, conn: Conn) {
+        self.out.push(Effect::Close { conn });
+    }
+
+    pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
+        self.notices.push_back(Notice::Done { ticket, result });
+    }
+}
+
+/// `first`, doubled for each failure, up to `most`.
+pub(super) fn backoff(first: Duration, failures: u32, most: Duration) -> Duration {
+    most.min(first * (1 << failures.min(16)))
+}

@@ -1,0 +1,141 @@
+//! Answering reads from the cache. Everything that one answer uses is under a lease at the same instant.
+
+use rankfs_proto::{
+    Attr, Caller, Core, Entry, Errno, Handle, Instant, Kind, Name, RankId,
+    access::{EXECUTE, READ},
+    ops::MAX_PAGE_ENTRIES,
+};
+
+use super::{ClientMachine, Page, PageEntry, Read, Step, Value, cache::Table};
+
+/// Whom a rank takes root for, if the credential squashes root.
+const NOBODY: u32 = 65534;
+
+/// None: the cache does not know.
+type Hit<T> = Option<Result<T, Errno>>;
+
+impl ClientMachine {
+    /// The read's result, if the cache has it. `now` must have been read after the call began.
+    pub fn cached(&mut self, now: Instant, caller: &Caller, read: &Read) -> Option<Result<Value, Errno>> {
+        self.env.now = now;
+        let hit = match read {
+            Read::Step { dir, name } | Read::Lookup { dir, name } => {
+                match self.cached_entry(caller, *dir, name)? {
+                    Ok(entry) => Ok(self.cached_node(read, entry)?),
+                    Err(errno) => Err(errno),
+                }
+            }
+            Read::GetAttr { node } => Ok(Value::Attr(self.cached_attr(*node)?)),
+            Read::Core { node } => Ok(Value::Core(self.cached_core(*node)?)),
+            Read::List { dir, after, limit, attrs } => {
+                Ok(Value::Page(self.cached_page(caller, *dir, after, *limit, *attrs)?))
+            }
+            Read::ReadLink { node } => {
+                Ok(Value::Bytes(self.table_of(*node)?.core_and_extras(node.ino)?.1?.target.clone()?))
+            }
+            Read::GetXattr { node, name } => self.cached_xattr(caller, *node, name)?,
+            Read::ListXattrs { node } if !self.cached_core(*node)?.has_xattrs => Ok(Value::Names(Vec::new())),
+            _ => return None,
+        };
+        self.env.stats.cache_hits += 1;
+        Some(hit)
+    }
+
+    pub(super) fn cached_entry(&mut self, caller: &Caller, dir: Handle, name: &Name) -> Hit<Entry> {
+        let core = self.cached_core(dir)?;
+        if let Err(errno) = self.may_enter(caller, EXECUTE, &core).and_then(|()| name.check()) {
+            return Some(Err(errno));
+        }
+        let entry = self.owned_or_lent(dir, |table| table.entry(dir.ino, name))?;
+        Some(entry.ok_or(Errno::NotFound))
+    }
+
+    /// The value of a step or a look-up that has come to this entry.
+    pub(super) fn cached_node(&mut self, read: &Read, entry: Entry) -> Option<Value> {
+        if matches!(read, Read::Step { .. }) {
+            let core = self.cached_core(entry.handle)?;
+            return Some(Value::Step(Step {
+                entry: Entry { handle: self.routes.update(entry.handle), ..entry },
+                core,
+            }));
+        }
+        // With no links left, the name must have gone since it was read.
+        self.cached_attr(entry.handle).filter(|attr| attr.counts.links > 0).map(Value::Attr)
+    }
+
+    fn cached_core(&mut self, node: Handle) -> Option<Core> {
+        self.owned_or_lent(node, |table| table.core(node.ino))
+    }
+
+    fn cached_attr(&mut self, node: Handle) -> Option<Attr> {
+        self.table_of(node)?.attr(node.ino)
+    }
+
+    /// If attributes are wanted and the rank has some that we lack, one request for the page is cheaper.
+    fn cached_page(
+        &mut self,
+        caller: &Caller,
+        dir: Handle,
+        after: &Name,
+        limit: u32,
+        attrs: bool,
+    ) -> Option<Page> {
+        let core = self.cached_core(dir)?;
+        self.may_enter(caller, if attrs { READ | EXECUTE } else { READ }, &core).ok()?;
+        let listing = self.table_of(dir)?.listing(dir.ino)?;
+        let (listed, next) = listing.page(after, limit.min(MAX_PAGE_ENTRIES) as usize)?;
+        let mut entries: Vec<_> = listed
+            .iter()
+            .map(|(name, entry)| PageEntry { name: name.clone(), entry: *entry, attr: None })
+            .collect();
+        for listed in entries.iter_mut().filter(|_| attrs) {
+            listed.attr = self.cached_attr(listed.entry.handle);
+            if listed.attr.is_none() && self.routes.rank_of(listed.entry.handle) == self.routes.rank_of(dir) {
+                return None;
+            }
+        }
+        Some(Page { entries, next })
+    }
+
+    /// Whatever could be refused is left to the rank.
+    fn cached_xattr(&mut self, caller: &Caller, node: Handle, name: &Name) -> Hit<Value> {
+        let core = self.cached_core(node)?;
+        let readable = name.starts_with(b"user.") && self.may(caller, READ, &core).is_ok();
+        if !(readable || name.starts_with(b"security.")) || name.check().is_err() || name.ends_with(b".") {
+            return None;
+        }
+        if !core.has_xattrs {
+            return Some(Err(Errno::NoAttribute));
+        }
+        let (_, extras) = self.table_of(node)?.core_and_extras(node.ino)?;
+        Some(Ok(Value::Bytes(extras?.xattr(name)?.clone())))
+    }
+
+    fn may_enter(&self, caller: &Caller, wanted: u16, dir: &Core) -> Result<(), Errno> {
+        if dir.kind == Kind::Directory { self.may(caller, wanted, dir) } else { Err(Errno::NotDirectory) }
+    }
+
+    fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
+        if self.env.config.root_squash && caller.is_root() {
+            return Caller { uid: NOBODY, gid: NOBODY, ..Caller::default() }.may(wanted, core);
+        }
+        caller.may(wanted, core)
+    }
+
+    /// Looks in the table of the inode's own rank, and then among the shadows that others have lent.
+    fn owned_or_lent<T>(&mut self, node: Handle, look: impl Fn(&mut Table) -> Option<T>) -> Option<T> {
+        if let Some(owned) = self.table_of(node).and_then(&look) {
+            return Some(owned);
+        }
+        (0..self.lenders.len()).find_map(|index| self.table(self.lenders[index]).and_then(&look))
+    }
+
+    fn table_of(&mut self, node: Handle) -> Option<&mut Table> {
+        self.table(self.routes.rank_of(node))
+    }
+
+    fn table(&mut self, rank: RankId) -> Option<&mut Table> {
+        let table = &mut self.sessions.get_mut(&rank)?.cache;
+        table.check_lease(self.env.now).then_some(table)
+    }
+}

@@ -1,0 +1,171 @@
+//! One session's connection to its rank's holder: when to dial, to renew, and to try another.
+//! It never gives the session up. Only the rank can end that.
+
+use std::time::Duration;
+
+use rankfs_proto::{
+    Epoch, Instant, RankId,
+    control::RankSlot,
+    machine::Conn,
+    mark,
+    session::ToRank,
+    time::{EVICT_AFTER, RENEW_EVERY},
+};
+
+use super::env::{Env, Peer, backoff};
+
+const FIRST_REDIAL: Duration = Duration::from_millis(50);
+const SLOWEST_REDIAL: Duration = Duration::from_millis(800);
+/// How long a hello or a renewal may go unanswered. It grows, because a holder that is merely swamped
+/// is not helped by more handshakes.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
+/// This near to eviction, a path that has just healed must be found before TCP's own backoff would.
+const LAST_CHANCE: Duration = Duration::from_secs(9);
+const LAST_CHANCE_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long each kind of trouble may last before the monitor that we listen to is doubted. A new epoch
+/// has just shown that it is current, and a reconnect storm needs no further handshakes.
+const BROKEN_GRACE: Duration = Duration::from_millis(100);
+const NEW_EPOCH_GRACE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Link {
+    conn: Option<Conn>,
+    welcomed: bool,
+    /// The newest seen.
+    epoch: Epoch,
+    /// When this connection was dialed.
+    pub dialed_at: Instant,
+    /// The last sign of life from the rank, or news of a new holder.
+    heard_at: Instant,
+    /// When the oldest hello or renewal was sent that nothing has followed.
+    unanswered_since: Option<Instant>,
+    /// With a connection, when to renew. Without, when to dial.
+    next_at: Instant,
+    /// Connections that have failed since the last welcome or new epoch.
+    failures: u32,
+    /// When not being welcomed becomes a worry.
+    doubt_at: Instant,
+}
+
+impl Link {
+    pub fn new(env: &Env) -> Link {
+        Link { heard_at: env.now, doubt_at: env.now + BROKEN_GRACE, ..Link::default() }
+    }
+
+    pub fn is(&self, conn: Conn) -> bool {
+        self.conn == Some(conn)
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.conn.is_none()
+    }
+
+    /// Whether it is down, or has been since it last worked.
+    pub fn is_failing(&self) -> bool {
+        self.is_down() || self.failures > 0
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.welcomed
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
+    pub fn doubt_at(&self) -> Instant {
+        self.doubt_at
+    }
+
+    pub fn send(&self, message: ToRank, env: &mut Env) {
+        if let Some(conn) = self.conn {
+            env.send(conn, message);
+        }
+    }
+
+    pub fn heard(&mut self, env: &Env) {
+        self.heard_at = env.now;
+        self.unanswered_since = None;
+    }
+
+    pub fn on_welcome(&mut self) {
+        self.welcomed = true;
+        self.failures = 0;
+    }
+
+    pub fn on_closed(&mut self, env: &mut Env) {
+        self.take();
+        self.next_at = env.now + env.jitter(backoff(FIRST_REDIAL, self.failures, SLOWEST_REDIAL));
+        self.failures += 1;
+        self.doubt_at = self.doubt_at.min(env.now + BROKEN_GRACE);
+        if self.failures == 1 {
+            self.doubt_at = env.now + BROKEN_GRACE;
+        }
+        env.wake_by(self.next_at.min(self.doubt_at));
+    }
+
+    /// Gives up the connection without closing it.
+    pub fn take(&mut self) -> Option<Conn> {
+        self.welcomed = false;
+        self.conn.take()
+    }
+
+    /// Leaves an older epoch at once, and dials if that is due. Returns whether it has.
+    pub fn follow(&mut self, rank: RankId, slot: Option<&RankSlot>, env: &mut Env) -> bool {
+        let Some(slot) = slot else { return false };
+        if slot.epoch > self.epoch {
+            self.close(env);
+            *self = Link { epoch: slot.epoch, doubt_at: env.now + NEW_EPOCH_GRACE, ..Link::new(env) };
+        }
+        let Some(holder) = slot.holder.as_ref().filter(|_| self.is_down() && env.is_due(self.next_at)) else {
+            return false;
+        };
+        self.conn = Some(env.dial(Peer::Rank(rank), holder.address.clone()));
+        self.dialed_at = env.now;
+        self.unanswered_since = Some(env.now);
+        self.next_at = env.now + env.jitter(RENEW_EVERY);
+        env.wake_by(self.next_at.min(env.now + LAST_CHANCE_PATIENCE));
+        env.stats.dials += 1;
+        true
+    }
+
+    /// Drops a connection that has been silent for too long. Returns whether a renewal is due.
+    pub fn tick(&mut self, env: &mut Env) -> bool {
+        if self.is_down() {
+            return false;
+        }
+        if self.unanswered_since.is_some_and(|since| env.is_due(since + self.patience(env.now))) {
+            mark!("client: redialed a silent holder");
+            self.close(env);
+            self.failures += 1;
+            self.next_at = env.now;
+            return false;
+        }
+        if !env.is_due(self.next_at) {
+            return false;
+        }
+        self.unanswered_since.get_or_insert(env.now);
+        self.next_at = env.now + RENEW_EVERY;
+        env.wake_by(self.next_at);
+        true
+    }
+
+    fn patience(&self, now: Instant) -> Duration {
+        if (now - self.heard_at).abs_diff(EVICT_AFTER) <= LAST_CHANCE {
+            LAST_CHANCE_PATIENCE
+        } else {
+            backoff(FIRST_PATIENCE, self.failures, LONGEST_PATIENCE)
+        }
+    }
+
+    fn close(&mut self, env: &mut Env) {
+        if let Some(conn) = self.take() {
+            env.close(conn);
+        }
+    }
+}

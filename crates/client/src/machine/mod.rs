@@ -1,0 +1,307 @@
+//! The client's side of the protocol, with no I/O, so that the simulator runs what ships.
+//!
+//! | module | job |
+//! |---|---|
+//! | `monitors` | keeps the rank map fresh |
+//! | `link` | one session's connection: dialing, renewing, giving up on it |
+//! | `session`, `window` | one rank's requests: joining, sending, replaying |
+//! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `routes` | where an inode is now |
+//! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
+//! | `changes`, `syncs` | changes, from routing to safety |
+//! | `endings` | eviction, retirement and closing |
+
+mod cache;
+mod call;
+mod changes;
+mod endings;
+mod env;
+mod hits;
+mod link;
+mod monitors;
+mod reads;
+mod routes;
+mod session;
+mod shadows;
+mod syncs;
+mod usage;
+mod window;
+
+use std::{
+    collections::{BTreeMap, btree_map},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use call::*;
+use rankfs_proto::{
+    Ino, Instant, Message, Now, RankId,
+    control::{Control, RankMap},
+    machine::{Conn, Effect, Event, Machine},
+    session::{ToClient, ToRank},
+};
+use rustc_hash::FxHashMap;
+
+use self::{
+    endings::Life,
+    env::{Env, Peer},
+    monitors::Monitors,
+    reads::OpenRead,
+    routes::Routes,
+    session::Session,
+    syncs::Syncs,
+    usage::Tallies,
+    window::Order,
+};
+use crate::Error;
+
+pub type Out = Vec<Effect<()>>;
+
+/// Timers look at everything that is open, so they fire no closer together than this.
+const TICK: Duration = Duration::from_millis(5);
+
+/// Give it calls with [`submit`](ClientMachine::submit), and after each poll take what came of them
+/// with [`next_notice`](ClientMachine::next_notice). The caller bounds how many calls are open.
+pub struct ClientMachine {
+    env: Env,
+    monitors: Monitors,
+    routes: Routes,
+    sessions: BTreeMap<RankId, Box<Session>>,
+    /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
+    lenders: Vec<RankId>,
+    reads: FxHashMap<Ticket, OpenRead>,
+    tallies: Tallies,
+    /// Changes that have been sent on once too often, and rest until this time.
+    resting: Vec<(Instant, Order)>,
+    syncs: Syncs,
+    /// How often each inode is held open.
+    held: BTreeMap<Ino, usize>,
+    /// Connections that have said goodbye, and until when they wait for the answer.
+    parting: Vec<(Conn, Instant)>,
+    life: Life,
+}
+
+impl ClientMachine {
+    pub fn new(config: Config) -> ClientMachine {
+        let mut env = Env::new(config);
+        ClientMachine {
+            monitors: Monitors::new(&mut env),
+            env,
+            routes: Routes::default(),
+            sessions: BTreeMap::new(),
+            lenders: Vec::new(),
+            reads: FxHashMap::default(),
+            tallies: Tallies::default(),
+            resting: Vec::new(),
+            syncs: Syncs::default(),
+            held: BTreeMap::new(),
+            parting: Vec::new(),
+            life: Life::Open,
+        }
+    }
+
+    /// Like an event, it must be followed by a poll.
+    pub fn submit(&mut self, now: Now, call: Call, ticket: Ticket, out: &mut Out) {
+        self.env.now = now.instant;
+        match call {
+            Call::Close { patience } => self.start_closing(ticket, patience),
+            _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
+            Call::Read { caller, read } => self.start_read(ticket, caller, read),
+            Call::Change { caller, change, session } => {
+                self.place(Order { ticket, caller, change, through: session, detours: 0 });
+            }
+            Call::Sync { rank } => self.start_sync(ticket, rank),
+        }
+        out.append(&mut self.env.out);
+    }
+
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.env.notices.pop_front()
+    }
+
+    /// Keeps an unlinked inode from being purged, until as many calls of `let_go`.
+    pub fn hold(&mut self, ino: Ino) {
+        *self.held.entry(ino).or_default() += 1;
+    }
+
+    pub fn let_go(&mut self, ino: Ino) {
+        if let btree_map::Entry::Occupied(mut holds) = self.held.entry(ino) {
+            *holds.get_mut() -= 1;
+            if *holds.get() == 0 {
+                holds.remove();
+            }
+        }
+    }
+
+    /// Whether the session has not been seen to end.
+    pub fn is_live(&self, id: SessionId) -> bool {
+        self.sessions.get(&id.rank).is_some_and(|session| session.id == id)
+    }
+
+    /// Whether every read has been answered and every change is safe.
+    pub fn is_settled(&self) -> bool {
+        self.reads.is_empty() && self.tallies.is_empty() && !self.has_changes()
+    }
+
+    /// The newest map seen. It has no ranks until a monitor has answered.
+    pub fn map(&self) -> &RankMap {
+        &self.routes.map
+    }
+
+    pub fn stats(&self) -> Stats {
+        let sessions = || self.sessions.values();
+        Stats {
+            capabilities: sessions().map(|session| session.cache.capabilities() as u64).sum(),
+            sessions: sessions().filter(|session| session.link.is_welcomed()).count() as u64,
+            ..self.env.stats
+        }
+    }
+
+    /// The session with a rank, which is opened if there is none.
+    fn session(&mut self, rank: RankId) -> (&mut Session, &mut Env) {
+        let session = self.sessions.entry(rank).or_insert_with(|| {
+            let mut session = Box::new(Session::new(rank, &mut self.env));
+            session.follow(&self.routes.map, &mut self.env);
+            session
+        });
+        (session, &mut self.env)
+    }
+
+    fn on_message(&mut self, conn: Conn, message: Message) {
+        match (Peer::of(conn), message) {
+            (Peer::Monitor, Message::Control(control)) => {
+                if let Control::Map(map) = *control {
+                    self.monitors.on_map(conn, map.version, &mut self.env);
+                    self.on_map(map);
+                }
+            }
+            (Peer::Rank(rank), Message::ToClient(message)) => self.on_rank_message(rank, conn, message),
+            _ => tracing::debug!(?conn, "ignoring a message that is not for a client"),
+        }
+    }
+
+    fn on_map(&mut self, map: Arc<RankMap>) {
+        let known = &self.routes.map;
+        if map.version <= known.version && !known.ranks.is_empty() {
+            return;
+        }
+        self.routes.map = map;
+        for rank in self.ranks() {
+            if self.routes.map.resolve(rank) != rank {
+                self.end_session(rank, Ending::Retired, None);
+            } else if let Some(session) = self.sessions.get_mut(&rank) {
+                session.follow(&self.routes.map, &mut self.env);
+            }
+        }
+    }
+
+    fn on_rank_message(&mut self, rank: RankId, conn: Conn, message: ToClient) {
+        let env = &mut self.env;
+        let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
+            if matches!(message, ToClient::Farewell) {
+                self.on_parted(conn);
+            }
+            return;
+        };
+        session.link.heard(env);
+        match message {
+            ToClient::Welcome => session.on_welcome(env),
+            ToClient::Evicted { committed } => self.end_session(rank, Ending::Evicted, committed),
+            ToClient::Refused { reason } => self.end_session(rank, Ending::Refused(reason), None),
+            ToClient::Answer { id, answer } => {
+                if let Some(asked) = session.on_answer(id, &answer, env) {
+                    self.on_answer(rank, asked, answer);
+                    self.trim_cache();
+                }
+            }
+            ToClient::Reply { id, outcome, early, cacheable } => {
+                self.on_reply(rank, id, outcome, early, cacheable);
+                self.trim_cache();
+            }
+            ToClient::Safe { through } => self.on_safe(rank, through),
+            ToClient::Renewed { sent, lease: true } => session.cache.renew(env.now, sent),
+            ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}
+            ToClient::Revoke { serial, topics } => session.on_revoke(serial, &topics, env),
+            ToClient::Census(census) => {
+                env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
+            }
+            ToClient::Leave => {
+                session.leaving = true;
+                env.wake_by(env.now);
+            }
+        }
+    }
+
+    fn on_closed(&mut self, conn: Conn) {
+        match Peer::of(conn) {
+            Peer::Monitor => self.monitors.on_closed(conn, &mut self.env),
+            Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
+                Some(session) => session.link.on_closed(&mut self.env),
+                None => self.on_parted(conn),
+            },
+        }
+    }
+
+    /// Fires every timer that is due. Each part says when it next wants to be woken.
+    fn tick(&mut self) {
+        self.env.wake = Instant::NEVER;
+        let mut worried = false;
+        for session in self.sessions.values_mut() {
+            session
+                .forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
+            session.tick(&self.routes.map, &mut self.env);
+            worried |= session.is_overdue(&mut self.env);
+        }
+        self.monitors.tick(worried, &mut self.env);
+        self.tick_reads();
+        self.tick_changes();
+        self.tallies.tick(&mut self.env);
+        self.tick_endings();
+        self.env.wake = self.env.wake.max(self.env.now + TICK);
+    }
+
+    /// Evicts from the largest table that can tell its rank so. Only those grow.
+    fn trim_cache(&mut self) {
+        let bound = cache::bound(self.env.config.cache_entries);
+        let weight: usize = self.sessions.values().map(|session| session.cache.weight()).sum();
+        if weight > bound {
+            let connected = self.sessions.values_mut().filter(|session| session.link.is_welcomed());
+            if let Some(session) = connected.max_by_key(|session| session.cache.weight()) {
+                session.release(weight - bound + bound / cache::BATCHES, &mut self.env);
+            }
+        }
+    }
+
+    fn ranks(&self) -> Vec<RankId> {
+        self.sessions.keys().copied().collect()
+    }
+}
+
+impl Machine for ClientMachine {
+    type Done = ();
+
+    fn handle(&mut self, now: Now, event: Event<()>, out: &mut Out) {
+        self.env.now = now.instant;
+        match event {
+            Event::Message { conn, message } => self.on_message(conn, message),
+            Event::Closed { conn } => self.on_closed(conn),
+            Event::Accepted { conn, .. } => self.env.close(conn),
+            Event::Done(()) => {}
+        }
+        out.append(&mut self.env.out);
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+        self.env.now = now.instant;
+        if matches!(self.life, Life::Closed(_)) {
+            return Instant::NEVER;
+        }
+        if self.env.now >= self.env.wake {
+            self.tick();
+        }
+        self.finish_syncs();
+        self.go_on_closing();
+        out.append(&mut self.env.out);
+        self.env.wake
+    }
+}

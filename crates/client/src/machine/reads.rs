@@ -1,0 +1,217 @@
+//! Reads that the cache could not answer. Most take one query. One whose inode has moved takes more, and
+//! so does a name whose inode is on another rank.
+
+use rankfs_proto::{
+    Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
+    ops::{Answer, Listed, Node, Query},
+};
+
+use super::{
+    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value, routes,
+    session::{Asked, Purpose},
+    shadows::Hedge,
+};
+use crate::Result;
+
+/// A name that leads to a dead inode this often is damaged, and not just racing a change.
+const MAX_FRESH_STARTS: u32 = 64;
+
+pub(super) struct OpenRead {
+    pub caller: Caller,
+    pub read: Read,
+    /// For a step or a look-up: the name has been read, and the inode's attributes are wanted.
+    pub found: Option<Entry>,
+    /// Where the latest query went.
+    pub rank: RankId,
+    /// Counts the queries.
+    round: u32,
+    /// When to send the next, if it is resting between two.
+    resume_at: Option<Instant>,
+    pub hedge: Hedge,
+}
+
+impl OpenRead {
+    /// The next query, and the inode whose rank should get it.
+    fn query(&self) -> (Handle, Query) {
+        let counts = matches!(self.read, Read::Lookup { .. } | Read::GetAttr { .. });
+        if let Some(Entry { handle, .. }) = self.found {
+            return (handle, Query::GetAttr { node: handle.ino, counts });
+        }
+        match self.read.clone() {
+            Read::Step { dir, name } | Read::Lookup { dir, name } => {
+                (dir, Query::Lookup { dir: dir.ino, name, counts })
+            }
+            Read::GetAttr { node } | Read::Core { node } => (node, Query::GetAttr { node: node.ino, counts }),
+            Read::Parent { dir } => (dir, Query::Parent { dir: dir.ino }),
+            Read::List { dir, after, limit, attrs } => {
+                (dir, Query::List { dir: dir.ino, after, limit, attrs })
+            }
+            Read::ReadLink { node } => (node, Query::ReadLink { node: node.ino }),
+            Read::GetXattr { node, name } => (node, Query::GetXattr { node: node.ino, name }),
+            Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
+            Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
+            Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
+            Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
+            Read::Usage => unreachable!("usage is a tally"),
+        }
+    }
+
+    /// The value of a read that wanted this inode's attributes.
+    pub fn value(&self, handle: Handle, node: &Node) -> Result<Value> {
+        let core = node.core.value;
+        Ok(match self.read {
+            Read::Step { .. } => Value::Step(Step { entry: Entry { handle, kind: core.kind }, core }),
+            Read::Core { .. } => Value::Core(core),
+            _ => Value::Attr(attr(handle, node).ok_or(Errno::Io)?),
+        })
+    }
+}
+
+impl ClientMachine {
+    pub(super) fn start_read(&mut self, ticket: Ticket, caller: Caller, read: Read) {
+        if let Some(hit) = self.cached(self.env.now, &caller, &read) {
+            return self.env.finish(ticket, hit.map_err(Into::into));
+        }
+        let found = match &read {
+            Read::Usage => return self.start_tally(ticket, caller),
+            // At the directory's own rank, one look-up gets both the name and the inode.
+            Read::Step { dir, name } | Read::Lookup { dir, name } => {
+                let entry = self.cached_entry(&caller, *dir, name).and_then(Result::ok);
+                entry.filter(|entry| self.routes.rank_of(entry.handle) != self.routes.rank_of(*dir))
+            }
+            _ => None,
+        };
+        let hedge = Hedge::default();
+        self.ask(ticket, OpenRead { caller, read, found, rank: 0, round: 0, resume_at: None, hedge });
+    }
+
+    /// Sends the read's next query.
+    pub(super) fn ask(&mut self, ticket: Ticket, mut open: OpenRead) {
+        let (handle, query) = open.query();
+        open.rank = self.routes.rank_of(handle);
+        open.round += 1;
+        open.resume_at = None;
+        let asked = Asked {
+            ticket,
+            purpose: Purpose::Read { round: open.round },
+            caller: open.caller.clone(),
+            query,
+        };
+        let (session, env) = self.session(open.rank);
+        session.ask(asked, env);
+        open.watch(session, env);
+        self.reads.insert(ticket, open);
+    }
+
+    /// Takes the read out, if this is the query that it is waiting for.
+    pub(super) fn take_read(&mut self, asked: &Asked) -> Option<OpenRead> {
+        let open = self.reads.remove(&asked.ticket)?;
+        if asked.purpose == (Purpose::Read { round: open.round }) {
+            return Some(open);
+        }
+        self.reads.insert(asked.ticket, open);
+        None
+    }
+
+    pub(super) fn on_answer(&mut self, rank: RankId, asked: Asked, answer: Answer) {
+        match asked.purpose {
+            Purpose::Shadow => self.on_shadow(rank, asked.ticket, answer),
+            Purpose::Tally => self.tallies.on_answer(rank, asked.ticket, &answer, &mut self.env),
+            Purpose::Read { .. } => {
+                if let Some(open) = self.take_read(&asked) {
+                    self.note_needless_hedge(&open);
+                    self.advance(asked.ticket, open, answer);
+                }
+            }
+        }
+    }
+
+    /// Goes on to the inode that a name has led to.
+    pub(super) fn follow_entry(&mut self, ticket: Ticket, mut open: OpenRead, entry: Entry) {
+        if let Some(value) = self.cached_node(&open.read, entry) {
+            return self.env.finish(ticket, Ok(value));
+        }
+        open.found = Some(entry);
+        self.ask(ticket, open);
+    }
+
+    pub(super) fn tick_reads(&mut self) {
+        let mut tickets: Vec<Ticket> = self.reads.keys().copied().collect();
+        tickets.sort_unstable();
+        for ticket in tickets {
+            match self.reads[&ticket].resume_at {
+                None => self.hedge(ticket),
+                Some(time) if self.env.is_due(time) => {
+                    let open = self.reads.remove(&ticket).expect("it was just there");
+                    self.ask(ticket, open);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn advance(&mut self, ticket: Ticket, mut open: OpenRead, answer: Answer) {
+        let rank = open.rank;
+        let result = match answer {
+            _ if matches!(open.read, Read::Raw { .. }) => Ok(Value::Raw(answer)),
+            _ if open.found.is_some() && is_dead(&answer) && open.round < MAX_FRESH_STARTS => {
+                mark!("client: a name changed before its inode was read");
+                open.found = None;
+                return self.detour(ticket, open);
+            }
+            Answer::Moved(to) => {
+                mark!("client: a query was sent on");
+                self.routes.note_move(open.query().0.ino, to);
+                return self.detour(ticket, open);
+            }
+            Answer::Lookup { entry, node, .. } => match (entry.value, node) {
+                (None, _) => Err(Errno::NotFound.into()),
+                (Some(entry), None) => return self.follow_entry(ticket, open, entry),
+                (Some(entry), Some(node)) => {
+                    let handle = Handle { rank, ..entry.handle };
+                    self.routes.note_sighting(handle);
+                    open.value(handle, &node)
+                }
+            },
+            Answer::Node(node) => open.value(Handle { rank, ..open.query().0 }, &node),
+            Answer::Error(errno) => Err(errno.into()),
+            Answer::Entry(entry) => Ok(Value::Entry(entry)),
+            Answer::Page { entries, next } => {
+                let entries = entries.value.into_iter().map(|listed| page_entry(rank, listed)).collect();
+                Ok(Value::Page(Page { entries, next }))
+            }
+            Answer::Bytes(bytes) => Ok(Value::Bytes(bytes.value)),
+            Answer::Names(names) => Ok(Value::Names(names)),
+            Answer::Extents { core, extents, next_chunk } => {
+                Ok(Value::Extents(Extents { core: core.value, extents, next_chunk }))
+            }
+            Answer::Lock(lock) => Ok(Value::Lock(lock)),
+            _ => Err(Errno::Io.into()),
+        };
+        self.env.finish(ticket, result);
+    }
+
+    fn detour(&mut self, ticket: Ticket, mut open: OpenRead) {
+        let Some(rest) = routes::rest(open.round) else { return self.ask(ticket, open) };
+        open.resume_at = Some(self.env.now + rest);
+        self.env.wake_by(self.env.now + rest);
+        self.reads.insert(ticket, open);
+    }
+}
+
+/// Whether the inode has no name any more.
+fn is_dead(answer: &Answer) -> bool {
+    match answer {
+        Answer::Node(node) => node.counts.as_ref().is_some_and(|counts| counts.value.links == 0),
+        _ => *answer == Answer::Error(Errno::Stale),
+    }
+}
+
+fn attr(handle: Handle, node: &Node) -> Option<Attr> {
+    Some(Attr { handle, core: node.core.value, counts: node.counts.as_ref()?.value })
+}
+
+fn page_entry(rank: RankId, listed: Listed) -> PageEntry {
+    let attr = listed.node.and_then(|node| attr(Handle { rank, ..listed.entry.handle }, &node));
+    PageEntry { name: listed.name, entry: listed.entry, attr }
+}

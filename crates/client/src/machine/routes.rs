@@ -1,0 +1,55 @@
+//! Where an inode is: the rank that its handle names, unless we have learnt better.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use rankfs_proto::{Handle, Ino, RankId, control::RankMap};
+use rustc_hash::FxHashMap;
+
+use super::env::backoff;
+
+/// How many moves each generation remembers. Forgetting one costs one more request.
+const GENERATION: usize = 16 << 10;
+/// A request is sent on this often without a pause. More means that its inode is in transit.
+const FREE_DETOURS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Routes {
+    pub map: Arc<RankMap>,
+    moved: FxHashMap<Ino, RankId>,
+    moved_earlier: FxHashMap<Ino, RankId>,
+}
+
+impl Routes {
+    pub fn rank_of(&self, handle: Handle) -> RankId {
+        self.map.resolve(self.moved_to(handle.ino).unwrap_or(handle.rank))
+    }
+
+    pub fn update(&self, handle: Handle) -> Handle {
+        Handle { rank: self.rank_of(handle), ..handle }
+    }
+
+    /// A rank has said that the inode went to `rank`.
+    pub fn note_move(&mut self, ino: Ino, rank: RankId) {
+        if self.moved.len() >= GENERATION {
+            self.moved_earlier = mem::take(&mut self.moved);
+        }
+        self.moved.insert(ino, rank);
+    }
+
+    /// The inode has just been seen at its rank, so no older note may send us elsewhere.
+    pub fn note_sighting(&mut self, handle: Handle) {
+        if self.moved_to(handle.ino).is_some_and(|rank| rank != handle.rank) {
+            self.note_move(handle.ino, handle.rank);
+        }
+    }
+
+    fn moved_to(&self, ino: Ino) -> Option<RankId> {
+        self.moved.get(&ino).or_else(|| self.moved_earlier.get(&ino)).copied()
+    }
+}
+
+/// How long a request should rest before its next detour.
+pub(super) fn rest(detours: u32) -> Option<Duration> {
+    let extra = detours.checked_sub(FREE_DETOURS)?;
+    Some(backoff(Duration::from_millis(2), extra, Duration::from_millis(100)))
+}

@@ -1,0 +1,256 @@
+//! A session with one rank: joining its holder, and sending what is waiting.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use rand::Rng;
+use rankfs_proto::{
+    Caller, Instant, RankId, Topic,
+    control::RankMap,
+    mark,
+    ops::{Answer, Query},
+    probe::Breach,
+    session::{Hello, MAX_TOPICS, SessionToken, ToRank, WINDOW},
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Notice, SessionId, Ticket,
+    cache::{Stamp, Table},
+    env::Env,
+    link::Link,
+    shadows::Patience,
+    window::{Order, Sent, Window},
+};
+
+/// A holder that says nothing for this long while a request is open may have been replaced.
+pub(super) const OVERDUE: Duration = Duration::from_millis(300);
+
+/// One query, on behalf of a call.
+pub(super) struct Asked {
+    pub ticket: Ticket,
+    pub purpose: Purpose,
+    pub caller: Caller,
+    pub query: Query,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// A read heeds only the query of its latest round.
+    Read {
+        round: u32,
+    },
+    Shadow,
+    Tally,
+}
+
+pub(super) struct Session {
+    pub id: SessionId,
+    token: SessionToken,
+    /// It has never been welcomed.
+    pub new: bool,
+    /// The rank has asked us to go.
+    pub leaving: bool,
+    pub link: Link,
+    pub cache: Table,
+    pub window: Window,
+    /// Changes that wait for the welcome, or for room in the window.
+    pub unsent: VecDeque<Order>,
+    /// Queries that have been sent. The stamp is also the query's id.
+    asked: FxHashMap<Stamp, Asked>,
+    unasked: VecDeque<Asked>,
+    /// When it last went from having nothing open to having something.
+    busy_since: Instant,
+    /// When the rank last showed that it serves.
+    pub served_at: Instant,
+    pub patience: Patience,
+}
+
+impl Session {
+    pub fn new(rank: RankId, env: &mut Env) -> Session {
+        env.wake_by(env.now);
+        Session {
+            id: SessionId { rank, serial: env.next_serial() },
+            token: SessionToken(env.rng.random()),
+            new: true,
+            leaving: false,
+            link: Link::new(env),
+            cache: Table::new(rank, env.config.cache_entries),
+            window: Window::default(),
+            unsent: VecDeque::new(),
+            asked: FxHashMap::default(),
+            unasked: VecDeque::new(),
+            busy_since: env.now,
+            served_at: env.now,
+            patience: Patience::default(),
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.window.is_empty() || !self.unsent.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_changes() && self.asked.is_empty() && self.unasked.is_empty()
+    }
+
+    /// Whether a newer map might help.
+    pub fn is_overdue(&self, env: &mut Env) -> bool {
+        if !self.link.is_welcomed() {
+            return env.is_due(self.link.doubt_at());
+        }
+        !self.is_idle() && env.is_due(self.busy_since.max(self.link.heard_at()) + OVERDUE)
+    }
+
+    pub fn ask(&mut self, asked: Asked, env: &mut Env) {
+        self.get_busy(env);
+        self.unasked.push_back(asked);
+        self.send_queries(env);
+    }
+
+    pub fn order(&mut self, order: Order, env: &mut Env) {
+        self.get_busy(env);
+        self.unsent.push_back(order);
+        self.send_changes(env);
+    }
+
+    pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
+        self.cache.check_lease(env.now);
+        if self.link.tick(env) {
+            self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
+        }
+        self.follow(map, env);
+    }
+
+    /// Joins the rank's holder, if it is a new one or it is time to try again.
+    pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
+        let rank = self.id.rank;
+        if !self.link.follow(rank, map.ranks.get(usize::from(rank)), env) {
+            return;
+        }
+        let (epoch, attempt) = (self.link.epoch(), env.next_serial());
+        let hello = Hello {
+            rank,
+            epoch,
+            token: self.token,
+            client: env.client,
+            attempt,
+            new: self.new,
+            sent: env.now,
+        };
+        self.link.send(ToRank::Hello(hello), env);
+        self.replay(env);
+        for topics in self.cache.reclaim(env.now).chunks(MAX_TOPICS) {
+            self.link.send(ToRank::Rejoin(topics.to_vec()), env);
+        }
+        self.link.send(ToRank::Ready, env);
+        let sent = self.take_sent_queries();
+        self.unasked = sent.chain(mem::take(&mut self.unasked)).collect();
+        self.leaving = false;
+    }
+
+    pub fn on_welcome(&mut self, env: &mut Env) {
+        if self.link.is_welcomed() {
+            return;
+        }
+        self.link.on_welcome();
+        self.new = false;
+        self.served_at = env.now;
+        self.cache.renew(env.now, self.link.dialed_at);
+        let acked = self.window.acked();
+        for (id, sent) in self.window.unanswered() {
+            mark!("client: resent an unanswered change");
+            sent.stamp = self.cache.stamp();
+            self.link.send(ToRank::Change(sent.request(id, acked)), env);
+            env.stats.requests_sent += 1;
+        }
+        self.send_changes(env);
+        self.send_queries(env);
+        env.wake_by(env.now + OVERDUE);
+    }
+
+    /// Caches what the answer leases, and says what it answers.
+    pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
+        let asked = self.asked.remove(&id)?;
+        self.served_at = env.now;
+        self.cache.learn_answer(env.now, id, &asked.query, answer);
+        self.send_queries(env);
+        Some(asked)
+    }
+
+    pub fn on_revoke(&mut self, serial: u64, topics: &[Topic], env: &mut Env) {
+        let answers_due = !self.asked.is_empty() || !self.window.is_empty();
+        self.cache.revoke(topics, answers_due);
+        self.link.send(ToRank::Revoked { serial }, env);
+    }
+
+    /// Gives back capabilities of about this much weight.
+    pub fn release(&mut self, weight: usize, env: &mut Env) {
+        for topics in self.cache.evict(weight).chunks(MAX_TOPICS) {
+            mark!("client: released capabilities to save memory");
+            self.link.send(ToRank::Release(topics.to_vec()), env);
+        }
+    }
+
+    pub fn send_changes(&mut self, env: &mut Env) {
+        while self.link.is_welcomed()
+            && self.window.has_room()
+            && let Some(order) = self.unsent.pop_front()
+        {
+            let released = self.cache.release_for(&order.change);
+            let request = self.window.open(Sent { order, released, stamp: self.cache.stamp(), early: None });
+            self.link.send(ToRank::Change(request), env);
+            env.stats.requests_sent += 1;
+        }
+    }
+
+    /// Drops the unsent queries of calls that have been answered some other way.
+    pub fn forget_queries(&mut self, is_wanted: impl Fn(Ticket) -> bool) {
+        self.unasked.retain(|asked| is_wanted(asked.ticket));
+    }
+
+    pub fn take_queries(&mut self) -> Vec<Asked> {
+        self.take_sent_queries().chain(mem::take(&mut self.unasked)).collect()
+    }
+
+    fn take_sent_queries(&mut self) -> impl Iterator<Item = Asked> + use<> {
+        let mut sent: Vec<_> = self.asked.drain().collect();
+        sent.sort_unstable_by_key(|(id, _)| *id);
+        sent.into_iter().map(|(_, asked)| asked)
+    }
+
+    fn send_queries(&mut self, env: &mut Env) {
+        while self.link.is_welcomed()
+            && (self.asked.len() as u64) < WINDOW
+            && let Some(asked) = self.unasked.pop_front()
+        {
+            let id = self.cache.stamp();
+            self.link
+                .send(ToRank::Query { id, caller: asked.caller.clone(), query: asked.query.clone() }, env);
+            self.asked.insert(id, asked);
+            env.stats.requests_sent += 1;
+        }
+    }
+
+    fn replay(&mut self, env: &mut Env) {
+        while Breach::NoReplay.planted()
+            && let Some(sent) = self.window.close_oldest_early()
+        {
+            let settled = |outcome| Notice::Settled { ticket: sent.order.ticket, result: Ok(outcome) };
+            env.notices.extend(sent.told().map(settled));
+        }
+        for (id, sent, early) in self.window.early() {
+            mark!("client: replayed an early reply");
+            self.link.send(
+                ToRank::Replay { request: sent.request(id, self.window.acked()), time: early.time },
+                env,
+            );
+        }
+    }
+
+    fn get_busy(&mut self, env: &mut Env) {
+        if self.is_idle() {
+            self.busy_since = env.now;
+            env.wake_by(env.now + OVERDUE);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Walking a path while the owner of a directory on it is down, by asking the other ranks for their
+//! shadows of that directory.
+//!
+//! The client cannot tell which rank has a subtree below, or whether any has. So that a slow rank does
+//! not set off a flood, it asks in two stages: the ranks that it is connected to, once each; and much
+//! later the others, one at a time.
+
+use std::time::Duration;
+
+use rankfs_proto::{
+    Errno, Instant, Name, RankId, mark,
+    ops::{Answer, Query},
+};
+use smallvec::SmallVec;
+
+use super::{
+    ClientMachine, Read, Ticket, Value,
+    env::{Env, backoff},
+    reads::OpenRead,
+    session::{Asked, OVERDUE, Purpose, Session},
+};
+
+/// How long a connected owner may serve nothing before shadows are asked for.
+const FIRST_PATIENCE: Duration = Duration::from_millis(50);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(800);
+/// How long an owner's slowness is remembered.
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
+/// How long an owner may serve nothing before sessions are opened for the sake of shadows. Most takeovers
+/// are over by then. A client that never reached the owner has no cache to live on, and starts sooner.
+const STRANGERS_AFTER: Duration = Duration::from_secs(4);
+const STRANGERS_AFTER_IF_UNREACHED: Duration = Duration::from_millis(200);
+const BETWEEN_STRANGERS: Duration = Duration::from_millis(200);
+
+/// How long to wait for one rank. It doubles whenever the rank turns out to have been merely slow.
+#[derive(Default)]
+pub(super) struct Patience {
+    false_alarms: u32,
+    last_false_alarm: Instant,
+    /// When a read that waits for this rank may next open a session with another.
+    next_stranger_at: Instant,
+}
+
+impl Patience {
+    fn get(&mut self, now: Instant) -> Duration {
+        if now - self.last_false_alarm > SLOWNESS_REMEMBERED {
+            self.false_alarms = 0;
+        }
+        backoff(FIRST_PATIENCE, self.false_alarms, LONGEST_PATIENCE)
+    }
+}
+
+/// One read's search for a shadow.
+#[derive(Default)]
+pub(super) struct Hedge {
+    /// When the read's latest query was made.
+    since: Instant,
+    asked: SmallVec<[RankId; 8]>,
+}
+
+impl OpenRead {
+    /// Starts the clock on the query that has just been made.
+    pub(super) fn watch(&mut self, owner: &mut Session, env: &mut Env) {
+        self.hedge = Hedge { since: env.now, asked: SmallVec::new() };
+        if let Some(time) = self.hedge_at(owner, env.now) {
+            env.wake_by(time);
+        }
+    }
+
+    /// When to ask the connected ranks, if shadows can help this read at all.
+    fn hedge_at(&self, owner: &mut Session, now: Instant) -> Option<Instant> {
+        // A look-up is rarely of a directory above a subtree, so it shares the timer for overdue requests.
+        let least = match self.read {
+            Read::Step { .. } | Read::Core { .. } => Duration::ZERO,
+            Read::Lookup { .. } if self.found.is_none() => OVERDUE,
+            _ => return None,
+        };
+        if owner.link.is_failing() && !owner.link.is_welcomed() {
+            return Some(now);
+        }
+        Some(self.hedge.since.max(owner.served_at) + owner.patience.get(now).max(least))
+    }
+
+    /// An empty name asks only for the directory's core.
+    fn shadow_query(&self) -> Option<Query> {
+        match &self.read {
+            Read::Step { dir, name } | Read::Lookup { dir, name } if !name.is_empty() => {
+                Some(Query::Shadow { dir: dir.ino, name: name.clone() })
+            }
+            Read::Core { node } => Some(Query::Shadow { dir: node.ino, name: Name::default() }),
+            _ => None,
+        }
+    }
+}
+
+impl ClientMachine {
+    /// Asks whichever ranks are now due to be asked.
+    pub(super) fn hedge(&mut self, ticket: Ticket) {
+        let Some(open) = self.reads.get_mut(&ticket) else { return };
+        let Some(owner) = self.sessions.get_mut(&open.rank) else { return };
+        if !open.hedge_at(owner, self.env.now).is_some_and(|time| self.env.is_due(time)) {
+            return;
+        }
+        let Some(query) = open.shadow_query() else { return };
+        let wait =
+            if owner.new && owner.link.is_failing() { STRANGERS_AFTER_IF_UNREACHED } else { STRANGERS_AFTER };
+        let stranger_at = owner.patience.next_stranger_at.max(open.hedge.since.max(owner.served_at) + wait);
+
+        let map = &self.routes.map;
+        let unasked = (0..map.ranks.len() as RankId).filter(|&rank| {
+            map.resolve(rank) == rank && rank != open.rank && !open.hedge.asked.contains(&rank)
+        });
+        let (mut ranks, strangers): (Vec<_>, Vec<_>) =
+            unasked.partition(|rank| self.sessions.contains_key(rank));
+        if !strangers.is_empty() && !matches!(open.read, Read::Lookup { .. }) && self.env.is_due(stranger_at)
+        {
+            mark!("client: opened a session to look for a shadow");
+            ranks.push(strangers[self.env.client as usize % strangers.len()]);
+            let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS);
+            self.sessions.entry(open.rank).and_modify(|owner| owner.patience.next_stranger_at = next_at);
+            self.env.wake_by(next_at);
+        }
+        open.hedge.asked.extend_from_slice(&ranks);
+        let caller = open.caller.clone();
+        for rank in ranks {
+            let (session, env) = self.session(rank);
+            env.stats.shadow_queries += 1;
+            session.ask(
+                Asked { ticket, purpose: Purpose::Shadow, caller: caller.clone(), query: query.clone() },
+                env,
+            );
+        }
+    }
+
+    pub(super) fn on_shadow(&mut self, rank: RankId, ticket: Ticket, answer: Answer) {
+        if matches!(answer, Answer::Lookup { .. }) && !self.lenders.contains(&rank) {
+            self.lenders.push(rank);
+        }
+        let Some(open) = self.reads.get(&ticket) else { return };
+        let result = match answer {
+            Answer::Error(Errno::Denied) if !matches!(open.read, Read::Core { .. }) => {
+                Err(Errno::Denied.into())
+            }
+            Answer::Lookup { dir, .. } if matches!(open.read, Read::Core { .. }) => {
+                Ok(Value::Core(dir.value))
+            }
+            Answer::Lookup { entry, node, .. } => match (entry.value, node) {
+                (Some(entry), Some(node)) if matches!(open.read, Read::Step { .. }) => {
+                    open.value(self.routes.update(entry.handle), &node)
+                }
+                (Some(entry), _)
+                    if open.found.is_none() && self.routes.rank_of(entry.handle) != open.rank =>
+                {
+                    let open = self.reads.remove(&ticket).expect("it was just there");
+                    return self.follow_entry(ticket, open, entry);
+                }
+                _ => return,
+            },
+            _ => return,
+        };
+        mark!("client: a shadow answered a read");
+        self.reads.remove(&ticket);
+        self.env.finish(ticket, result);
+    }
+
+    /// A session that was asked for shadows has ended, and the next may be asked again.
+    pub(super) fn forget_shadow(&mut self, rank: RankId, ticket: Ticket) {
+        if let Some(open) = self.reads.get_mut(&ticket) {
+            open.hedge.asked.retain(|asked| *asked != rank);
+        }
+    }
+
+    /// The owner has answered. If that was on the connection that it was asked on, it was only slow.
+    pub(super) fn note_needless_hedge(&mut self, open: &OpenRead) {
+        if !open.hedge.asked.is_empty()
+            && let Some(owner) = self.sessions.get_mut(&open.rank)
+            && owner.link.dialed_at < open.hedge.since
+            && owner.patience.last_false_alarm < open.hedge.since
+        {
+            owner.patience.false_alarms += 1;
+            owner.patience.last_false_alarm = self.env.now;
+        }
+    }
+}

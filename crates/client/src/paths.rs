@@ -1,0 +1,275 @@
+//! Operations by path.
+
+use bytes::Bytes;
+use rankfs_proto::{
+    Attr, Caller, Entry, Errno, Handle, Kind,
+    ops::{NewNode, RenameMode, SetAttr},
+};
+
+use crate::{Client, PageEntry, Reply, Result};
+
+const MAX_SYMLINKS_FOLLOWED: usize = 40;
+const MAX_PATH_BYTES: usize = 4095;
+
+/// Operations by path, on behalf of one caller. Symbolic links are followed as POSIX says. A relative
+/// path starts at the working directory, which is the root unless [`at`](Paths::at) has set it.
+#[derive(Clone)]
+pub struct Paths {
+    client: Client,
+    caller: Caller,
+    root: Handle,
+    working_dir: Handle,
+}
+
+/// A path, resolved up to its last component.
+struct Place<'a> {
+    dir: Handle,
+    /// Empty for the root.
+    name: &'a [u8],
+    /// The path ends in a slash, so it must name a directory.
+    slash: bool,
+}
+
+impl Place<'_> {
+    /// Whether the last component can be made or removed. Otherwise it names a directory that exists.
+    fn is_name(&self) -> bool {
+        !matches!(self.name, b"" | b"." | b"..")
+    }
+}
+
+impl Paths {
+    pub(crate) fn new(client: Client, caller: Caller) -> Paths {
+        Paths { client, caller, root: Handle::ROOT, working_dir: Handle::ROOT }
+    }
+
+    /// With `dir` as the working directory.
+    pub fn at(self, dir: Handle) -> Paths {
+        Paths { working_dir: dir, ..self }
+    }
+
+    /// With `dir` as the root and the working directory.
+    pub fn rooted_at(self, dir: Handle) -> Paths {
+        Paths { root: dir, working_dir: dir, ..self }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    /// What the path names. With `follow`, that is never a symbolic link.
+    pub async fn resolve(&self, path: impl AsRef<[u8]>, follow: bool) -> Result<Entry> {
+        self.walk(self.working_dir, checked(path.as_ref())?, follow).await
+    }
+
+    /// The directory that holds the path's last component, and that component.
+    pub async fn resolve_parent<'a>(&self, path: &'a [u8]) -> Result<(Handle, &'a [u8])> {
+        self.place(path).await.map(|place| (place.dir, place.name))
+    }
+
+    pub async fn stat(&self, path: impl AsRef<[u8]>) -> Result<Attr> {
+        self.attributes(path.as_ref(), true).await
+    }
+
+    pub async fn lstat(&self, path: impl AsRef<[u8]>) -> Result<Attr> {
+        self.attributes(path.as_ref(), false).await
+    }
+
+    pub async fn readlink(&self, path: impl AsRef<[u8]>) -> Result<Bytes> {
+        self.client.readlink(&self.caller, self.resolve(path, false).await?.handle).await
+    }
+
+    /// The whole directory, in byte order.
+    pub async fn list(&self, path: impl AsRef<[u8]>, attrs: bool) -> Result<Vec<PageEntry>> {
+        self.client.list_all(&self.caller, self.resolve(path, true).await?.handle, attrs).await
+    }
+
+    pub async fn make(&self, path: impl AsRef<[u8]>, node: NewNode) -> Result<Reply<Attr>> {
+        let place = self.new_place(path.as_ref(), node.kind).await?;
+        self.client.make(&self.caller, place.dir, place.name, node).await
+    }
+
+    /// Makes an empty file. It fails if the name exists.
+    pub async fn create(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Reply<Attr>> {
+        let place = self.new_place(path.as_ref(), Kind::File).await?;
+        self.client.create(&self.caller, place.dir, place.name, mode).await
+    }
+
+    pub async fn mkdir(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Reply<Attr>> {
+        let place = self.new_place(path.as_ref(), Kind::Directory).await?;
+        self.client.mkdir(&self.caller, place.dir, place.name, mode).await
+    }
+
+    /// Makes each directory on the path that is missing, and returns the last.
+    pub async fn mkdir_all(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Handle> {
+        let path = checked(path.as_ref())?;
+        let mut dir = if path.starts_with(b"/") { self.root } else { self.working_dir };
+        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            dir = loop {
+                match self.walk(dir, name, true).await {
+                    Err(error) if error.errno() == Errno::NotFound => {}
+                    found => break directory(found?)?,
+                }
+                match self.client.mkdir(&self.caller, dir, name, mode).await {
+                    // Somebody else made it first, unless it is a link to nowhere.
+                    Err(error) if error.errno() == Errno::Exists && !self.is_symlink(dir, name).await => {}
+                    made => break made?.outcome.handle,
+                }
+            };
+        }
+        Ok(dir)
+    }
+
+    pub async fn symlink(&self, target: impl AsRef<[u8]>, path: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
+        let place = self.new_place(path.as_ref(), Kind::Symlink).await?;
+        self.client.symlink(&self.caller, place.dir, place.name, target.as_ref()).await
+    }
+
+    /// Gives `existing` another name. If it is a symbolic link, the link itself gets it.
+    pub async fn link(&self, existing: impl AsRef<[u8]>, new: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
+        let file = self.resolve(existing, false).await?;
+        let place = self.new_place(new.as_ref(), file.kind).await?;
+        self.client.link(&self.caller, file.handle, place.dir, place.name).await
+    }
+
+    pub async fn unlink(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {
+        let place = self.place(path.as_ref()).await?;
+        if !place.is_name() || place.slash {
+            directory(self.enter(place.dir, place.name).await?)?;
+            return Err(Errno::IsDirectory.into());
+        }
+        self.client.unlink(&self.caller, place.dir, place.name).await
+    }
+
+    pub async fn rmdir(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {
+        let place = self.place(path.as_ref()).await?;
+        match place.name {
+            b"" => Err(Errno::Busy.into()),
+            b"." => Err(Errno::Invalid.into()),
+            b".." => Err(Errno::NotEmpty.into()),
+            name => self.client.rmdir(&self.caller, place.dir, name).await,
+        }
+    }
+
+    pub async fn rename(
+        &self,
+        from: impl AsRef<[u8]>,
+        to: impl AsRef<[u8]>,
+        mode: RenameMode,
+    ) -> Result<Reply<()>> {
+        let (from, to) = (self.place(from.as_ref()).await?, self.place(to.as_ref()).await?);
+        if !from.is_name() || !to.is_name() {
+            return Err(Errno::Busy.into());
+        }
+        if from.slash || to.slash {
+            directory(self.enter(from.dir, from.name).await?)?;
+        }
+        self.client.rename(&self.caller, (from.dir, from.name), (to.dir, to.name), mode).await
+    }
+
+    /// Follows a symbolic link. For the link itself, use [`resolve`](Paths::resolve) and its handle.
+    pub async fn setattr(&self, path: impl AsRef<[u8]>, set: SetAttr) -> Result<Reply<Attr>> {
+        self.client.setattr(&self.caller, self.resolve(path, true).await?.handle, set).await
+    }
+
+    /// Takes one request where it can, and gives the file or `NotFound` if the name changes meanwhile.
+    async fn attributes(&self, path: &[u8], follow: bool) -> Result<Attr> {
+        let place = self.place(path).await?;
+        if place.is_name() && !place.slash {
+            let attr = self.client.lookup(&self.caller, place.dir, place.name).await?;
+            if !follow || attr.core.kind != Kind::Symlink {
+                return Ok(attr);
+            }
+        }
+        let entry = self.walk(self.working_dir, path, follow).await?;
+        gone_if_stale(self.client.getattr(&self.caller, entry.handle).await)
+    }
+
+    async fn place<'a>(&self, path: &'a [u8]) -> Result<Place<'a>> {
+        let path = checked(path)?;
+        let Some(last) = path.iter().rposition(|&byte| byte != b'/') else {
+            return Ok(Place { dir: self.root, name: b"", slash: true });
+        };
+        let first = path[..last].iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
+        let dir = directory(self.walk(self.working_dir, &path[..first], true).await?)?;
+        Ok(Place { dir, name: &path[first..=last], slash: last + 1 < path.len() })
+    }
+
+    async fn new_place<'a>(&self, path: &'a [u8], kind: Kind) -> Result<Place<'a>> {
+        let place = self.place(path).await?;
+        if !place.is_name() || (place.slash && kind != Kind::Directory) {
+            self.enter(place.dir, place.name).await?;
+            return Err(Errno::Exists.into());
+        }
+        Ok(place)
+    }
+
+    async fn walk(&self, from: Handle, path: &[u8], follow: bool) -> Result<Entry> {
+        let mut at = directory_entry(from);
+        let mut spliced: Vec<u8>;
+        let mut rest = path;
+        let mut followed = 0;
+        let mut restart = true;
+        loop {
+            if std::mem::take(&mut restart) && rest.starts_with(b"/") {
+                at = directory_entry(self.root);
+            }
+            if rest.is_empty() {
+                return Ok(at);
+            }
+            let dir = directory(at)?;
+            rest = &rest[rest.iter().take_while(|&&byte| byte == b'/').count()..];
+            let name;
+            (name, rest) = rest.split_at(rest.iter().take_while(|&&byte| byte != b'/').count());
+            let found = self.enter(dir, name).await?;
+            if found.kind != Kind::Symlink || (rest.is_empty() && !follow) {
+                at = found;
+                continue;
+            }
+            followed += 1;
+            if followed > MAX_SYMLINKS_FOLLOWED {
+                return Err(Errno::Loop.into());
+            }
+            let target = gone_if_stale(self.client.readlink(&self.caller, found.handle).await)?;
+            spliced = [checked(&target)?, rest].concat();
+            (rest, restart) = (&spliced, true);
+        }
+    }
+
+    async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {
+        gone_if_stale(match name {
+            b"" | b"." => Ok(directory_entry(dir)),
+            b".." if dir.ino == self.root.ino => Ok(directory_entry(dir)),
+            b".." => self.client.parent(&self.caller, dir).await,
+            _ => self.client.step(&self.caller, dir, name).await.map(|step| step.entry),
+        })
+    }
+
+    async fn is_symlink(&self, dir: Handle, name: &[u8]) -> bool {
+        self.enter(dir, name).await.is_ok_and(|entry| entry.kind == Kind::Symlink)
+    }
+}
+
+fn checked(path: &[u8]) -> Result<&[u8], Errno> {
+    match path.len() {
+        0 => Err(Errno::NotFound),
+        1..=MAX_PATH_BYTES => Ok(path),
+        _ => Err(Errno::NameTooLong),
+    }
+}
+
+fn directory(entry: Entry) -> Result<Handle, Errno> {
+    if entry.kind == Kind::Directory { Ok(entry.handle) } else { Err(Errno::NotDirectory) }
+}
+
+fn directory_entry(handle: Handle) -> Entry {
+    Entry { handle, kind: Kind::Directory }
+}
+
+/// A path names no inode, so one that was purged during the walk is simply not there.
+fn gone_if_stale<T>(result: Result<T>) -> Result<T> {
+    result.map_err(|error| if error.errno() == Errno::Stale { Errno::NotFound.into() } else { error })
+}
