@@ -20,6 +20,12 @@ const SETTINGS: &[(&CStr, &CStr)] = &[
     (c"rados_mon_op_timeout", c"30"),
     // Reads and writes wait through a paused store.
     (c"rados_osd_op_timeout", c"0"),
+    // A client whose OSD is silent hears of the new one only by asking for the map, by default after 10 s.
+    (c"objecter_timeout", c"0.5"),
+    (c"objecter_tick_interval", c"0.25"),
+    // Come back soon after a monitor does.
+    (c"ms_max_backoff", c"1"),
+    (c"mon_client_hunt_interval_max_multiple", c"1"),
     // At its own limits librados blocks the calling thread. `Pool` has a limit that does not.
     (c"objecter_inflight_ops", c"0"),
     (c"objecter_inflight_op_bytes", c"0"),

@@ -1,0 +1,132 @@
+use std::{fs, path::Path, process::Command, thread, time::Duration};
+
+use bytes::Bytes;
+use rankfs_store::{Guard, LocalStore, Store, StoreConfig, StoreError, conformance};
+use rustix::process::Signal;
+use tempfile::tempdir;
+
+use crate::{
+    finish,
+    processes::{Growth, Writer, race_seals},
+};
+
+#[test]
+fn conforms() {
+    finish(conformance::run(&LocalStore::open(tempdir().unwrap().path()).unwrap()));
+}
+
+#[test]
+fn a_seal_fences_stopped_and_killed_processes() {
+    let dir = tempdir().unwrap();
+    race_seals(&StoreConfig::Local { dir: dir.path().into() }, 50);
+}
+
+#[test]
+fn swaps_and_deletes_leave_no_files_behind() {
+    let dir = tempdir().unwrap();
+    let store = LocalStore::open(dir.path()).unwrap();
+    finish(store.create("map", 1, "first".into())).unwrap();
+    for position in 0..20 {
+        finish(store.swap("map", Guard { epoch: 1, position }, "next".into())).unwrap();
+        assert_eq!(finish(store.swap("map", Guard { epoch: 1, position }, "late".into())), Err(StoreError::Refused));
+    }
+    assert_eq!(count_files(dir.path()), 3, "the original, the head and one extent");
+    finish(store.delete("map")).unwrap();
+    assert_eq!(count_files(dir.path()), 0);
+}
+
+#[test]
+fn a_writer_cannot_bring_back_what_another_deleted() {
+    let dir = tempdir().unwrap();
+    let [writer, other] = [(); 2].map(|()| LocalStore::open(dir.path()).unwrap());
+    finish(writer.create("journal", 1, Bytes::new())).unwrap();
+    finish(writer.append("journal", Guard { epoch: 1, position: 0 }, "a".into())).unwrap();
+    finish(other.delete("journal")).unwrap();
+    let late = finish(writer.append("journal", Guard { epoch: 1, position: 1 }, "b".into()));
+    assert_eq!((late, count_files(dir.path())), (Err(StoreError::Missing), 0));
+}
+
+#[test]
+fn an_unusable_folder_is_named() {
+    let error = LocalStore::open("/dev/null/store").err().unwrap().to_string();
+    assert!(error.contains("/dev/null/store"), "{error}");
+}
+
+/// A copy of a loop device's file has what the device was given, and nothing of the page cache above it.
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn acknowledged_writes_survive_a_loss_of_power() {
+    for _ in 0..25 {
+        let disk = Disk::format();
+        let config = disk.config();
+        let objects = [("journal", Growth::Append), ("document", Growth::Swap)];
+        // One at a time, since any sync on ext4 may save the other's changes too.
+        let (name, growth) = objects[rand::random_range(0..2)];
+        let mut writer = Writer::start(&config, name, growth);
+        assert!(writer.wait_for_a_write());
+        thread::sleep(Duration::from_micros(rand::random_range(0..20_000)));
+        writer.signal(Signal::STOP);
+        thread::sleep(Duration::from_millis(100));
+        let survivor = disk.after_power_loss();
+        writer.signal(Signal::KILL);
+        let store = survivor.config().open_metadata().unwrap();
+        finish(store.seal(name, 2)).unwrap();
+        writer.check_against(&finish(store.load(name)).unwrap().0);
+    }
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_full_disk_refuses_writes_until_something_is_deleted() {
+    let disk = Disk::format();
+    let store = disk.config().open_metadata().unwrap();
+    let (block, at) = (Bytes::from(vec![7; 1 << 20]), |position| Guard { epoch: 1, position });
+    finish(store.create("journal", 1, Bytes::new())).unwrap();
+    finish(store.append("journal", at(0), "a".into())).unwrap();
+    let refusal = (0..).find_map(|n| finish(store.create(&format!("block.{n}"), 0, block.clone())).err());
+    assert_eq!(refusal, Some(StoreError::Full));
+    let record = Bytes::from(block.repeat(2));
+    assert_eq!(finish(store.append("journal", at(1), record.clone())), Err(StoreError::Full));
+    assert_eq!(finish(store.load("journal")), Ok(("a".into(), at(1))));
+    (0..4).for_each(|n| finish(store.delete(&format!("block.{n}"))).unwrap());
+    finish(store.append("journal", at(1), record.clone())).unwrap();
+    assert!(finish(store.read("journal", 1, usize::MAX)).unwrap() == record);
+}
+
+/// A small ext4 file system, mounted.
+struct Disk(tempfile::TempDir);
+
+impl Disk {
+    fn format() -> Self {
+        Self::mount("mkfs.ext4 -q -E lazy_itable_init=0,lazy_journal_init=0 image 32M >/dev/null")
+    }
+
+    fn after_power_loss(&self) -> Self {
+        Self::mount(&format!("cp {}/image image", self.0.path().display()))
+    }
+
+    fn mount(make_image: &str) -> Self {
+        let disk = Self(tempdir().unwrap());
+        assert!(disk.shell(&format!("{make_image} && mkdir root && mount -o loop,commit=300 image root")));
+        disk
+    }
+
+    fn shell(&self, script: &str) -> bool {
+        Command::new("sh").args(["-c", script]).current_dir(self.0.path()).status().unwrap().success()
+    }
+
+    fn config(&self) -> StoreConfig {
+        StoreConfig::Local { dir: self.0.path().join("root") }
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.shell("umount --lazy root");
+    }
+}
+
+fn count_files(dir: &Path) -> usize {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| if path.is_dir() { count_files(&path) } else { 1 }).sum()
+}
