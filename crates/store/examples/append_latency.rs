@@ -43,7 +43,11 @@ async fn measure(label: &str, store: &dyn Store) -> Result<(), Box<dyn Error>> {
         }
         assert!(store.load(&name).await?.0 == written);
         times.sort();
-        println!("{label} {bytes:>6} bytes: median {:.2?}, p99 {:.2?}", times[APPENDS / 2], times[APPENDS * 99 / 100]);
+        println!(
+            "{label} {bytes:>6} bytes: median {:.2?}, p99 {:.2?}",
+            times[APPENDS / 2],
+            times[APPENDS * 99 / 100]
+        );
     }
     Ok(())
 }

@@ -185,7 +185,9 @@ impl LocalCeph {
         let store = RadosStore::connect(&self.admin_login(), pool)?;
         let probes = join_all((0..16 * PLACEMENT_GROUPS).map(|probe| store.guard(&format!("probe.{probe}"))));
         match block_on(select(probes, store.pause(PATIENCE))) {
-            Either::Left(_) => Ok(()),
+            Either::Left(_) => {
+                self.wait_until("Ceph to measure its pools", || Ok(block_on(store.space()).is_ok()))
+            }
             Either::Right(_) => Err(self.timed_out(&format!("the pool {pool} to answer"))),
         }
     }

@@ -155,12 +155,15 @@ impl Store for RadosStore {
             let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
             let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
             let mut pools = usage["pools"].as_array().into_iter().flatten();
-            let ours = pools.find(|entry| entry["name"] == pool.name);
-            let ours =
-                ours.ok_or_else(|| StoreError::Unknown("Ceph has not measured the pool yet".into()))?;
+            let ours = pools.find(|entry| entry["name"] == pool.name).cloned().unwrap_or_default();
             let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
             let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
             let total_bytes = quota.min(figure("stored") + figure("max_avail"));
+            if total_bytes == 0 {
+                return Err(StoreError::Unknown(
+                    "Ceph has yet to measure the pool: is ceph-mgr running?".into(),
+                ));
+            }
             Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")) })
         })
     }

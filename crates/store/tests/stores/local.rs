@@ -28,7 +28,10 @@ fn swaps_and_deletes_leave_no_files_behind() {
     finish(store.create("map", 1, "first".into())).unwrap();
     for position in 0..20 {
         finish(store.swap("map", Guard { epoch: 1, position }, "next".into())).unwrap();
-        assert_eq!(finish(store.swap("map", Guard { epoch: 1, position }, "late".into())), Err(StoreError::Refused));
+        assert_eq!(
+            finish(store.swap("map", Guard { epoch: 1, position }, "late".into())),
+            Err(StoreError::Refused)
+        );
     }
     assert_eq!(count_files(dir.path()), 3, "the original, the head and one extent");
     finish(store.delete("map")).unwrap();

@@ -60,7 +60,10 @@ fn the_data_key_cannot_reach_the_metadata(ceph: &LocalCeph) {
     let StoreConfig::Rados { data_pool, .. } = &mut config else { unreachable!() };
     *data_pool = METADATA_POOL.into();
     let intruder = config.open_data().unwrap();
-    for error in [finish(intruder.load("conformance/journal")).err(), finish(intruder.delete("conformance/journal")).err()] {
+    for error in [
+        finish(intruder.load("conformance/journal")).err(),
+        finish(intruder.delete("conformance/journal")).err(),
+    ] {
         assert!(error.unwrap().to_string().contains("permission denied"));
     }
 }
