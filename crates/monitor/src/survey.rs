@@ -10,6 +10,7 @@ use crate::{quorum::View, watch::Health};
 struct Tally<'a> {
     latest: Option<&'a Beacon>,
     alive: usize,
+    stranded: usize,
     silent: usize,
     exited: usize,
 }
@@ -28,6 +29,7 @@ impl<'a> Survey<'a> {
             tally.latest = beacons.max_by_key(|beacon| beacon.serial);
             match sighting.health {
                 Health::Alive => tally.alive += 1,
+                Health::Stranded => tally.stranded += 1,
                 Health::Doubtful => {}
                 Health::Silent => tally.silent += 1,
                 Health::Exited => tally.exited += 1,
@@ -42,6 +44,10 @@ impl<'a> Survey<'a> {
         Some(if tally.exited > 0 { Cause::Exited } else { Cause::Silent })
     }
 
+    pub fn is_stranded(&self, server: &ServerId) -> bool {
+        self.servers.get(server).is_some_and(|tally| tally.stranded >= self.majority)
+    }
+
     /// The server's latest beacon, however old.
     pub fn last_word(&self, server: &ServerId) -> Option<&'a Beacon> {
         self.servers.get(server)?.latest
@@ -49,7 +55,10 @@ impl<'a> Survey<'a> {
 
     /// The server's latest beacon, if some monitor still hears it and no majority has given it up.
     pub fn living(&self, server: &ServerId) -> Option<&'a Beacon> {
-        self.servers.get(server).filter(|tally| tally.alive > 0 && self.death(server).is_none())?.latest
+        self.servers
+            .get(server)
+            .filter(|tally| tally.alive + tally.stranded > 0 && self.death(server).is_none())?
+            .latest
     }
 
     pub fn all_living(&self) -> impl Iterator<Item = &'a Beacon> {

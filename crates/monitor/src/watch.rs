@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{Beacon, Control, REPEAT_ORDERS_EVERY, ServerId},
+    control::{Beacon, Control, REPEAT_ORDERS_EVERY, Reach, ServerId},
     machine::Conn,
     mark,
 };
@@ -27,11 +27,16 @@ const COAST: Duration = Duration::from_millis(300);
 const OUTAGE: Duration = Duration::from_secs(1);
 /// Then servers get this long to find it again, each in its own time.
 const GRACE: Duration = Duration::from_secs(3);
+/// A report of a lost store must stand this long, so that the other servers' reports of the same
+/// time have been read too.
+const CONFIRM: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
     Alive,
+    /// Alive, but without the store.
+    Stranded,
     Doubtful,
     Silent,
     Exited,
@@ -54,6 +59,8 @@ struct Watched {
     connections: usize,
     /// When the last connection closed, unless the monitor has had an outage since.
     closed_at: Option<Instant>,
+    /// When it first reported the store lost, on the listening clock.
+    lost_after: Option<Duration>,
     holds_rank: bool,
 }
 
@@ -102,6 +109,8 @@ impl Watch {
         (watched.heard_at, watched.heard_after, watched.closed_at) = (now, self.listened, None);
         if watched.beacon.as_ref().is_none_or(|last| last.serial < beacon.serial) {
             news |= watched.beacon.as_ref().is_none_or(|last| last.standing != beacon.standing);
+            let lost = beacon.standing.store == Reach::Lost;
+            watched.lost_after = lost.then(|| watched.lost_after.unwrap_or(self.listened));
             watched.beacon = Some(beacon);
         }
         Some(news)
@@ -162,7 +171,8 @@ impl Watch {
     fn health(&self, now: Instant, server: &ServerId, watched: &Watched) -> Health {
         let clock = self.clock(now);
         if watched.is_alive(now) {
-            Health::Alive
+            let confirmed = |since| clock >= self.grace_until && clock - since >= CONFIRM;
+            if watched.lost_after.is_some_and(confirmed) { Health::Stranded } else { Health::Alive }
         } else if watched.closed_at.is_some_and(|at| now - at >= REDIAL) || self.restarted(now, server) {
             Health::Exited
         } else if clock >= self.grace_until && clock - watched.heard_after >= SILENCE {

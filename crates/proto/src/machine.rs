@@ -75,6 +75,18 @@ pub enum Effect<T> {
     Run(Job<T>),
 }
 
+impl<T: 'static> Effect<T> {
+    /// For a machine that runs another inside it.
+    pub fn map<U>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Effect<U> {
+        match self {
+            Effect::Dial { conn, address, role } => Effect::Dial { conn, address, role },
+            Effect::Send { conn, message } => Effect::Send { conn, message },
+            Effect::Close { conn } => Effect::Close { conn },
+            Effect::Run(job) => Effect::Run(job.map(wrap)),
+        }
+    }
+}
+
 /// The driver reads the clock for a call only after the event has arrived, because leases are checked
 /// against it.
 pub trait Machine {

@@ -1,0 +1,8 @@
+//! Three real monitors and scripted servers, joined in memory, on a clock that the test moves.
+
+mod administration;
+mod false_alarms;
+mod puppet;
+mod subscribers;
+mod takeover;
+mod world;

@@ -1,0 +1,88 @@
+//! A server that does at once whatever its orders say, and has no rank inside.
+
+use rankfs_proto::{
+    Instant,
+    control::{
+        BEACON_EVERY, Beacon, Duty, Orders, Phase, RankCounters, RankStatus, Reach, Release, ServerId,
+        Standing,
+    },
+};
+
+pub struct Puppet {
+    pub id: ServerId,
+    pub standing: Standing,
+    /// It never finishes reading a journal, as a standby or as a holder.
+    pub slow: bool,
+    /// It finds this in any rank that it takes.
+    pub damage: Option<String>,
+    pub next_beacon: Instant,
+    orders: Option<Orders>,
+    announced: Option<Standing>,
+    serial: u64,
+}
+
+impl Puppet {
+    pub fn new(id: ServerId) -> Puppet {
+        let duty = Duty::Standby { following: None, warm: false };
+        let standing = Standing { duty, store: Reach::Steady, hears_monitors: false, stopping: false };
+        let next_beacon = Instant(0);
+        Puppet {
+            id,
+            standing,
+            slow: false,
+            damage: None,
+            next_beacon,
+            orders: None,
+            announced: None,
+            serial: 0,
+        }
+    }
+
+    pub fn hear(&mut self, orders: Orders) {
+        self.standing.hears_monitors = true;
+        if self.orders.as_ref().is_some_and(|last| last.version > orders.version) {
+            return;
+        }
+        self.standing.duty = match (orders.map.held_by(&self.id), &self.standing.duty) {
+            (None, _) => {
+                Duty::Standby { following: orders.follow, warm: orders.follow.is_some() && !self.slow }
+            }
+            (Some(seat), Duty::Released { rank, epoch, .. }) if seat == (*rank, *epoch) => return,
+            (Some((rank, epoch)), duty) => match &self.damage {
+                Some(damage) => Duty::Released { rank, epoch, why: Release::Damaged(damage.clone()) },
+                None if orders.hand_over => Duty::Released { rank, epoch, why: Release::HandedOver },
+                None if duty.holds(rank, epoch) => duty.clone(),
+                None => Duty::Holding { rank, epoch, active: !self.slow, drained: false },
+            },
+        };
+        self.orders = Some(orders);
+    }
+
+    pub fn beacon(&mut self, now: Instant) -> Option<Beacon> {
+        if now < self.next_beacon && self.announced.as_ref() == Some(&self.standing) {
+            return None;
+        }
+        (self.next_beacon, self.announced) = (now + BEACON_EVERY, Some(self.standing.clone()));
+        self.serial += 1;
+        let status = |phase| RankStatus {
+            phase,
+            phase_micros: vec![(Phase::Replay, 7)],
+            waiting_for: vec![],
+            counters: RankCounters::default(),
+        };
+        let status = match self.standing.duty {
+            Duty::Holding { active, .. } => Some(status(if active { Phase::Active } else { Phase::Replay })),
+            _ => None,
+        };
+        let (server, standing) = (self.id.clone(), self.standing.clone());
+        Some(Beacon {
+            server,
+            pid: 1,
+            serial: self.serial,
+            standing,
+            status,
+            progress: String::new(),
+            trouble: None,
+        })
+    }
+}
