@@ -48,6 +48,12 @@ impl Error {
     }
 }
 
+impl From<Error> for Errno {
+    fn from(error: Error) -> Errno {
+        error.errno()
+    }
+}
+
 /// Why a client could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {

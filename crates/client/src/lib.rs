@@ -5,6 +5,7 @@
 
 mod client;
 mod error;
+pub mod file;
 pub mod machine;
 mod paths;
 
