@@ -1,1 +1,70 @@
 //! The FUSE mount.
+//!
+//! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
+//! does the work through the client library, and [`answer`] replies.
+
+mod answer;
+mod convert;
+mod filesystem;
+mod inodes;
+mod ops;
+mod options;
+mod process;
+mod serve;
+mod table;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use options::Options;
+use rankfs_client::Client;
+use rankfs_proto::{Caller, Errno, Kind};
+pub use table::{Mounted, mounted, unmount};
+
+use crate::{filesystem::Filesystem, serve::Shared};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot mount the directory {0:?} of the file system: {1}")]
+    Root(String, rankfs_client::Error),
+    #[error("cannot mount on {}: {}. It must be a directory that you may write to, and FUSE (fuse3) must be installed", .0.display(), .1)]
+    Mount(PathBuf, io::Error),
+    #[error("the connection to the kernel failed: {0}")]
+    Session(io::Error),
+    #[error("some changes were lost before they were safe: {0}")]
+    Lost(Errno),
+}
+
+/// A mounted file system. Requests wait until [`Mount::serve`].
+pub struct Mount {
+    session: fuser::Session<Filesystem>,
+    shared: Arc<Shared>,
+}
+
+impl Mount {
+    pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
+        let root = match client.paths(Caller::root()).resolve(&options.root, true).await {
+            Ok(entry) if entry.kind == Kind::Directory => Ok(entry.handle),
+            Ok(_) => Err(Errno::NotDirectory.into()),
+            Err(error) => Err(error),
+        };
+        let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
+        let shared = Arc::new(Shared::new(client, root));
+        let session = fuser::Session::new(Filesystem(shared.clone()), path, &options.config())
+            .map_err(|error| Error::Mount(path.to_owned(), error))?;
+        shared.notifier.get_or_init(|| session.notifier());
+        Ok(Mount { session, shared })
+    }
+
+    /// Serves until it is unmounted, then makes all changes safe and closes the client.
+    pub async fn serve(self) -> Result<(), Error> {
+        let Mount { session, shared } = self;
+        let served = tokio::task::spawn_blocking(move || session.run()).await;
+        let closed = shared.close().await;
+        served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
+        closed.map_err(Error::Lost)
+    }
+}

@@ -1,13 +1,12 @@
 use std::process::ExitCode;
 
-use clap::Parser;
 use rankfs::commands::{Cli, OutputClosed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    match Cli::parse().run() {
+    match Cli::from_arguments().run() {
         Ok(()) => ExitCode::SUCCESS,
         // The reader has seen enough, as with `rankfs fs ls | head`.
         Err(error) if error.is::<OutputClosed>() => ExitCode::SUCCESS,

@@ -2,6 +2,7 @@
 
 mod down;
 mod mon;
+mod mount;
 mod rank;
 mod status;
 mod up;
@@ -35,6 +36,8 @@ enum Command {
     Down,
     /// Show the ranks, standbys and monitors
     Status(status::Args),
+    /// Mount the file system as a new client; `fusermount3 -u PATH` ends it
+    Mount(mount::Args),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
@@ -43,6 +46,11 @@ enum Command {
 }
 
 impl Cli {
+    /// Reads this process's arguments. Under the name `mount.rankfs` they are those of a mount helper.
+    pub fn from_arguments() -> Cli {
+        Cli::parse_from(mount::translate_helper_call(std::env::args_os().collect()))
+    }
+
     pub fn run(self) -> Result<()> {
         start_logging(if matches!(self.command, Command::Mon(_)) { "info" } else { "warn" });
         let dir = self.cluster.as_deref().unwrap_or(Path::new(".rankfs"));
@@ -50,6 +58,7 @@ impl Cli {
             Command::Up(args) => block_on(up::run(dir, args)),
             Command::Down => block_on(down::run(dir)),
             Command::Status(args) => block_on(status::run(dir, args)),
+            Command::Mount(args) => mount::run(dir, args),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Mon(args) => mon::run(dir, args),
         }

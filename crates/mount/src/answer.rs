@@ -1,0 +1,172 @@
+//! Replies. What the kernel must later forget or release is counted here, so that a call whose process
+//! was killed leaves nothing behind.
+
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, time::Duration};
+
+use bytes::Bytes;
+use fuser::{
+    FileAttr, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+};
+use rankfs_client::{StatFs, file::Listing};
+use rankfs_proto::{
+    Attr,
+    lock::{FileLock, LockMode},
+    name::MAX_NAME,
+};
+
+use crate::{
+    convert::{self, LAST_OFFSET},
+    ops::{Found, Locked, OpenDirectory, OpenFile, Xattr},
+    serve::Shared,
+};
+
+/// The kernel asks again each time, and the client's cache answers.
+const NO_CACHING: Duration = Duration::ZERO;
+/// Inode numbers are never reused.
+const GENERATION: Generation = Generation(0);
+
+pub trait Fail: Send + 'static {
+    fn fail(self, errno: fuser::Errno);
+}
+
+macro_rules! can_fail {
+    ($($reply:ty),*) => {$(
+        impl Fail for $reply {
+            fn fail(self, errno: fuser::Errno) {
+                self.error(errno);
+            }
+        }
+    )*};
+}
+
+can_fail!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty);
+can_fail!(ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
+
+pub trait Answer<T>: Fail {
+    fn answer(self, mount: &Shared, value: T);
+}
+
+impl Answer<()> for ReplyEmpty {
+    fn answer(self, _: &Shared, (): ()) {
+        self.ok();
+    }
+}
+
+impl Answer<Locked> for ReplyEmpty {
+    fn answer(self, _: &Shared, locked: Locked) {
+        match locked {
+            Locked::Yes => self.ok(),
+            Locked::Interrupted => self.error(fuser::Errno::EINTR),
+        }
+    }
+}
+
+impl Answer<Found> for ReplyEntry {
+    fn answer(self, mount: &Shared, found: Found) {
+        self.entry(&NO_CACHING, &remember(mount, found), GENERATION);
+    }
+}
+
+impl Answer<Attr> for ReplyAttr {
+    fn answer(self, mount: &Shared, attr: Attr) {
+        mount.inodes.update(&attr);
+        self.attr(
+            &NO_CACHING,
+            &convert::file_attr(mount.inodes.id(attr.handle.ino), &attr.core, &attr.counts),
+        );
+    }
+}
+
+impl Answer<Bytes> for ReplyData {
+    fn answer(self, _: &Shared, bytes: Bytes) {
+        self.data(&bytes);
+    }
+}
+
+impl Answer<u32> for ReplyWrite {
+    fn answer(self, _: &Shared, length: u32) {
+        self.written(length);
+    }
+}
+
+impl Answer<OpenFile> for ReplyOpen {
+    fn answer(self, mount: &Shared, file: OpenFile) {
+        let flags = file.flags(mount);
+        self.opened(mount.open_files.insert(file), flags);
+    }
+}
+
+impl Answer<(Found, OpenFile)> for ReplyCreate {
+    fn answer(self, mount: &Shared, (found, file): (Found, OpenFile)) {
+        let (attr, flags) = (remember(mount, found), file.flags(mount));
+        self.created(&NO_CACHING, &attr, GENERATION, mount.open_files.insert(file), flags);
+    }
+}
+
+impl Answer<OpenDirectory> for ReplyOpen {
+    fn answer(self, mount: &Shared, directory: OpenDirectory) {
+        self.opened(mount.open_directories.insert(directory), FopenFlags::empty());
+    }
+}
+
+impl Answer<Listing> for ReplyDirectory {
+    fn answer(mut self, mount: &Shared, listing: Listing) {
+        listing.entries().any(|(next, name, entry)| {
+            self.add(
+                mount.inodes.id(entry.handle.ino),
+                next,
+                convert::file_type(entry.kind),
+                OsStr::from_bytes(name),
+            )
+        });
+        self.ok();
+    }
+}
+
+/// The attributes have gone into the client's cache, where a revoke can reach them.
+impl Answer<Listing> for ReplyDirectoryPlus {
+    fn answer(mut self, mount: &Shared, listing: Listing) {
+        listing.entries().any(|(next, name, entry)| {
+            let (id, file_type) = (mount.inodes.id(entry.handle.ino), convert::file_type(entry.kind));
+            self.add_without_attr(id, next, file_type, OsStr::from_bytes(name))
+        });
+        self.ok();
+    }
+}
+
+impl Answer<Xattr> for ReplyXattr {
+    fn answer(self, _: &Shared, Xattr { bytes, room }: Xattr) {
+        match room {
+            0 => self.size(bytes.len() as u32),
+            _ if bytes.len() > room as usize => self.error(fuser::Errno::ERANGE),
+            _ => self.data(&bytes),
+        }
+    }
+}
+
+impl Answer<Option<FileLock>> for ReplyLock {
+    fn answer(self, _: &Shared, in_the_way: Option<FileLock>) {
+        let Some(lock) = in_the_way else { return self.locked(0, 0, LockType::Unlock, 0) };
+        let kind = if lock.mode == LockMode::Shared { LockType::Read } else { LockType::Write };
+        self.locked(lock.first, lock.last.min(LAST_OFFSET), kind, lock.pid);
+    }
+}
+
+impl Answer<StatFs> for ReplyStatfs {
+    fn answer(self, _: &Shared, stat: StatFs) {
+        const BLOCK: u32 = 4096;
+        let (total, free) = (stat.total_bytes / u64::from(BLOCK), stat.free_bytes / u64::from(BLOCK));
+        // Nothing limits the inodes but space, so each free block counts as a free inode.
+        self.statfs(total, free, free, stat.inodes + free, free, BLOCK, MAX_NAME as u32, BLOCK);
+    }
+}
+
+fn remember(mount: &Shared, found: Found) -> FileAttr {
+    let mut counts = mount.inodes.remember(found.handle, found.counts);
+    if found.counts.is_none() {
+        // The kernel counts its own unlinks down from this, and refuses to link to a file at zero.
+        counts.links = counts.links.max(2);
+    }
+    convert::file_attr(mount.inodes.id(found.handle.ino), &found.core, &counts)
+}

@@ -1,0 +1,66 @@
+//! Attributes, plain and extended.
+
+use bytes::Bytes;
+use fuser::{INodeNo, XattrFlags};
+use rankfs_client::StatFs;
+use rankfs_proto::{
+    Attr, Errno, Name,
+    ops::{SetAttr, XattrMode},
+};
+
+use crate::serve::{Call, Result};
+
+/// A value or a list of names, and the room that the caller has for it. No room asks for the size.
+pub struct Xattr {
+    pub bytes: Bytes,
+    pub room: u32,
+}
+
+impl Call {
+    pub async fn getattr(self, id: INodeNo) -> Result<Attr> {
+        self.mount.files.getattr(&self.caller, self.handle(id)?).await
+    }
+
+    pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+        self.mount.files.setattr(&self.caller, self.handle(id)?, set).await
+    }
+
+    pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
+        self.caller.may(wanted, &self.mount.client.core(&self.caller, self.handle(id)?).await?)
+    }
+
+    pub async fn statfs(self) -> Result<StatFs> {
+        Ok(self.mount.client.statfs(&self.caller).await?)
+    }
+
+    pub async fn getxattr(self, id: INodeNo, name: Name, room: u32) -> Result<Xattr> {
+        let bytes = self.mount.client.getxattr(&self.caller, self.handle(id)?, supported(&name)?).await?;
+        Ok(Xattr { bytes, room })
+    }
+
+    pub async fn listxattrs(self, id: INodeNo, room: u32) -> Result<Xattr> {
+        let names = self.mount.client.listxattrs(&self.caller, self.handle(id)?).await?;
+        Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
+    }
+
+    pub async fn setxattr(
+        self,
+        id: INodeNo,
+        name: Name,
+        value: Option<Bytes>,
+        flags: XattrFlags,
+    ) -> Result<()> {
+        let mode = match flags {
+            XattrFlags::XATTR_CREATE => XattrMode::Create,
+            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+            _ => XattrMode::Any,
+        };
+        self.mount.client.setxattr(&self.caller, self.handle(id)?, supported(&name)?, value, mode).await?;
+        Ok(())
+    }
+}
+
+/// Access control lists are not enforced, so they are not stored either. `cp -p` then falls back to chmod.
+fn supported(name: &Name) -> Result<&Name> {
+    if name.starts_with(b"system.") { Err(Errno::Unsupported) } else { Ok(name) }
+}

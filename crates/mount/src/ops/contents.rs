@@ -1,0 +1,108 @@
+//! Opening, reading and writing files.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use bytes::Bytes;
+use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
+use parking_lot::Mutex;
+use rankfs_client::file::{Access, File};
+use rankfs_proto::{Errno, Name};
+
+use super::Found;
+use crate::serve::{Call, Result, Shared};
+
+/// Linux sets this among the flags when `execve` opens a program.
+const FMODE_EXEC: i32 = 0x20;
+
+pub struct OpenFile {
+    pub(super) file: File,
+    pub(super) id: INodeNo,
+    /// The version of the contents when it was opened.
+    version: u64,
+    /// Those who locked the file through this opening, and have not closed it since.
+    pub(super) lock_owners: Mutex<BTreeSet<u64>>,
+}
+
+impl OpenFile {
+    fn new(mount: &Shared, file: File, version: u64) -> OpenFile {
+        OpenFile { id: mount.inodes.id(file.handle().ino), file, version, lock_owners: Mutex::default() }
+    }
+
+    pub fn flags(&self, mount: &Shared) -> FopenFlags {
+        let unchanged = mount.inodes.has_pages_of(self.id, self.version);
+        if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
+    }
+
+    /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
+    fn note_in_use(&self, mount: &Shared) {
+        mount.inodes.note_pages_of(self.id, self.version);
+    }
+}
+
+impl Call {
+    pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
+        let (place, exclusive) = ((self.handle(dir)?, &*name), flags & libc::O_EXCL != 0);
+        match self.mount.files.create(&self.caller, place, mode, Access::from_flags(flags), exclusive).await {
+            Ok((file, attr)) => Ok((attr.into(), OpenFile::new(&self.mount, file, attr.core.version))),
+            // The kernel must look the name up again, and follow it.
+            Err(Errno::Again) => Err(Errno::Stale),
+            Err(errno) => Err(errno),
+        }
+    }
+
+    pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
+        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
+        Ok(OpenFile::new(&self.mount, file, core.version))
+    }
+
+    pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
+        let open = self.mount.open_files.get(file)?;
+        open.note_in_use(&self.mount);
+        open.file.read(offset, length as usize).await
+    }
+
+    /// Without an offset it appends.
+    pub async fn write(self, file: FileHandle, offset: Option<u64>, data: Vec<u8>) -> Result<u32> {
+        let open = self.mount.open_files.get(file)?;
+        match offset {
+            Some(offset) => open.file.write(offset, &data).await?,
+            None => open.file.append(&data).await?,
+        }
+        Ok(data.len() as u32)
+    }
+
+    /// It sets no space aside: blocks are never written in place.
+    pub async fn fallocate(self, file: FileHandle, range: Range<u64>, flags: FallocateFlags) -> Result<()> {
+        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        if !(zeroing | FallocateFlags::FALLOC_FL_KEEP_SIZE).contains(flags) {
+            return Err(Errno::Unsupported);
+        }
+        let min_size = if flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) { 0 } else { range.end };
+        let zero = if flags.intersects(zeroing) { range } else { 0..0 };
+        self.mount.open_files.get(file)?.file.allocate(min_size, zero).await
+    }
+
+    /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
+    pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
+        let open = self.mount.open_files.get(file)?;
+        let flushed = open.file.flush().await;
+        open.lock_owners.lock().remove(&lock_owner);
+        flushed.and(open.file.unlock_all(lock_owner).await)
+    }
+
+    pub async fn fsync(self, file: FileHandle) -> Result<()> {
+        self.mount.open_files.get(file)?.file.fsync().await
+    }
+
+    /// Comes after the last `close` and `munmap`. Nobody hears of an error.
+    pub async fn release(self, file: FileHandle) -> Result<()> {
+        let open = self.mount.open_files.remove(file)?;
+        let flushed = open.file.flush().await;
+        let owners = std::mem::take(&mut *open.lock_owners.lock());
+        for owner in owners {
+            open.file.unlock_all(owner).await?;
+        }
+        flushed
+    }
+}

@@ -1,0 +1,13 @@
+//! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
+
+mod attributes;
+mod contents;
+mod directories;
+mod locks;
+mod names;
+
+pub use attributes::Xattr;
+pub use contents::OpenFile;
+pub use directories::OpenDirectory;
+pub use locks::{LockWaits, Locked};
+pub use names::Found;

@@ -1,0 +1,92 @@
+//! How to mount.
+
+use fuser::{MountOption, SessionACL};
+
+/// Requests never block these threads, so they need only keep up with the cache.
+const MAX_THREADS: usize = 8;
+/// These are for mount(8), or about access times, which reads never change.
+const IGNORED: &str =
+    "defaults auto noauto nofail _netdev user users nouser atime noatime relatime nodiratime";
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// What the mount table shows as the device.
+    pub source: String,
+    /// The directory of the file system that appears at the mount point.
+    pub root: String,
+    /// Lets every user in, each with their own permissions.
+    pub allow_other: bool,
+    flags: Vec<MountOption>,
+}
+
+impl Options {
+    pub fn new(source: String) -> Options {
+        Options { source, root: "/".to_owned(), allow_other: false, flags: Vec::new() }
+    }
+
+    /// Applies one option of `mount -o`. Of two opposites, the later wins.
+    pub fn set(&mut self, option: &str) -> Result<(), String> {
+        match option.split_once('=').unwrap_or((option, "")) {
+            ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
+            ("root", root) => self.root = root.to_owned(),
+            (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
+            ("", "") => {}
+            _ => {
+                let unknown = || format!("unknown mount option {option:?}: see `rankfs mount --help`");
+                let (flag, opposite) = flag(option).ok_or_else(unknown)?;
+                self.flags.retain(|old| *old != flag && *old != opposite);
+                self.flags.push(flag);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn config(&self) -> fuser::Config {
+        let mut config = fuser::Config::default();
+        config.mount_options =
+            vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
+        config.mount_options.extend(self.flags.iter().cloned());
+        config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads =
+            Some(std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS));
+        config.clone_fd = true;
+        config
+    }
+}
+
+/// The flag with this name, and its opposite.
+fn flag(name: &str) -> Option<(MountOption, MountOption)> {
+    use MountOption::*;
+    Some(match name {
+        "ro" => (RO, RW),
+        "rw" => (RW, RO),
+        "dev" => (Dev, NoDev),
+        "nodev" => (NoDev, Dev),
+        "suid" => (Suid, NoSuid),
+        "nosuid" => (NoSuid, Suid),
+        "exec" => (Exec, NoExec),
+        "noexec" => (NoExec, Exec),
+        "sync" => (Sync, Async),
+        "async" => (Async, Sync),
+        "default_permissions" => (DefaultPermissions, DefaultPermissions),
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn takes_a_line_of_fstab() {
+        let mut options = Options::new(String::new());
+        "rw,_netdev,x-systemd.automount,allow_other,root=/a,ro"
+            .split(',')
+            .for_each(|o| options.set(o).unwrap());
+        assert_eq!(
+            (options.allow_other, &*options.root, &*options.flags),
+            (true, "/a", &[MountOption::RO][..])
+        );
+        assert!(options.set("alow_other").unwrap_err().contains("alow_other"));
+    }
+}

@@ -1,0 +1,99 @@
+//! What a request does not say about the thread that made it, read from `/proc`.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::Caller;
+use rustc_hash::FxHashMap;
+
+/// Only root can change its groups, so a thread with the same user and group rarely has.
+const GROUPS_KEPT_FOR: Duration = Duration::from_secs(1);
+const MAX_REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub struct Callers(Mutex<FxHashMap<u32, (Instant, Caller)>>);
+
+impl Callers {
+    /// Adds the supplementary groups, which never matter to root.
+    pub fn get(&self, pid: u32, uid: u32, gid: u32) -> Caller {
+        if uid == 0 {
+            return Caller { uid, gid, ..Caller::default() };
+        }
+        if let Some((read_at, caller)) = self.0.lock().get(&pid)
+            && (caller.uid, caller.gid) == (uid, gid)
+            && read_at.elapsed() < GROUPS_KEPT_FOR
+        {
+            return caller.clone();
+        }
+        let status = read(pid, "status");
+        let groups =
+            field(&status, "Groups:").split_whitespace().filter_map(|group| group.parse().ok()).collect();
+        let caller = Caller { uid, gid, groups };
+        let mut known = self.0.lock();
+        if known.len() >= MAX_REMEMBERED {
+            known.clear();
+        }
+        known.insert(pid, (Instant::now(), caller.clone()));
+        caller
+    }
+}
+
+/// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
+pub fn is_dying(pid: u32) -> bool {
+    has_fatal_signal(&read(pid, "status")) || exits_by_signal(&read(pid, "stat"))
+}
+
+fn has_fatal_signal(status: &str) -> bool {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+    let harmless: u64 = harmless.iter().map(|signal| 1 << (signal - 1)).sum();
+    let set = |name| u64::from_str_radix(field(status, name), 16).unwrap_or(0);
+    (set("SigPnd:") | set("ShdPnd:")) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
+}
+
+/// A killed process closes its files after it has taken its signal.
+fn exits_by_signal(stat: &str) -> bool {
+    const PF_SIGNALED: u64 = 0x400;
+    let flags =
+        stat.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(6)?.parse::<u64>().ok());
+    flags.is_some_and(|flags| flags & PF_SIGNALED != 0)
+}
+
+/// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.
+pub fn open_flags(pid: u32) -> Option<i32> {
+    // It says "running" until the thread has gone to sleep for the answer.
+    let call = (0..1000).map(|_| read(pid, "syscall")).find(|call| {
+        std::thread::yield_now();
+        !call.starts_with("running")
+    })?;
+    let mut words = call.split_whitespace();
+    let before_flags = match words.next()?.parse().ok()? {
+        libc::SYS_openat => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => 1,
+        _ => return None,
+    };
+    u64::from_str_radix(words.nth(before_flags)?.strip_prefix("0x")?, 16).ok().map(|flags| flags as i32)
+}
+
+/// Empty if the thread is gone, or is in a namespace that the mount cannot see.
+fn read(pid: u32, file: &str) -> String {
+    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default()).into_owned()
+}
+
+fn field<'a>(status: &'a str, name: &str) -> &'a str {
+    status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim()
+}
+
+#[test]
+fn only_a_signal_that_will_kill_counts() {
+    let fatal = |pending: i32, caught: i32| {
+        has_fatal_signal(&format!("ShdPnd:\t{:x}\nSigCgt:\t{:x}\n", 1 << (pending - 1), 1 << (caught - 1)))
+    };
+    assert!(fatal(libc::SIGTERM, libc::SIGINT));
+    assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
+    assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+}

@@ -1,0 +1,166 @@
+//! Running requests. One that the cache can answer is finished on the thread that read it. Any other
+//! becomes a task, so a takeover can hold up any number of calls and no thread.
+
+use std::{
+    pin::Pin,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    task::{Context, Poll, Waker},
+    time::{Duration, Instant},
+};
+
+use fuser::{FileHandle, INodeNo, Notifier, Request};
+use parking_lot::{Mutex, RwLock};
+use rankfs_client::{Client, file::Files};
+use rankfs_proto::{Caller, Errno, Handle};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    answer::Answer,
+    convert,
+    inodes::Inodes,
+    ops::{LockWaits, OpenDirectory, OpenFile},
+    process::{self, Callers},
+};
+
+pub type Result<T> = std::result::Result<T, Errno>;
+
+/// How often a waiting call looks whether its process has been killed.
+const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// The kernel repeats a path walk after ESTALE well within this.
+const REPEAT_WITHIN: Duration = Duration::from_secs(1);
+const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// All that a mount knows.
+pub struct Shared {
+    pub client: Client,
+    pub files: Files,
+    pub inodes: Inodes,
+    pub open_files: Handles<OpenFile>,
+    pub open_directories: Handles<OpenDirectory>,
+    pub lock_waits: LockWaits,
+    pub notifier: OnceLock<Notifier>,
+    callers: Callers,
+    /// The threads that were just told ESTALE.
+    told_stale: Mutex<FxHashMap<u32, Instant>>,
+    runtime: tokio::runtime::Handle,
+}
+
+/// One request.
+pub struct Call {
+    pub mount: Arc<Shared>,
+    pub caller: Caller,
+    pub pid: u32,
+}
+
+impl Call {
+    pub fn handle(&self, id: INodeNo) -> Result<Handle> {
+        self.mount.inodes.handle(id)
+    }
+}
+
+impl Shared {
+    pub fn new(client: Client, root: Handle) -> Shared {
+        Shared {
+            files: Files::new(client.clone()),
+            client,
+            inodes: Inodes::new(root),
+            open_files: Handles::new(),
+            open_directories: Handles::new(),
+            lock_waits: LockWaits::default(),
+            notifier: OnceLock::new(),
+            callers: Callers::default(),
+            told_stale: Mutex::default(),
+            runtime: tokio::runtime::Handle::current(),
+        }
+    }
+
+    pub async fn close(&self) -> Result<()> {
+        let synced = tokio::time::timeout(COMMIT_PATIENCE, self.files.sync()).await.unwrap_or(Err(Errno::Io));
+        synced.and(self.client.close().await.map_err(Errno::from))
+    }
+
+    pub fn serve<R, T, F>(self: &Arc<Self>, request: &Request, reply: R, operation: impl FnOnce(Call) -> F)
+    where
+        R: Answer<T>,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let _runtime = self.runtime.enter();
+        let pid = request.pid();
+        let caller =
+            self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
+        let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
+        match work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => self.finish(pid, reply, result),
+            Poll::Pending => drop(tokio::spawn(self.clone().wait(pid, reply, work))),
+        }
+    }
+
+    /// A signal that the process survives does not end the wait, because after EINTR it would make
+    /// the change again. A killed process is let go, and its change still happens once.
+    async fn wait<T>(
+        self: Arc<Self>,
+        pid: u32,
+        reply: impl Answer<T>,
+        mut work: Pin<Box<impl Future<Output = Result<T>>>>,
+    ) {
+        loop {
+            if let Ok(result) = tokio::time::timeout(WATCH_EVERY, &mut work).await {
+                return self.finish(pid, reply, result);
+            }
+            if process::is_dying(pid) {
+                reply.fail(fuser::Errno::EINTR);
+                return drop(work.await);
+            }
+        }
+    }
+
+    fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {
+        match result {
+            Ok(value) => reply.answer(self, value),
+            Err(Errno::Stale) => reply.fail(self.stale_or_gone(pid)),
+            Err(errno) => reply.fail(convert::errno(errno)),
+        }
+    }
+
+    /// An inode was purged between a lookup and its use. ESTALE makes the kernel walk the path again,
+    /// which finds whatever has the name now, but it does so only once.
+    fn stale_or_gone(&self, pid: u32) -> fuser::Errno {
+        let mut told = self.told_stale.lock();
+        told.retain(|_, at| at.elapsed() < REPEAT_WITHIN);
+        if told.remove(&pid).is_some() {
+            return fuser::Errno::ENOENT;
+        }
+        told.insert(pid, Instant::now());
+        fuser::Errno::ESTALE
+    }
+}
+
+/// Open files or directories, by the number that the kernel has for each.
+pub struct Handles<T> {
+    next: AtomicU64,
+    open: RwLock<FxHashMap<FileHandle, Arc<T>>>,
+}
+
+impl<T> Handles<T> {
+    fn new() -> Handles<T> {
+        Handles { next: AtomicU64::new(1), open: RwLock::default() }
+    }
+
+    pub fn insert(&self, value: T) -> FileHandle {
+        let handle = FileHandle(self.next.fetch_add(1, Ordering::Relaxed));
+        self.open.write().insert(handle, Arc::new(value));
+        handle
+    }
+
+    pub fn get(&self, handle: FileHandle) -> Result<Arc<T>> {
+        self.open.read().get(&handle).cloned().ok_or(Errno::Io)
+    }
+
+    pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>> {
+        self.open.write().remove(&handle).ok_or(Errno::Io)
+    }
+}

@@ -1,0 +1,123 @@
+use std::{
+    env,
+    ffi::OsString,
+    fs,
+    io::{self, BufRead, BufReader, Write},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use rankfs_client::Client;
+use rankfs_mount::{Mount, Options};
+use rankfs_net::Tuning;
+
+use crate::daemon::{DaemonArgs, StopRequests};
+
+/// What the background process tells the one that started it. Anything else is an error.
+const MOUNTED: &str = "mounted";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An existing directory
+    path: PathBuf,
+    /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
+    #[arg(long)]
+    foreground: bool,
+    /// As for mount(8): ro, noexec, suid, dev, sync, default_permissions, allow_other (which is
+    /// root's default) or noallow_other, root=DIRECTORY, credential=NAME
+    #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
+    options: Vec<String>,
+    /// This is the background process
+    #[arg(long, hide = true)]
+    detached: bool,
+    #[command(flatten)]
+    daemon: DaemonArgs,
+}
+
+/// Turns `mount.rankfs CLUSTER PATH [-nsv] [-o OPTIONS]`, as mount(8) runs it for a line of fstab,
+/// into our own command line. Any other is left alone.
+pub fn translate_helper_call(words: Vec<OsString>) -> Vec<OsString> {
+    match &words[..] {
+        [program, cluster, rest @ ..] if Path::new(program).ends_with("mount.rankfs") => {
+            let rest = rest.iter().filter(|word| !matches!(word.to_str(), Some("-n" | "-s" | "-v"))).cloned();
+            ["rankfs".into(), "--cluster".into(), cluster.clone(), "mount".into()]
+                .into_iter()
+                .chain(rest)
+                .collect()
+        }
+        _ => words,
+    }
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
+    let path = std::path::absolute(&args.path)?;
+    if args.detached {
+        rustix::process::setsid()?;
+        // Once mounted, nobody is listening.
+        serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"))
+    } else if args.foreground {
+        serve(&dir, &path, &args)
+    } else {
+        start_in_background(&dir, &path, &args.options)
+    }
+}
+
+fn start_in_background(dir: &Path, path: &Path, options: &[String]) -> Result<()> {
+    // A user may mount from a folder that only the administrator can write to.
+    let log = fs::create_dir_all(dir.join("logs"))
+        .and_then(|()| fs::File::options().create(true).append(true).open(dir.join("logs/mount.log")));
+    let mut child = Command::new(env::current_exe()?)
+        .args(["--cluster".as_ref(), dir.as_os_str(), "mount".as_ref(), path.as_os_str()])
+        .args(["--detached", "-o", &options.join(",")])
+        .current_dir("/")
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(log.map_or(Stdio::null(), Stdio::from))
+        .spawn()?;
+    let lines = BufReader::new(child.stdout.take().expect("it is piped")).lines().map_while(Result::ok);
+    let mut complaint = Vec::new();
+    for line in lines {
+        if line == MOUNTED {
+            return Ok(());
+        }
+        complaint.push(line);
+    }
+    let status = child.wait()?;
+    bail!(if complaint.is_empty() { format!("the mount ended with {status}") } else { complaint.join("\n") })
+}
+
+fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
+    let (mut client, mut options) =
+        (rankfs_client::Options::default(), Options::new(dir.display().to_string()));
+    options.allow_other = rustix::process::geteuid().is_root();
+    for option in &args.options {
+        match option.strip_prefix("credential=") {
+            Some(name) => client.credential = name.to_owned(),
+            None => options.set(option).map_err(|error| anyhow!(error))?,
+        }
+    }
+    let runtime = args.daemon.begin(&Tuning::default())?;
+    let served = runtime.block_on(async {
+        let stop = StopRequests::new()?;
+        let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;
+        tokio::spawn(unmount_when_asked(stop, path.to_owned()));
+        if args.detached {
+            _ = writeln!(io::stdout(), "{MOUNTED}");
+        }
+        Ok(mount.serve().await?)
+    });
+    runtime.shutdown_background();
+    served
+}
+
+async fn unmount_when_asked(mut stop: StopRequests, path: PathBuf) {
+    stop.next().await;
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || rankfs_mount::unmount(&path)).await {
+        tracing::warn!("cannot unmount: {error}");
+    }
+    tracing::warn!("unmounting: this ends when the last file is closed, or on a second signal");
+    stop.next().await;
+    std::process::exit(1);
+}
