@@ -1,1 +1,50 @@
-//! The C interface, librankfs.so.
+//! The C interface. `include/rankfs.h` documents it, and what each pointer must be.
+
+#![allow(unsafe_code)]
+
+mod attributes;
+mod client;
+mod directories;
+mod files;
+mod names;
+mod pointers;
+
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// A positive error number.
+struct Failure(i32);
+
+type Result<T> = std::result::Result<T, Failure>;
+
+impl From<rankfs_proto::Errno> for Failure {
+    fn from(errno: rankfs_proto::Errno) -> Failure {
+        Failure(errno as i32)
+    }
+}
+
+impl From<rankfs_client::Error> for Failure {
+    fn from(error: rankfs_client::Error) -> Failure {
+        error.errno().into()
+    }
+}
+
+/// Shared by all of a process's clients. It serves their sockets; calls run on their callers' threads.
+static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    Builder::new_multi_thread().worker_threads(threads).thread_name("rankfs").enable_all().build()
+});
+
+/// Runs a call, and returns its count or its negated error.
+fn count(call: impl Future<Output = Result<u64>>) -> i64 {
+    match RUNTIME.as_ref().map_or(Err(Failure(libc::ENOMEM)), |runtime| runtime.block_on(call)) {
+        Ok(count) => count as i64,
+        Err(Failure(errno)) => -i64::from(errno),
+    }
+}
+
+/// Runs a call, and returns zero or its negated error.
+fn status<T>(call: impl Future<Output = Result<T>>) -> i32 {
+    count(async { call.await.map(|_| 0) }) as i32
+}

@@ -1,0 +1,109 @@
+//! A client's beginning and end.
+
+use std::{
+    cell::RefCell,
+    env,
+    ffi::{CString, OsStr, c_char},
+    os::unix::ffi::OsStrExt,
+};
+
+use parking_lot::Mutex;
+use rankfs_client::{Client, ConnectError, Options, Paths, file::Files};
+use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
+use rustix::process::{getegid, geteuid, getgroups};
+
+use crate::{
+    Failure, Result,
+    files::Descriptors,
+    pointers::{Out, Text, empty_statvfs, given},
+    status,
+};
+
+/// `struct rankfs`.
+pub struct Rankfs {
+    pub client: Client,
+    pub caller: Caller,
+    pub files: Files,
+    pub descriptors: Descriptors,
+    paths: Mutex<Paths>,
+}
+
+pub type Fs<'a> = Option<&'a Rankfs>;
+
+pub fn paths(fs: Fs) -> Result<Paths> {
+    Ok(given(fs)?.paths.lock().clone())
+}
+
+thread_local! {
+    static CONNECT_ERROR: RefCell<CString> = RefCell::default();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs>>) -> i32 {
+    status(async {
+        let fs = given(fs)?;
+        let dir = match cluster.bytes() {
+            Ok(dir) => OsStr::from_bytes(dir).to_owned(),
+            Err(_) => env::var_os("RANKFS_CLUSTER").unwrap_or(".rankfs".into()),
+        };
+        let mut options = Options::default();
+        if let Ok(name) = credential.bytes() {
+            options.credential = String::from_utf8_lossy(name).into_owned();
+        }
+        let client = Client::connect(dir, options).await.map_err(|error| {
+            CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
+            Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
+        })?;
+        let groups = getgroups().unwrap_or_default().into_iter().map(|group| group.as_raw()).collect();
+        let caller = Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
+        let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
+        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors: Descriptors::default(), paths })))
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_connect_error() -> *const c_char {
+    CONNECT_ERROR.with_borrow(|error| error.as_ptr())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
+    status(async {
+        let fs = given(fs)?;
+        let flushed = fs.descriptors.close_all().await;
+        fs.client.close().await?;
+        flushed
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_sync(fs: Fs) -> i32 {
+    status(async { Ok(given(fs)?.files.sync().await?) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_chdir(fs: Fs, path: Text) -> i32 {
+    status(async {
+        let paths = paths(fs)?;
+        let entry = paths.resolve(path.bytes()?, true).await?;
+        if entry.kind != Kind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        *given(fs)?.paths.lock() = paths.at(entry.handle);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_statfs(fs: Fs, out: Out<libc::statvfs>) -> i32 {
+    const BLOCK: u64 = 4096;
+    status(async {
+        let fs = given(fs)?;
+        let stat = fs.client.statfs(&fs.caller).await?;
+        let (out, free) = (given(out)?.write(empty_statvfs()), stat.free_bytes / BLOCK);
+        (out.f_bsize, out.f_frsize, out.f_namemax) = (BLOCK, BLOCK, MAX_NAME as u64);
+        (out.f_blocks, out.f_bfree, out.f_bavail) = (stat.total_bytes / BLOCK, free, free);
+        (out.f_files, out.f_ffree, out.f_favail) = (stat.inodes + free, free, free);
+        Ok(())
+    })
+}

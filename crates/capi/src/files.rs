@@ -1,0 +1,217 @@
+//! Open files, by descriptor.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rankfs_client::file::{Access, File};
+use rankfs_proto::{
+    Attr, Errno,
+    lock::{FileLock, LockFamily, LockMode},
+};
+
+use slab::Slab;
+
+use crate::{
+    Failure, Result,
+    attributes::{fill_stat, permissions, truncation},
+    client::{Fs, paths},
+    count,
+    pointers::{Input, Out, Output, Text, given},
+    status,
+};
+
+const BAD_DESCRIPTOR: Failure = Failure(libc::EBADF);
+const MAX_DESCRIPTORS: usize = 1 << 20;
+/// A larger read is done in parts, so that it needs no second copy of all that it reads.
+const READ_BYTES: usize = 4 << 20;
+
+struct Open {
+    file: File,
+    flags: i32,
+    position: tokio::sync::Mutex<u64>,
+}
+
+impl Open {
+    /// An `flock` belongs to the opening.
+    fn lock_owner(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
+
+    async fn close(&self) -> Result<()> {
+        let flushed = self.file.flush().await;
+        Ok(flushed.and(self.file.unlock_all(self.lock_owner()).await)?)
+    }
+
+    async fn attr(&self, fs: Fs<'_>) -> Result<Attr> {
+        let fs = given(fs)?;
+        Ok(fs.files.getattr(&fs.caller, self.file.handle()).await?)
+    }
+
+    /// Runs a read or write at `offset`, or for -1 at the position, which it then moves.
+    async fn transfer(&self, offset: i64, at: impl AsyncFnOnce(u64) -> Result<u64>) -> Result<u64> {
+        if offset != -1 {
+            return at(u64::try_from(offset).map_err(|_| Errno::Invalid)?).await;
+        }
+        let mut position = self.position.lock().await;
+        at(*position).await.inspect(|moved| *position += moved)
+    }
+}
+
+#[derive(Default)]
+pub struct Descriptors(Mutex<Slab<Arc<Open>>>);
+
+impl Descriptors {
+    pub async fn close_all(&self) -> Result<()> {
+        let (all, mut closed) = (std::mem::take(&mut *self.0.lock()), Ok(()));
+        for (_, open) in all {
+            closed = closed.and(open.close().await);
+        }
+        closed
+    }
+}
+
+fn opened(fs: Fs, fd: i32) -> Result<Arc<Open>> {
+    given(fs)?.descriptors.0.lock().get(fd as usize).cloned().ok_or(BAD_DESCRIPTOR)
+}
+
+fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>> {
+    Some(opened(fs, fd)?).filter(|open| allowed(Access::from_flags(open.flags))).ok_or(BAD_DESCRIPTOR)
+}
+
+async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<File> {
+    let (paths, files, access) = (paths(fs)?, &given(fs)?.files, Access::from_flags(flags));
+    if flags & libc::O_CREAT != 0 {
+        let place = paths.resolve_parent(path).await?;
+        if path.ends_with(b"/") || matches!(place.1, b"." | b"..") {
+            return Err(Errno::IsDirectory.into());
+        }
+        match files.create(paths.caller(), place, mode, access, flags & libc::O_EXCL != 0).await {
+            // It may be a link to follow.
+            Err(Errno::Again) => {}
+            created => return Ok(created?.0),
+        }
+    }
+    loop {
+        let entry = paths.resolve(path, flags & libc::O_NOFOLLOW == 0).await?;
+        match files.open(paths.caller(), entry.handle, access).await {
+            Err(Errno::Stale) => {}
+            opened => return Ok(opened?.0),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_open(fs: Fs, path: Text, flags: i32, mode: u32) -> i32 {
+    count(async {
+        let descriptors = &given(fs)?.descriptors.0;
+        if descriptors.lock().len() >= MAX_DESCRIPTORS {
+            return Err(Failure(libc::EMFILE));
+        }
+        let file = open_file(fs, path.bytes()?, flags, permissions(mode)).await?;
+        Ok(descriptors.lock().insert(Arc::new(Open { file, flags, position: <_>::default() })) as u64)
+    }) as i32
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_close(fs: Fs, fd: i32) -> i32 {
+    status(async {
+        let open = given(fs)?.descriptors.0.lock().try_remove(fd as usize).ok_or(BAD_DESCRIPTOR)?;
+        open.close().await
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: i64) -> i64 {
+    count(async {
+        let open = opened_for(fs, fd, |access| access.read)?;
+        open.transfer(offset, async |start| {
+            let mut done = 0;
+            loop {
+                let bytes = open.file.read(start + done as u64, READ_BYTES.min(size - done)).await?;
+                done += buffer.after(done).fill(size - done, &bytes)? as usize;
+                if bytes.len() < READ_BYTES {
+                    return Ok(done as u64);
+                }
+            }
+        })
+        .await
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: i64) -> i64 {
+    count(async {
+        let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
+        if open.flags & libc::O_APPEND != 0 {
+            open.file.append(bytes).await?;
+            if offset == -1 {
+                *open.position.lock().await = open.attr(fs).await?.core.size;
+            }
+        } else {
+            open.transfer(offset, async |at| Ok(open.file.write(at, bytes).await.map(|()| size as u64)?))
+                .await?;
+        }
+        if open.flags & libc::O_DSYNC != 0 {
+            open.file.fsync().await?;
+        }
+        Ok(size as u64)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_lseek(fs: Fs, fd: i32, offset: i64, whence: i32) -> i64 {
+    count(async {
+        let open = opened(fs, fd)?;
+        let mut position = open.position.lock().await;
+        let from = match whence {
+            libc::SEEK_SET => 0,
+            libc::SEEK_CUR => *position,
+            libc::SEEK_END => open.attr(fs).await?.core.size,
+            _ => return Err(Errno::Invalid.into()),
+        };
+        *position =
+            (from as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::Invalid)?;
+        Ok(*position)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_fstat(fs: Fs, fd: i32, out: Out<libc::stat>) -> i32 {
+    status(async { fill_stat(out, opened(fs, fd)?.attr(fs).await?) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_ftruncate(fs: Fs, fd: i32, size: i64) -> i32 {
+    status(async {
+        let (open, fs) = (opened_for(fs, fd, |access| access.write)?, given(fs)?);
+        Ok(fs.files.setattr(&fs.caller, open.file.handle(), truncation(size, true)?).await?)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_fsync(fs: Fs, fd: i32) -> i32 {
+    status(async { Ok(opened(fs, fd)?.file.fsync().await?) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_flock(fs: Fs, fd: i32, operation: i32) -> i32 {
+    status(async {
+        let mode = match operation & !libc::LOCK_NB {
+            libc::LOCK_SH => LockMode::Shared,
+            libc::LOCK_EX => LockMode::Exclusive,
+            libc::LOCK_UN => LockMode::Unlock,
+            _ => return Err(Errno::Invalid.into()),
+        };
+        let (open, pid) = (opened(fs, fd)?, std::process::id());
+        let lock = FileLock {
+            family: LockFamily::Flock,
+            mode,
+            owner: open.lock_owner(),
+            pid,
+            first: 0,
+            last: u64::MAX,
+        };
+        let waits = operation & libc::LOCK_NB == 0;
+        Ok(if waits { open.file.lock(lock, || false).await } else { open.file.try_lock(lock).await }?)
+    })
+}

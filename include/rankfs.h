@@ -1,0 +1,90 @@
+/* librankfs: rankfs without a mount, in the manner of libcephfs.
+ *
+ * Each function is like the system call of the same name, but takes a client first and returns a
+ * negated error number, such as -ENOENT, on failure. No umask is applied. Any thread may use a client.
+ * Calls wait through a takeover and take effect exactly once. A client does not survive fork().
+ *
+ * A change is seen by every client once its call returns, and written bytes once their file is closed.
+ * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
+ * wait until that can no longer happen, and give -EIO if it has.
+ */
+#ifndef RANKFS_H
+#define RANKFS_H
+
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <time.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* One client, with its own sessions, cache, descriptors and working directory. */
+struct rankfs;
+/* An open directory. One thread at a time may use it. */
+struct rankfs_dir;
+
+struct rankfs_dirent {
+    uint64_t ino;
+    uint32_t type; /* S_IFREG, S_IFDIR and so on */
+    char name[256];
+};
+
+/* `cluster` is the folder with rankfs.toml, or NULL for $RANKFS_CLUSTER or else .rankfs. `credential`
+ * is the name of one in that folder, or NULL for "client". The client acts as this process's user. */
+int rankfs_connect(const char *cluster, const char *credential, struct rankfs **fs);
+/* Why this thread's last rankfs_connect failed. The text lasts until its next one. */
+const char *rankfs_connect_error(void);
+/* Closes the open files and frees the client, whatever it returns. Close directories first. */
+int rankfs_disconnect(struct rankfs *fs);
+int rankfs_sync(struct rankfs *fs);
+int rankfs_chdir(struct rankfs *fs, const char *path);
+int rankfs_statfs(struct rankfs *fs, struct statvfs *out);
+
+int rankfs_mkdir(struct rankfs *fs, const char *path, uint32_t mode);
+/* Makes each directory on the path that is missing. */
+int rankfs_mkdirs(struct rankfs *fs, const char *path, uint32_t mode);
+int rankfs_rmdir(struct rankfs *fs, const char *path);
+int rankfs_unlink(struct rankfs *fs, const char *path);
+int rankfs_rename(struct rankfs *fs, const char *from, const char *to);
+int rankfs_link(struct rankfs *fs, const char *existing, const char *path);
+int rankfs_symlink(struct rankfs *fs, const char *target, const char *path);
+int64_t rankfs_readlink(struct rankfs *fs, const char *path, char *buffer, size_t size);
+
+int rankfs_stat(struct rankfs *fs, const char *path, struct stat *out);
+int rankfs_lstat(struct rankfs *fs, const char *path, struct stat *out);
+int rankfs_chmod(struct rankfs *fs, const char *path, uint32_t mode);
+int rankfs_chown(struct rankfs *fs, const char *path, uint32_t uid, uint32_t gid);
+int rankfs_truncate(struct rankfs *fs, const char *path, int64_t size);
+/* `times` is as for utimensat(2). */
+int rankfs_utimens(struct rankfs *fs, const char *path, const struct timespec times[2]);
+int64_t rankfs_getxattr(struct rankfs *fs, const char *path, const char *name, void *value, size_t size);
+int64_t rankfs_listxattr(struct rankfs *fs, const char *path, char *list, size_t size);
+int rankfs_setxattr(struct rankfs *fs, const char *path, const char *name, const void *value, size_t size,
+                    int flags);
+int rankfs_removexattr(struct rankfs *fs, const char *path, const char *name);
+
+/* Opens a regular file. It heeds the access mode, O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_NOFOLLOW, O_SYNC
+ * and O_DSYNC. O_CREAT does not create the target of a dangling link: that gives -ENOENT. */
+int rankfs_open(struct rankfs *fs, const char *path, int flags, uint32_t mode);
+int rankfs_close(struct rankfs *fs, int fd);
+/* An `offset` of -1 uses and moves the descriptor's own. With O_APPEND every write goes to the end. */
+int64_t rankfs_read(struct rankfs *fs, int fd, void *buffer, size_t size, int64_t offset);
+int64_t rankfs_write(struct rankfs *fs, int fd, const void *buffer, size_t size, int64_t offset);
+int64_t rankfs_lseek(struct rankfs *fs, int fd, int64_t offset, int whence);
+int rankfs_fstat(struct rankfs *fs, int fd, struct stat *out);
+int rankfs_ftruncate(struct rankfs *fs, int fd, int64_t size);
+int rankfs_fsync(struct rankfs *fs, int fd);
+int rankfs_flock(struct rankfs *fs, int fd, int operation);
+
+int rankfs_opendir(struct rankfs *fs, const char *path, struct rankfs_dir **dir);
+/* Returns 1 and fills `entry`, or 0 at the end. "." and ".." come first. */
+int rankfs_readdir(struct rankfs_dir *dir, struct rankfs_dirent *entry);
+void rankfs_closedir(struct rankfs_dir *dir);
+
+#ifdef __cplusplus
+}
+#endif
+#endif
