@@ -144,6 +144,15 @@ impl<L: Ledger> Follower<L> {
         self.backoff.error().map_or_else(|| doing.clone(), |error| format!("{doing}; {error}"))
     }
 
+    pub fn trouble(&self) -> Option<String> {
+        self.backoff.error().map(ToString::to_string)
+    }
+
+    /// It has applied the journal as far as an end that it once saw, so a takeover would be quick.
+    pub fn is_caught_up(&self) -> bool {
+        self.replay.as_ref().is_some_and(|replay| replay.chain.has_rested() && replay.is_applied())
+    }
+
     pub fn is_ready(&self) -> bool {
         let sealed = self.manifest.as_ref().is_some_and(|manifest| manifest.access == Access::Sealed);
         self.halt.is_none() && sealed && self.replay.as_ref().is_some_and(Replay::is_complete)

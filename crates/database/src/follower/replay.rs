@@ -88,7 +88,11 @@ impl<L: Ledger> Replay<L> {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.chain.end.is_some() && self.notes.is_empty() && matches!(self.ledger, Whereabouts::Here(_))
+        self.chain.end.is_some() && self.is_applied()
+    }
+
+    pub fn is_applied(&self) -> bool {
+        self.notes.is_empty() && matches!(self.ledger, Whereabouts::Here(_))
     }
 
     pub fn into_parts(self) -> Option<(Chain<L::Note>, L)> {

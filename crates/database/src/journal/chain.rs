@@ -65,6 +65,11 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         if self.rest_until > now { self.rest_until } else { Instant::NEVER }
     }
 
+    /// Whether it has found the end while tailing.
+    pub fn has_rested(&self) -> bool {
+        self.rest_until > Instant(0)
+    }
+
     /// Stops resting, and stops waiting for reads that cannot find the sealed end.
     pub fn hurry(&mut self) {
         self.rest_until = Instant(0);
