@@ -174,7 +174,7 @@ impl ClientMachine {
         if !open.hedge.asked.is_empty()
             && let Some(owner) = self.sessions.get_mut(&open.rank)
             && owner.link.dialed_at < open.hedge.since
-            && owner.patience.last_false_alarm < open.hedge.since
+            && owner.patience.last_false_alarm <= open.hedge.since
         {
             owner.patience.false_alarms += 1;
             owner.patience.last_false_alarm = self.env.now;

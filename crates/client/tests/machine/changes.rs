@@ -1,0 +1,147 @@
+use rankfs_client::{Value, machine::Call};
+use rankfs_proto::{
+    Errno,
+    ops::Outcome,
+    session::{ToClient, ToRank, WINDOW},
+};
+
+use crate::stage::*;
+
+fn replayed(joining: &[ToRank]) -> Vec<u64> {
+    let replays = joining.iter().filter_map(|sent| match sent {
+        ToRank::Replay { request, time: EARLY } => Some(request.id),
+        _ => None,
+    });
+    replays.collect()
+}
+
+#[test]
+fn a_takeover_replays_early_replies_in_their_order_and_resends_the_rest() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let tickets = ["a", "b", "c", "d"].map(|name| stage.change(unlink(name)));
+    let requests = stage.requests(0);
+    stage.reply_early(0, 2, Outcome::Done);
+    stage.reply_early(0, 0, Outcome::Done);
+    stage.reply(0, 3, Outcome::Done);
+
+    stage.take_over(0);
+    stage.change(unlink("e"));
+    stage.reply(0, 2, Outcome::Done);
+    assert_eq!((stage.settled(tickets[2]), stage.settled(tickets[0])), (Some(Ok(Outcome::Done)), None));
+    stage.reply(0, 0, Outcome::Done);
+    assert_eq!(replayed(&stage.welcome(0)), [2, 0]);
+
+    let resent = stage.requests(0);
+    assert_eq!(
+        resent.iter().map(|request| (request.id, request.acked)).collect::<Vec<_>>(),
+        [(1, 1), (4, 1)]
+    );
+    assert_eq!(resent[0].change, requests[1].change);
+    assert!(tickets.iter().filter(|&&ticket| stage.result(ticket).is_some()).count() == 3);
+}
+
+#[test]
+fn safe_covers_the_early_replies_that_arrived_before_it() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let tickets = ["a", "b", "c"].map(|name| stage.change(unlink(name)));
+    [2, 0, 1].into_iter().for_each(|id| stage.reply_early(0, id, Outcome::Done));
+    stage.tell(0, ToClient::Safe { through: 0 });
+    assert_eq!(tickets.map(|ticket| stage.settled(ticket).is_some()), [true, false, true]);
+}
+
+#[test]
+fn a_full_window_holds_changes_back_until_its_oldest_is_safe() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    for n in 0..WINDOW + 2 {
+        stage.change(unlink(&n.to_string()));
+    }
+    assert_eq!(stage.requests(0).len() as u64, WINDOW);
+    stage.reply(0, 1, Outcome::Done);
+    stage.reply_early(0, 0, Outcome::Done);
+    assert_eq!(stage.requests(0), []);
+    stage.tell(0, ToClient::Safe { through: 0 });
+    let ids: Vec<_> = stage.requests(0).iter().map(|request| (request.id, request.acked)).collect();
+    assert_eq!(ids, [(WINDOW, 2), (WINDOW + 1, 2)]);
+}
+
+#[test]
+fn an_idle_session_acknowledges_with_its_next_renewal() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.change(unlink("a"));
+    stage.request(0);
+    stage.reply(0, 0, Outcome::Done);
+    stage.renewing.clear();
+    stage.pass(3000);
+    assert!(matches!(stage.sent(0)[..], [ToRank::Renew { acked: 1, .. }]));
+}
+
+#[test]
+fn moved_is_followed_only_once_it_is_safe_and_is_then_remembered() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let ticket = stage.change(create(handle(5, 0), "a"));
+    stage.reply_early(0, 0, Outcome::Moved(1));
+    assert_eq!((stage.requests(1), stage.result(ticket)), (vec![], None));
+    stage.tell(0, ToClient::Safe { through: 0 });
+    assert_eq!(stage.request(1).change, create(handle(5, 1), "a"));
+    stage.reply(1, 0, Outcome::Error(Errno::Exists));
+    assert!(matches!(
+        stage.result(ticket),
+        Some(Ok(Value::Changed { outcome: Outcome::Error(_), early: false, .. }))
+    ));
+
+    stage.change(create(handle(5, 0), "b"));
+    assert_eq!(stage.request(1).id, 1);
+}
+
+#[test]
+fn two_ranks_that_send_a_change_to_each_other_are_not_asked_in_a_tight_loop() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.change(create(handle(5, 0), "a"));
+    let mut bounces = 0;
+    for _ in 0..1000 {
+        for rank in [0, 1] {
+            for request in stage.requests(rank) {
+                stage.reply(rank, request.id, Outcome::Moved(1 - rank));
+                bounces += 1;
+            }
+        }
+        stage.pass(1);
+    }
+    assert!((10..30).contains(&bounces), "{bounces}");
+}
+
+#[test]
+fn a_sync_waits_for_earlier_replies_only() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.change(unlink("a"));
+    stage.reply_early(0, 0, Outcome::Done);
+    let (all, other) = (stage.call(Call::Sync { rank: None }), stage.call(Call::Sync { rank: Some(1) }));
+    assert_eq!((stage.result(all), stage.result(other)), (None, Some(Ok(Value::Done))));
+    stage.change(unlink("b"));
+    stage.reply_early(0, 1, Outcome::Done);
+    stage.tell(0, ToClient::Safe { through: 0 });
+    assert_eq!(stage.result(all), Some(Ok(Value::Done)));
+}
+
+#[test]
+fn a_refused_replay_is_a_loss() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let ticket = stage.change(unlink("a"));
+    stage.reply_early(0, 0, Outcome::Done);
+    stage.take_over(0);
+    stage.reply(0, 0, Outcome::Error(Errno::Denied));
+    let sync = stage.call(Call::Sync { rank: None });
+    assert!(matches!((stage.settled(ticket), stage.result(sync)), (Some(Err(_)), Some(Err(_)))));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn the_planted_breach_skips_the_replay() {
+    rankfs_proto::probe::Breach::plant(Some(rankfs_proto::probe::Breach::NoReplay));
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.change(unlink("a"));
+    stage.reply_early(0, 0, Outcome::Done);
+    stage.take_over(0);
+    rankfs_proto::probe::Breach::plant(None);
+    assert!(replayed(&stage.welcome(0)).is_empty());
+}

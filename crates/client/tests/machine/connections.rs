@@ -1,0 +1,105 @@
+use rankfs_client::Read;
+use rankfs_proto::{
+    Ino,
+    ops::{Outcome, Query},
+    session::{ToClient, ToRank},
+};
+
+use crate::stage::*;
+
+#[test]
+fn a_closed_or_silent_monitor_is_replaced_by_another() {
+    let mut stage = Stage::new(1);
+    let [first] = stage.monitors()[..] else { panic!("one subscription is enough") };
+    stage.cut(first);
+    stage.pass(10);
+    let [second] = stage.monitors()[..] else { panic!() };
+    stage.repeating = false;
+    stage.pass(5100);
+    let [third] = stage.monitors()[..] else { panic!() };
+    let mut addresses = [first, second, third].map(|conn| stage.wires[&conn].address.clone());
+    addresses.sort();
+    assert_eq!(addresses, ["mon-a", "mon-b", "mon-c"]);
+}
+
+#[test]
+fn an_overdue_request_brings_in_every_monitor_for_a_while() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.pass(1000);
+    stage.change(unlink("a"));
+    stage.pass(250);
+    assert_eq!(stage.monitors().len(), 1);
+    stage.pass(100);
+    assert_eq!(stage.monitors().len(), 3);
+    stage.reply(0, 0, Outcome::Done);
+    stage.pass(11_000);
+    assert_eq!(stage.monitors().len(), 1);
+}
+
+#[test]
+fn a_prompt_takeover_needs_no_further_monitor() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.cut(stage.connection(0).unwrap());
+    stage.pass(20);
+    stage.take_over(0);
+    stage.pass(1500);
+    assert_eq!(stage.monitors().len(), 1);
+    stage.pass(1000);
+    assert_eq!(stage.monitors().len(), 3, "the successor is silent too");
+}
+
+#[test]
+fn a_deposed_holder_and_an_older_map_are_ignored() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let ticket = stage.change(unlink("a"));
+    let (old, old_map) = (stage.connection(0).unwrap(), stage.map.clone());
+    stage.take_over(0);
+    assert!(!stage.wires[&old].open);
+    stage.tell_on(old, ToClient::Reply { id: 0, outcome: Outcome::Done, early: None, cacheable: false });
+    assert_eq!(stage.result(ticket), None);
+
+    stage.map = old_map;
+    stage.cut(stage.connection(0).unwrap());
+    stage.pass(100);
+    assert_eq!(stage.wires[&stage.connection(0).unwrap()].address, "rank-0-epoch-2");
+}
+
+#[test]
+fn a_silent_holder_is_redialed_for_ever_under_the_same_session() {
+    let mut stage = Stage::new(1);
+    let ticket = stage.read(Read::Raw { rank: 0, query: Query::Usage });
+    let ToRank::Hello(first) = stage.welcome(0).remove(0) else { panic!() };
+    assert!(first.new);
+    stage.renewing.clear();
+
+    stage.pass(40_000);
+    let at_forty = stage.connection(0);
+    stage.pass(1600);
+    assert_ne!(stage.connection(0), at_forty, "just before eviction it tries often");
+
+    stage.pass(300_000);
+    let ToRank::Hello(last) = stage.sent(0).remove(0) else { panic!() };
+    assert_eq!((last.token, last.client, last.new), (first.token, first.client, false));
+    assert!(last.attempt > first.attempt);
+    assert!(stage.machine.stats().dials < 60);
+    assert_eq!(stage.result(ticket), None);
+}
+
+#[test]
+fn a_holder_that_renews_may_keep_a_hello_waiting() {
+    let mut stage = Stage::new(1);
+    stage.read(lookup("a"));
+    stage.pass(60_000);
+    assert_eq!(stage.machine.stats().dials, 1);
+    stage.welcome(0);
+    stage.answer(0, absent());
+}
+
+#[test]
+fn a_census_hears_of_every_held_inode() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    [5, 6, 6, 7].into_iter().for_each(|ino| stage.machine.hold(Ino(ino)));
+    [6, 7].into_iter().for_each(|ino| stage.machine.let_go(Ino(ino)));
+    stage.tell(0, ToClient::Census(3));
+    assert_eq!(stage.sent(0), [ToRank::Holding { census: 3, open: vec![Ino(5), Ino(6)] }]);
+}

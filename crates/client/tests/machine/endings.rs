@@ -1,0 +1,151 @@
+use std::time::Duration;
+
+use rankfs_client::{
+    Ending, Error, Lost, SessionEnd, Value,
+    machine::{Call, Notice},
+};
+use rankfs_proto::{
+    Caller, Ino,
+    control::Service,
+    ops::Outcome,
+    session::{ToClient, ToRank},
+};
+
+use crate::stage::*;
+
+const CLOSE: Call = Call::Close { patience: Duration::from_secs(30) };
+
+fn last_end(stage: &Stage) -> &SessionEnd {
+    let mut ends = stage
+        .notices
+        .iter()
+        .filter_map(|it| if let Notice::SessionEnded(end) = it { Some(end) } else { None });
+    ends.next_back().expect("no session has ended")
+}
+
+#[test]
+fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let [kept, lost, unheard, dropped] = ["a", "b", "c", "d"].map(|name| stage.change(unlink(name)));
+    stage.reply_early(0, 0, Outcome::Done);
+    stage.reply_early(0, 1, Outcome::Done);
+    stage.take_over(0);
+    stage.change(unlink("unsent"));
+    let old = stage.connection(0).unwrap();
+    let ToRank::Hello(old_hello) = stage.sent(0).remove(0) else { panic!() };
+    stage.tell(0, ToClient::Evicted { committed: Some(vec![(0, Outcome::Done), (2, Outcome::Done)]) });
+
+    assert_eq!(
+        (stage.settled(kept), stage.settled(lost)),
+        (Some(Ok(Outcome::Done)), Some(Err(Lost::Discarded)))
+    );
+    assert!(matches!(stage.result(unheard), Some(Ok(Value::Changed { early: false, .. }))));
+    assert_eq!(stage.result(dropped), Some(Err(Lost::Discarded.into())));
+    let listed: Vec<_> =
+        last_end(&stage).changes.iter().map(|it| (it.answered_early, it.fate.is_ok())).collect();
+    assert_eq!(listed, [(true, true), (true, false), (false, true), (false, false)]);
+    assert_eq!(stage.sent_on(old), [ToRank::Goodbye]);
+
+    let [ToRank::Hello(hello), ToRank::Ready] = &stage.welcome(0)[..] else { panic!("nothing is replayed") };
+    assert!(hello.new && hello.token != old_hello.token && hello.client == old_hello.client);
+    let request = stage.request(0);
+    assert_eq!((request.id, request.change), (0, unlink("unsent")));
+
+    let syncs = [(); 2].map(|()| stage.call(Call::Sync { rank: None }));
+    assert_eq!(syncs.map(|sync| stage.result(sync).unwrap()), [Err(Lost::Discarded.into()), Ok(Value::Done)]);
+}
+
+#[test]
+fn without_a_tombstone_the_fate_is_unknown_and_the_cache_and_the_session_are_gone() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.fetch(0, lookup("x"), absent()).unwrap_err();
+    let ticket = stage.change(unlink("a"));
+    stage.reply_early(0, 0, Outcome::Done);
+    let Some(Ok(Value::Changed { session, .. })) = stage.result(ticket) else { panic!() };
+    let sync = stage.call(Call::Sync { rank: None });
+    stage.tell(0, ToClient::Evicted { committed: None });
+
+    assert_eq!(stage.result(sync), Some(Err(Lost::Unknown.into())));
+    assert_eq!(stage.cached(lookup("x")), None);
+    assert!(!stage.machine.is_live(session));
+    let tied =
+        stage.call(Call::Change { caller: Caller::root(), change: unlink("b"), session: Some(session) });
+    assert_eq!(stage.result(tied), Some(Err(Error::SessionEnded)));
+    stage.welcome(0);
+}
+
+#[test]
+fn a_refusal_fails_the_calls_and_is_not_retried() {
+    let mut stage = Stage::new(1);
+    let tickets = [stage.read(lookup("a")), stage.change(unlink("a"))];
+    stage.tell(0, ToClient::Refused { reason: "revoked".into() });
+    for ticket in tickets {
+        assert_eq!(stage.result(ticket), Some(Err(Error::Refused("revoked".into()))));
+    }
+    stage.pass(10_000);
+    assert_eq!(stage.machine.stats().dials, 1);
+}
+
+#[test]
+fn work_that_never_reached_a_retired_rank_goes_to_its_heir() {
+    let mut stage = Stage::new(2).joined(&[0]);
+    stage.change(create(handle(5, 1), "a"));
+    stage.map.ranks[1].service = Service::Retired { heir: 0 };
+    stage.publish();
+    assert_eq!(stage.connection(1), None);
+    assert_eq!(stage.request(0).change, create(handle(5, 0), "a"));
+}
+
+#[test]
+fn leaving_waits_for_open_changes_and_for_another_rank_to_know_what_is_held() {
+    let mut stage = Stage::new(2).joined(&[1]);
+    stage.machine.hold(Ino(5));
+    stage.change(create(handle(5, 1), "a"));
+    stage.request(1);
+    stage.tell(1, ToClient::Leave);
+    stage.reply(1, 0, Outcome::Done);
+    stage.pass(100);
+    assert_eq!(stage.sent(1), []);
+    stage.welcome(0);
+    stage.pass(100);
+    assert_eq!(stage.sent(1), [ToRank::Goodbye]);
+    assert_eq!(last_end(&stage).why, Ending::Retired);
+    stage.tell(1, ToClient::Farewell);
+    assert_eq!(stage.connection(1), None);
+}
+
+#[test]
+fn closing_waits_for_safety_and_then_for_farewells() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.change(unlink("a"));
+    stage.request(0);
+    stage.reply_early(0, 0, Outcome::Done);
+    let close = stage.call(CLOSE);
+    let late = stage.read(lookup("a"));
+    assert_eq!(stage.result(late), Some(Err(Error::Closed)));
+    assert_eq!((stage.sent(0), stage.sent(1)), (vec![], vec![ToRank::Goodbye]));
+    stage.tell(0, ToClient::Safe { through: 0 });
+    assert_eq!(stage.sent(0), [ToRank::Goodbye]);
+    stage.tell(0, ToClient::Farewell);
+    assert_eq!(stage.result(close), None);
+    stage.tell(1, ToClient::Farewell);
+    assert_eq!(stage.result(close), Some(Ok(Value::Done)));
+    assert!(stage.wires.values().all(|wire| !wire.open));
+}
+
+#[test]
+fn closing_is_bounded_and_says_what_it_does_not_know() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let ticket = stage.change(unlink("a"));
+    stage.request(0);
+    stage.reply_early(0, 0, Outcome::Done);
+    let (conn, close) = (stage.connection(0).unwrap(), stage.call(CLOSE));
+    stage.pass(29_000);
+    assert_eq!(stage.result(close), None);
+    stage.pass(1100);
+    assert_eq!(
+        (stage.result(close), stage.settled(ticket)),
+        (Some(Err(Lost::Unknown.into())), Some(Err(Lost::Unknown)))
+    );
+    assert_eq!(stage.sent_on(conn), [], "a goodbye would say that all is settled");
+}

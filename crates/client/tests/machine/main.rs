@@ -1,0 +1,8 @@
+//! The client machine against scripted ranks and monitors, with the clock moved by hand.
+
+mod cache;
+mod changes;
+mod connections;
+mod endings;
+mod reads;
+mod stage;

@@ -1,0 +1,132 @@
+use rankfs_client::{Read, Usage, Value};
+use rankfs_proto::{
+    Attr, Errno, Ino, Kind, Name, Topic,
+    ops::{Answer, Query},
+    session::{ToClient, ToRank},
+};
+
+use crate::stage::*;
+
+fn subtree() -> Attr {
+    attr(handle(5, 1), Kind::Directory)
+}
+
+#[test]
+fn a_name_leads_to_its_inode_on_another_rank_and_on_to_where_that_has_moved() {
+    let mut stage = Stage::new(3).joined(&[0, 1, 2]);
+    let ticket = stage.read(lookup("a"));
+    stage.answer(0, found_elsewhere(file(5, 1)));
+    assert_eq!(stage.answer(1, Answer::Moved(2)), Query::GetAttr { node: Ino(5), counts: true });
+    stage.answer(2, Answer::Node(node(file(5, 2))));
+    assert_eq!(stage.result(ticket), Some(Ok(Value::Attr(file(5, 2)))));
+
+    stage.tell(2, ToClient::Revoke { serial: 1, topics: vec![Topic::counts(Ino(5))] });
+    stage.sent(2);
+    stage.fetch(2, lookup("a"), Answer::Node(node(file(5, 2)))).unwrap();
+    assert_eq!((stage.sent(0), stage.sent(1)), (vec![], vec![]));
+}
+
+#[test]
+fn a_look_up_that_races_an_unlink_reads_the_name_again() {
+    let mut unlinked = file(5, 1);
+    unlinked.counts.links = 0;
+    for dead in [Answer::Error(Errno::Stale), Answer::Node(node(unlinked))] {
+        let mut stage = Stage::new(2).joined(&[0, 1]);
+        let ticket = stage.read(lookup("a"));
+        stage.answer(0, found_elsewhere(file(5, 1)));
+        stage.answer(1, dead);
+        stage.answer(0, absent());
+        assert_eq!(stage.result(ticket), Some(Err(Errno::NotFound.into())));
+    }
+}
+
+#[test]
+fn a_query_is_sent_again_after_a_takeover() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let ticket = stage.read(lookup("a"));
+    stage.take_over(0);
+    stage.welcome(0);
+    stage.answer(0, found(file(5, 0)));
+    assert_eq!(stage.result(ticket), Some(Ok(Value::Attr(file(5, 0)))));
+}
+
+#[test]
+fn a_shadow_answers_for_a_silent_owner_under_the_lender_s_lease() {
+    let mut stage = Stage::new(4).joined(&[0, 1, 2]);
+    stage.renewing.retain(|&rank| rank != 0);
+    let ticket = stage.read(step("a"));
+    stage.pass(40);
+    assert_eq!(stage.sent(1), []);
+    stage.pass(20);
+    stage.answer(2, Answer::NoShadow);
+    assert_eq!(stage.answer(1, found(subtree())), Query::Shadow { dir: Ino::ROOT, name: Name::new("a") });
+    assert!(matches!(stage.result(ticket), Some(Ok(Value::Step(step))) if step.entry == entry(subtree())));
+
+    stage.pass(120_000);
+    assert!(stage.cached(step("a")).is_some() && stage.cached(Read::Core { node: ROOT }).is_some());
+    assert_eq!(stage.connection(3), None);
+    stage.tell(1, ToClient::Revoke { serial: 1, topics: vec![Topic::name(Ino::ROOT, b"a")] });
+    assert_eq!(stage.cached(step("a")), None);
+}
+
+#[test]
+fn a_topic_leased_by_two_ranks_is_revoked_and_reclaimed_at_each_apart() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.read(step("a"));
+    stage.pass(60);
+    stage.answer(1, found(subtree()));
+    stage.answer(0, found_elsewhere(subtree()));
+    let revoke = ToClient::Revoke { serial: 1, topics: vec![Topic::name(Ino::ROOT, b"a")] };
+    stage.tell(0, revoke.clone());
+    stage.take_over(0);
+    assert_eq!(stage.welcome(0)[1], ToRank::Rejoin(vec![Topic::core(Ino::ROOT)]));
+    assert!(stage.cached(step("a")).is_some());
+    stage.tell(1, revoke);
+    assert_eq!(stage.cached(step("a")), None);
+}
+
+#[test]
+fn a_new_client_finds_the_shadow_while_rank_0_has_no_holder() {
+    let mut stage = Stage::new(4);
+    stage.cut(stage.monitors()[0]);
+    stage.map.ranks[0].epoch += 1;
+    stage.map.ranks[0].holder = None;
+    stage.pass(10);
+    stage.publish();
+    let ticket = stage.read(step("a"));
+    stage.pass(210);
+    assert_eq!(stage.machine.stats().dials, 1, "one stranger at a time");
+    stage.pass(500);
+    stage.welcome(1);
+    stage.answer(1, found(subtree()));
+    assert!(matches!(stage.result(ticket), Some(Ok(_))));
+}
+
+#[test]
+fn a_rank_that_is_merely_slow_sets_off_few_shadow_queries_and_no_sessions() {
+    let mut stage = Stage::new(8).joined(&[0, 1]);
+    for n in 0..50 {
+        stage.read(step(&n.to_string()));
+        stage.pass(150);
+        stage.answer(0, absent());
+    }
+    let stats = stage.machine.stats();
+    assert_eq!((stats.shadow_queries, stats.dials), (2, 2));
+}
+
+#[test]
+fn usage_counts_a_silent_rank_with_its_last_figure() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let usage = |inodes| Answer::Usage { inodes, exporting: false };
+    let first = stage.read(Read::Usage);
+    stage.answer(0, usage(10));
+    stage.answer(1, usage(5));
+    assert_eq!(stage.result(first), Some(Ok(Value::Usage(Usage { inodes: 15, ..Usage::default() }))));
+    let second = stage.read(Read::Usage);
+    stage.answer(0, usage(20));
+    stage.pass(1010);
+    assert_eq!(
+        stage.result(second),
+        Some(Ok(Value::Usage(Usage { inodes: 25, silent_ranks: 1, exporting: false })))
+    );
+}
