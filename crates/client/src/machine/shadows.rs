@@ -173,7 +173,7 @@ impl ClientMachine {
     pub(super) fn note_needless_hedge(&mut self, open: &OpenRead) {
         if !open.hedge.asked.is_empty()
             && let Some(owner) = self.sessions.get_mut(&open.rank)
-            && owner.link.dialed_at < open.hedge.since
+            && owner.link.dialed_at <= open.hedge.since
             && owner.patience.last_false_alarm <= open.hedge.since
         {
             owner.patience.false_alarms += 1;
