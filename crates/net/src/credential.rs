@@ -10,7 +10,9 @@ use std::{
 };
 
 use rankfs_proto::Identity;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SanType};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SanType, SignatureAlgorithm,
+};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -25,6 +27,8 @@ use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 pub(crate) const HOST_NAME: &str = "rankfs";
 const SCHEME: &str = "rankfs:";
 const AUTHORITY: &str = "authority";
+/// Signatures are most of a handshake's cost, and P-384, the library's default, takes ten times as long.
+const SIGNATURES: &SignatureAlgorithm = &rcgen::PKCS_ED25519;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -73,7 +77,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, &identity.name);
         let uri = format!("{SCHEME}{}", serde_urlencoded::to_string(identity)?);
         params.subject_alt_names.push(SanType::URI(uri.try_into()?));
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(SIGNATURES)?;
         Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
     }
 }
@@ -82,7 +86,7 @@ fn new_authority() -> Result<(String, String), rcgen::Error> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "rankfs cluster authority");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(SIGNATURES)?;
     Ok((params.self_signed(&key)?.pem(), key.serialize_pem()))
 }
 
@@ -117,6 +121,7 @@ impl Credential {
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
 
