@@ -15,12 +15,12 @@ use std::{
 use clap::Parser;
 use futures::future::join_all;
 use hdrhistogram::Histogram;
-use rankfs_net::{Authority, Credential, Driver, listen, raise_descriptor_limit};
+use rankfs_net::{Authority, Credential, Driver, Threads, listen, raise_descriptor_limit};
 use rankfs_proto::{
     Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Machine},
 };
-use tokio::{runtime::Builder, sync::oneshot};
+use tokio::{runtime::{Builder, Handle}, sync::oneshot};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +39,9 @@ struct Args {
     server_threads: usize,
     #[arg(long, default_value_t = 4)]
     client_threads: usize,
+    /// Give each process one work-stealing runtime, instead of a runtime for each thread
+    #[arg(long)]
+    stealing: bool,
     /// How long the machine computes for each request
     #[arg(long, default_value_t = 1000)]
     work_nanos: u64,
@@ -97,11 +100,11 @@ async fn round_trip(driver: &Driver<Client>, number: u64) {
     assert_eq!(answered.await.unwrap(), message);
 }
 
-async fn connect(credential: Credential, address: String) -> Arc<Driver<Client>> {
+async fn connect(credential: Credential, address: String) -> (Handle, Arc<Driver<Client>>) {
     let driver = Driver::start(Client::default(), credential, None);
     driver.with(|_, _, out| out.push(Effect::Dial { conn: CONN, address, role: Role::Server }));
     round_trip(&driver, 0).await;
-    Arc::new(driver)
+    (Handle::current(), Arc::new(driver))
 }
 
 async fn call_until(driver: Arc<Driver<Client>>, end: Stopwatch) -> Histogram<u64> {
@@ -122,10 +125,10 @@ fn usage(pid: u32) -> (f64, f64) {
     ((field(14) + field(15)) / 100.0, field(24) * 4096.0)
 }
 
-async fn measure(args: &Args, dir: &Path, address: &str, server: u32) {
+async fn measure(args: &Args, threads: &Threads, dir: &Path, address: &str, server: u32) {
     let credential = Credential::load(dir, "client").unwrap();
     let (started, empty) = (Stopwatch::now(), usage(server));
-    let connecting = (0..args.clients).map(|_| tokio::spawn(connect(credential.clone(), address.to_owned())));
+    let connecting = (0..args.clients).map(|_| threads.next().spawn(connect(credential.clone(), address.to_owned())));
     let drivers: Vec<_> = join_all(connecting).await.into_iter().map(Result::unwrap).collect();
     let (connected, own) = (usage(server), usage(std::process::id()));
     println!(
@@ -140,7 +143,7 @@ async fn measure(args: &Args, dir: &Path, address: &str, server: u32) {
     let end = started + Duration::from_secs(args.seconds);
     let callers = drivers
         .iter()
-        .flat_map(|driver| (0..args.callers).map(|_| tokio::spawn(call_until(driver.clone(), end))));
+        .flat_map(|(home, driver)| (0..args.callers).map(|_| home.spawn(call_until(driver.clone(), end))));
     let micros: Histogram<u64> = join_all(callers).await.into_iter().map(Result::unwrap).sum();
     let requests = micros.len() as f64;
     println!(
@@ -156,15 +159,16 @@ async fn measure(args: &Args, dir: &Path, address: &str, server: u32) {
 fn main() {
     let args = Args::parse();
     raise_descriptor_limit();
-    let threads = if args.serve.is_some() { args.server_threads } else { args.client_threads };
-    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
+    let count = if args.serve.is_some() { args.server_threads } else { args.client_threads };
+    let runtime = Builder::new_multi_thread().worker_threads(count).enable_all().build().unwrap();
     let _inside = runtime.enter();
+    let threads = if args.stealing { Threads::current() } else { Threads::start(count) };
 
     if let Some(dir) = &args.serve {
         let listener = listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let echo = Echo { work: Duration::from_nanos(args.work_nanos) };
-        let _driver = Driver::start(echo, Credential::load(dir, "server").unwrap(), Some(listener));
+        let _driver = Driver::start_on(threads, echo, Credential::load(dir, "server").unwrap(), Some(listener));
         println!("{address}");
         let _parent_exits = std::io::stdin().read_line(&mut String::new());
         std::process::exit(0);
@@ -179,6 +183,6 @@ fn main() {
     server.args(std::env::args().skip(1)).arg("--serve").arg(dir.path());
     let mut server = server.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let address = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    runtime.block_on(measure(&args, dir.path(), &address, server.id()));
+    runtime.block_on(measure(&args, &threads, dir.path(), &address, server.id()));
     server.wait().unwrap();
 }

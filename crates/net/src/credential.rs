@@ -121,6 +121,7 @@ impl Credential {
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            // The default is P-384, which triples the cost of a handshake.
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });

@@ -3,9 +3,8 @@
 use std::{io, net::TcpListener, thread};
 
 use anyhow::{Context, Result};
-use rankfs_net::Tuning;
+use rankfs_net::{Threads, Tuning};
 use tokio::{
-    runtime::{Builder, Runtime},
     select,
     signal::unix::{Signal, SignalKind, signal},
 };
@@ -21,8 +20,8 @@ pub struct DaemonArgs {
 }
 
 impl DaemonArgs {
-    /// Prepares the process, and returns the runtime for clients' connections.
-    pub fn begin(&self, tuning: &Tuning) -> Result<Runtime> {
+    /// Prepares the process, and returns the threads for clients' connections.
+    pub fn begin(&self, tuning: &Tuning) -> Result<Threads> {
         // A daemon that has lost a thread would look alive and do nothing.
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
@@ -37,7 +36,7 @@ impl DaemonArgs {
         }
         rankfs_net::raise_descriptor_limit();
         let threads = tuning.threads.unwrap_or(thread::available_parallelism()?.get().min(USUAL_THREADS));
-        Ok(Builder::new_multi_thread().worker_threads(threads).thread_name("clients").enable_all().build()?)
+        Ok(Threads::start(threads))
     }
 }
 

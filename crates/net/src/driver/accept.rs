@@ -11,8 +11,9 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{connection, link::Link, shared::Shared};
+use super::{connection, lanes::{self, Threads}, link::Link, shared::Shared};
 use crate::{
     Refusal, raise_descriptor_limit,
     transport::{
@@ -33,6 +34,8 @@ struct Door<M: Machine> {
     /// By order of arrival. Dropping the sender ends the handshake.
     handshakes: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     urgent_places: Semaphore,
+    /// Dealt apart from handshakes, so that connections spread evenly.
+    homes: Threads,
     warnings: Mutex<Warnings>,
 }
 
@@ -42,7 +45,7 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
     let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
     let door =
-        Arc::new(Door { shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
+        Arc::new(Door { homes: shared.threads.clone(), shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
     for arrival in 0.. {
         match listener.accept().await {
             Ok((socket, from)) => {
@@ -75,13 +78,8 @@ impl<M: Machine + Send + 'static> Door<M> {
             _ = dropped => Err(io::Error::other("too many handshakes are under way")),
         };
         self.handshakes.lock().remove(&arrival);
-        match secured.and_then(|secured| self.move_to_lane(self.shared.is_urgent(secured.peer.role), secured))
-        {
-            Ok(secured) => {
-                let urgent = self.shared.is_urgent(secured.peer.role);
-                self.shared.lane(urgent).spawn(self.clone().serve(secured, urgent, from));
-            }
-            Err(error) => self.report(from, &error),
+        if let Err(error) = secured.and_then(|secured| self.clone().move_to_lane(secured, from)) {
+            self.report(from, &error);
         }
     }
 
@@ -91,15 +89,18 @@ impl<M: Machine + Send + 'static> Door<M> {
         if claims_daemon && let Ok(_place) = self.urgent_places.try_acquire() {
             return handshake::accept(socket, &credential).await;
         }
-        let work = self.shared.ordinary.spawn(async move { handshake::accept(socket, &credential).await });
-        tokio_util::task::AbortOnDropHandle::new(work).await?
+        let work = async move { handshake::accept(socket, &credential).await };
+        AbortOnDropHandle::new(self.shared.threads.next().spawn(work)).await?
     }
 
-    /// A socket's events arrive through the runtime that it was registered in.
-    fn move_to_lane(&self, urgent: bool, secured: Secured) -> io::Result<Secured> {
-        let socket = secured.socket.into_std()?;
-        let _lane = self.shared.lane(urgent).enter();
-        Ok(Secured { socket: TcpStream::from_std(socket)?, ..secured })
+    fn move_to_lane(self: Arc<Self>, secured: Secured, from: SocketAddr) -> io::Result<()> {
+        let urgent = self.shared.is_urgent(secured.peer.role);
+        let lane = if urgent { lanes::urgent().clone() } else { self.homes.next().clone() };
+        // A socket's events arrive through the runtime that it was registered in.
+        let _inside = lane.enter();
+        let socket = TcpStream::from_std(secured.socket.into_std()?)?;
+        lane.spawn(self.serve(Secured { socket, ..secured }, urgent, from));
+        Ok(())
     }
 
     async fn serve(self: Arc<Self>, Secured { socket, tls, peer }: Secured, urgent: bool, from: SocketAddr) {

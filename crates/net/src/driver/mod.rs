@@ -19,6 +19,7 @@ use rankfs_proto::{
     machine::{Effect, Machine},
 };
 
+pub use self::lanes::Threads;
 use self::shared::Shared;
 use crate::{Credential, Refusal, clock};
 
@@ -30,7 +31,12 @@ pub struct Driver<M: Machine + Send + 'static> {
 impl<M: Machine + Send + 'static> Driver<M> {
     /// Call it inside a tokio runtime. The listener comes from [`listen`](crate::listen).
     pub fn start(machine: M, credential: Credential, listener: Option<TcpListener>) -> Driver<M> {
-        let shared = Arc::new(Shared::new(machine, credential));
+        Driver::start_on(Threads::current(), machine, credential, listener)
+    }
+
+    /// For a machine that needs more than one core for its connections.
+    pub fn start_on(threads: Threads, machine: M, credential: Credential, listener: Option<TcpListener>) -> Driver<M> {
+        let shared = Arc::new(Shared::new(machine, credential, threads));
         shared.turn(|_, _| ());
         shared.spawn_until_stopped(timer::run(shared.clone()));
         if let Some(listener) = listener {

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::{runtime::Handle, sync::Notify};
 use tokio_util::sync::CancellationToken;
 
-use super::{connection, lanes, link::Link};
+use super::{connection, lanes::{self, Threads}, link::Link};
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
 /// A turn writes to this many connections itself, and shares out the rest in lots of the same size.
@@ -21,8 +21,8 @@ const FLUSH_LOT: usize = 16;
 pub struct Shared<M: Machine> {
     pub core: Mutex<Core<M>>,
     pub credential: Credential,
-    /// The runtime that started the driver.
-    pub ordinary: Handle,
+    /// For all that is not urgent.
+    pub threads: Threads,
     /// Tells the timer that `Core::alarm` has moved closer.
     pub alarm_moved: Notify,
     pub last_refusal: Mutex<Option<(String, Refusal)>>,
@@ -77,14 +77,14 @@ impl<M: Machine> Core<M> {
 }
 
 impl<M: Machine + Send + 'static> Shared<M> {
-    pub fn new(machine: M, credential: Credential) -> Shared<M> {
+    pub fn new(machine: M, credential: Credential, threads: Threads) -> Shared<M> {
         let links = FxHashMap::default();
         let core =
             Core { machine, effects: Vec::new(), alarm: Instant::NEVER, links, accepted: 0, stopped: false };
         Shared {
             core: Mutex::new(core),
             credential,
-            ordinary: Handle::current(),
+            threads,
             alarm_moved: Notify::new(),
             last_refusal: Mutex::new(None),
             stopped: CancellationToken::new(),
@@ -153,7 +153,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
         }
         while links.len() > FLUSH_LOT {
             let lot = links.split_off(links.len() - FLUSH_LOT);
-            self.ordinary.spawn(async move { lot.iter().for_each(|link| link.flush()) });
+            self.threads.next().spawn(async move { lot.iter().for_each(|link| link.flush()) });
         }
         links.iter().for_each(|link| link.flush());
     }
@@ -177,7 +177,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
     }
 
     pub fn lane(&self, urgent: bool) -> &Handle {
-        if urgent { lanes::urgent() } else { &self.ordinary }
+        if urgent { lanes::urgent() } else { self.threads.next() }
     }
 
     /// For the driver's own tasks, which are urgent in a daemon.

@@ -24,7 +24,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
     })?;
     let credential = Credential::load(dir, "monitor")?;
-    let runtime = args.daemon.begin(&tuning)?;
+    let threads = args.daemon.begin(&tuning)?;
     let metadata = store.open_metadata()?;
     let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);
@@ -36,9 +36,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         pid: std::process::id(),
         incarnation: rand::random(),
     };
-    runtime.block_on(async {
+    super::block_on(async {
         let mut stop = StopRequests::new()?;
-        let _driver = Driver::start(Monitor::new(config, metadata), credential, Some(listener));
+        let _driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
         stop.next().await;
         daemon::exit()
     })
