@@ -20,7 +20,10 @@ use rankfs_proto::{
     Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Machine},
 };
-use tokio::{runtime::{Builder, Handle}, sync::oneshot};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::oneshot,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -128,7 +131,8 @@ fn usage(pid: u32) -> (f64, f64) {
 async fn measure(args: &Args, threads: &Threads, dir: &Path, address: &str, server: u32) {
     let credential = Credential::load(dir, "client").unwrap();
     let (started, empty) = (Stopwatch::now(), usage(server));
-    let connecting = (0..args.clients).map(|_| threads.next().spawn(connect(credential.clone(), address.to_owned())));
+    let connecting =
+        (0..args.clients).map(|_| threads.next().spawn(connect(credential.clone(), address.to_owned())));
     let drivers: Vec<_> = join_all(connecting).await.into_iter().map(Result::unwrap).collect();
     let (connected, own) = (usage(server), usage(std::process::id()));
     println!(
@@ -168,7 +172,8 @@ fn main() {
         let listener = listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let echo = Echo { work: Duration::from_nanos(args.work_nanos) };
-        let _driver = Driver::start_on(threads, echo, Credential::load(dir, "server").unwrap(), Some(listener));
+        let _driver =
+            Driver::start_on(threads, echo, Credential::load(dir, "server").unwrap(), Some(listener));
         println!("{address}");
         let _parent_exits = std::io::stdin().read_line(&mut String::new());
         std::process::exit(0);

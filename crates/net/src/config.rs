@@ -39,11 +39,13 @@ pub struct ClusterConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// The cache of table blocks.
-    pub cache_bytes: Option<u64>,
-    /// How much is gathered in memory before a checkpoint.
-    pub memtable_bytes: Option<u64>,
+    pub cache_bytes: Option<usize>,
+    /// How much is gathered in memory before it is packed into a sorted run.
+    pub memtable_bytes: Option<usize>,
+    /// How much journal is written between checkpoints.
+    pub checkpoint_bytes: Option<usize>,
     /// The size of one journal object.
-    pub segment_bytes: Option<u64>,
+    pub segment_bytes: Option<usize>,
     /// Lets the journal grow without limit, to measure a long replay.
     pub hold_checkpoints: Option<bool>,
     /// Threads for clients' connections.
@@ -117,7 +119,11 @@ impl ClusterConfig {
 
 impl Tuning {
     fn check(&self) -> Result<(), String> {
-        if [self.cache_bytes, self.memtable_bytes, self.segment_bytes].iter().flatten().any(|&n| n < 4096) {
+        if [self.cache_bytes, self.memtable_bytes, self.checkpoint_bytes, self.segment_bytes]
+            .iter()
+            .flatten()
+            .any(|&n| n < 4096)
+        {
             return Err("sizes in `tuning` are in bytes, and must be at least 4096".to_owned());
         }
         if self.threads.is_some_and(|threads| !(1..=256).contains(&threads)) {

@@ -3,7 +3,6 @@
 use std::{io, net::TcpListener, thread};
 
 use anyhow::{Context, Result};
-use rankfs_net::{Threads, Tuning};
 use tokio::{
     select,
     signal::unix::{Signal, SignalKind, signal},
@@ -20,8 +19,7 @@ pub struct DaemonArgs {
 }
 
 impl DaemonArgs {
-    /// Prepares the process, and returns the threads for clients' connections.
-    pub fn begin(&self, tuning: &Tuning) -> Result<Threads> {
+    pub fn prepare_process(&self) {
         // A daemon that has lost a thread would look alive and do nothing.
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
@@ -35,9 +33,12 @@ impl DaemonArgs {
             });
         }
         rankfs_net::raise_descriptor_limit();
-        let threads = tuning.threads.unwrap_or(thread::available_parallelism()?.get().min(USUAL_THREADS));
-        Ok(Threads::start(threads))
     }
+}
+
+/// How many threads to give to clients.
+pub fn usual_threads() -> usize {
+    thread::available_parallelism().map_or(1, usize::from).min(USUAL_THREADS)
 }
 
 pub fn listen(address: &str) -> Result<TcpListener> {

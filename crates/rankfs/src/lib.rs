@@ -5,3 +5,4 @@ pub mod cluster;
 pub mod commands;
 mod daemon;
 pub mod report;
+pub mod subtree;

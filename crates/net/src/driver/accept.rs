@@ -13,7 +13,12 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{connection, lanes::{self, Threads}, link::Link, shared::Shared};
+use super::{
+    connection,
+    lanes::{self, Threads},
+    link::Link,
+    shared::Shared,
+};
 use crate::{
     Refusal, raise_descriptor_limit,
     transport::{
@@ -44,8 +49,13 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     // Leave descriptors for the store and for those who are already in.
     let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
     let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
-    let door =
-        Arc::new(Door { homes: shared.threads.clone(), shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
+    let door = Arc::new(Door {
+        homes: shared.threads.clone(),
+        shared,
+        handshakes: Mutex::default(),
+        urgent_places,
+        warnings: Mutex::default(),
+    });
     for arrival in 0.. {
         match listener.accept().await {
             Ok((socket, from)) => {

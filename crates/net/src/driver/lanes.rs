@@ -1,7 +1,13 @@
 //! Where work runs. Clients' connections use a driver's [`Threads`]. Two more runtimes are shared by the
 //! whole process, and start on first use.
 
-use std::{sync::{Arc, LazyLock, atomic::{AtomicUsize, Ordering::Relaxed}}, thread::available_parallelism};
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread::available_parallelism,
+};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -26,7 +32,8 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let thread = |_| Box::leak(Box::new(start(&mut Builder::new_multi_thread(), "clients", 1))).handle().clone();
+        let thread =
+            |_| Box::leak(Box::new(start(&mut Builder::new_multi_thread(), "clients", 1))).handle().clone();
         Threads::of((0..count.max(1)).map(thread).collect())
     }
 

@@ -35,7 +35,12 @@ impl<M: Machine + Send + 'static> Driver<M> {
     }
 
     /// For a machine that needs more than one core for its connections.
-    pub fn start_on(threads: Threads, machine: M, credential: Credential, listener: Option<TcpListener>) -> Driver<M> {
+    pub fn start_on(
+        threads: Threads,
+        machine: M,
+        credential: Credential,
+        listener: Option<TcpListener>,
+    ) -> Driver<M> {
         let shared = Arc::new(Shared::new(machine, credential, threads));
         shared.turn(|_, _| ());
         shared.spawn_until_stopped(timer::run(shared.clone()));

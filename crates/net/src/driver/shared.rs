@@ -12,7 +12,11 @@ use rustc_hash::FxHashMap;
 use tokio::{runtime::Handle, sync::Notify};
 use tokio_util::sync::CancellationToken;
 
-use super::{connection, lanes::{self, Threads}, link::Link};
+use super::{
+    connection,
+    lanes::{self, Threads},
+    link::Link,
+};
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
 /// A turn writes to this many connections itself, and shares out the rest in lots of the same size.

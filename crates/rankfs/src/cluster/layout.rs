@@ -1,6 +1,7 @@
 //! `local.toml`: what `up` has made on this machine, so that it can start or stop the same again.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
@@ -18,9 +19,10 @@ const PORTS: Range<u16> = 10_000..32_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub own_ceph: bool,
-    pub mounts: Vec<PathBuf>,
     /// The addresses of `s0`, `s1` and so on.
     pub servers: Vec<String>,
+    /// By the name of the process.
+    pub mounts: BTreeMap<String, PathBuf>,
 }
 
 impl Layout {

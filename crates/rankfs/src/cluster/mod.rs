@@ -10,6 +10,7 @@
 
 mod create;
 mod layout;
+mod mounts;
 mod node;
 mod plan;
 
@@ -190,8 +191,9 @@ impl LocalCluster {
         join_all(self.nodes().iter().map(|name| self.kill(name))).await;
     }
 
-    /// Stops everything. The nodes are simply killed, since they keep nothing that the store lacks.
+    /// Unmounts, and stops everything. The nodes are simply killed, since they keep nothing that the store lacks.
     pub async fn stop(&self) -> Result<()> {
+        self.unmount_all().await?;
         self.kill_all().await;
         Ok(self.ceph().map_or(Ok(()), |ceph| ceph.stop())?)
     }
@@ -243,9 +245,7 @@ impl LocalCluster {
         };
         select! {
             result = work => result,
-            name = exited => {
-                bail!("node {name} has exited. {} ends with:\n{}", self.log(&name).display(), self.node(&name).last_words())
-            }
+            name = exited => Err(self.node(&name).obituary()),
         }
     }
 
@@ -262,6 +262,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         if self.launch.tied {
+            self.abandon_mounts();
             self.nodes().iter().for_each(|name| self.signal(name, Signal::KILL));
             let _ = self.ceph().map(|ceph| ceph.stop());
         }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Launch;
@@ -73,11 +73,13 @@ impl Node<'_> {
         }
     }
 
-    pub fn last_words(&self) -> String {
+    /// Says that the process has exited, with its last words.
+    pub fn obituary(&self) -> anyhow::Error {
         let log = fs::read(self.log()).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+        let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+        anyhow!("{} has exited. {} ends with:\n{last_words}", self.name, self.log().display())
     }
 }
 

@@ -1,9 +1,13 @@
 //! The command line: one module for each command, each with its `Args` and its `run`.
 
 mod down;
+mod fs;
 mod mon;
 mod mount;
+mod pin;
 mod rank;
+mod session;
+mod spread;
 mod status;
 mod up;
 
@@ -38,6 +42,12 @@ enum Command {
     Status(status::Args),
     /// Mount the file system as a new client; `fusermount3 -u PATH` ends it
     Mount(mount::Args),
+    /// Work on the namespace without a mount; a change returns once it is safe
+    Fs(fs::Args),
+    /// Move a directory and all below it to a rank, and keep it there
+    Pin(pin::Args),
+    /// Place each new child of a directory on a rank chosen by its name
+    Spread(spread::Args),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
@@ -59,6 +69,9 @@ impl Cli {
             Command::Down => block_on(down::run(dir)),
             Command::Status(args) => block_on(status::run(dir, args)),
             Command::Mount(args) => mount::run(dir, args),
+            Command::Fs(args) => block_on(fs::run(dir, args)),
+            Command::Pin(args) => block_on(pin::run(dir, args)),
+            Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Mon(args) => mon::run(dir, args),
         }

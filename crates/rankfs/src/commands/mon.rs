@@ -2,7 +2,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rankfs_monitor::{Monitor, MonitorConfig};
-use rankfs_net::{ClusterConfig, Credential, Driver};
+use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
 
 use crate::daemon::{self, DaemonArgs, StopRequests};
 
@@ -24,7 +24,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
     })?;
     let credential = Credential::load(dir, "monitor")?;
-    let threads = args.daemon.begin(&tuning)?;
+    args.daemon.prepare_process();
+    let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let metadata = store.open_metadata()?;
     let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);

@@ -10,9 +10,9 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use rankfs_client::Client;
 use rankfs_mount::{Mount, Options};
-use rankfs_net::Tuning;
+use tokio::runtime::Builder;
 
-use crate::daemon::{DaemonArgs, StopRequests};
+use crate::daemon::{DaemonArgs, StopRequests, usual_threads};
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";
@@ -98,7 +98,8 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
             None => options.set(option).map_err(|error| anyhow!(error))?,
         }
     }
-    let runtime = args.daemon.begin(&Tuning::default())?;
+    args.daemon.prepare_process();
+    let runtime = Builder::new_multi_thread().worker_threads(usual_threads()).enable_all().build()?;
     let served = runtime.block_on(async {
         let stop = StopRequests::new()?;
         let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;

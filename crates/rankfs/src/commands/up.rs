@@ -1,4 +1,4 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use rankfs_net::ClusterConfig;
@@ -19,6 +19,9 @@ pub struct Args {
     /// How many servers wait to take a rank over [default: 2]
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(0..=256))]
     standbys: Option<u16>,
+    /// Mount the file system on this directory
+    #[arg(long, value_name = "PATH")]
+    mount: Option<PathBuf>,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -38,7 +41,12 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     };
     cluster.start_missing().await?;
     cluster.unless_a_node_exits(grow(&cluster, &args)).await?;
-    say(Report(&cluster.wait_until_serving().await?))
+    let status = cluster.wait_until_serving().await?;
+    for path in cluster.mounts().iter().chain(&args.mount) {
+        cluster.mount(path).await?;
+    }
+    say(Report(&status))?;
+    cluster.mounts().iter().try_for_each(|path| say(format_args!("\nmounted on {}", path.display())))
 }
 
 fn check_store(cluster: &LocalCluster, wanted: Option<StoreChoice>) -> Result<()> {

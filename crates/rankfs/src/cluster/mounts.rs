@@ -1,0 +1,127 @@
+//! The mounts that start and stop with a cluster. Each is a process like a node, named `mount0`,
+//! `mount1` and so on.
+
+use std::{
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::{self, Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout};
+
+use super::{LocalCluster, Signal};
+
+/// A mount waits 30 s for its last changes to be safe.
+const EXIT_PATIENCE: Duration = Duration::from_secs(35);
+
+impl LocalCluster {
+    /// Mounts as a new client, unless this cluster is already mounted there, and returns the name of
+    /// its process. The directory is made if need be.
+    pub async fn mount(&self, path: &Path) -> Result<String> {
+        let path = mount_point(path).with_context(|| format!("cannot mount on {}", path.display()))?;
+        let (name, ours) = self.remember_mount(&path)?;
+        let node = self.node(&name);
+        if is_mounted(&path) {
+            if node.pid().is_some() {
+                return Ok(name);
+            }
+            if !ours {
+                self.forget_mount(&path)?;
+            }
+            ensure!(ours, "something else is mounted on {}", path.display());
+            fusermount("-uz", &path)?;
+        }
+        node.start(
+            &self.launch,
+            &["mount", "--foreground", path.to_str().context("the path is not UTF-8")?],
+        )?;
+        while !is_mounted(&path) {
+            if node.pid().is_none() {
+                self.forget_mount(&path)?;
+                return Err(node.obituary());
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+        Ok(name)
+    }
+
+    /// Where the cluster has been mounted since it was last stopped.
+    pub fn mounts(&self) -> Vec<PathBuf> {
+        self.layout.lock().mounts.values().cloned().collect()
+    }
+
+    /// Waits for each mount to make its last changes safe. It fails if a mount is in use.
+    pub async fn unmount_all(&self) -> Result<()> {
+        let mounts = self.layout.lock().mounts.clone();
+        for (name, path) in mounts {
+            let node = self.node(&name);
+            if is_mounted(&path) {
+                fusermount(if node.pid().is_some() { "-u" } else { "-uz" }, &path).with_context(|| {
+                    format!("cannot unmount {}: end the programs that use it", path.display())
+                })?;
+            }
+            if timeout(EXIT_PATIENCE, node.exited()).await.is_err() {
+                self.kill(&name).await;
+            }
+            self.forget_mount(&path)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn abandon_mounts(&self) {
+        for (name, path) in &self.layout.lock().mounts {
+            self.signal(name, Signal::KILL);
+            let _ = fusermount("-uz", path);
+        }
+    }
+
+    /// Returns its name, and whether it was known before.
+    fn remember_mount(&self, path: &Path) -> Result<(String, bool)> {
+        let mut layout = self.layout.lock();
+        if let Some((name, _)) = layout.mounts.iter().find(|(_, known)| *known == path) {
+            return Ok((name.clone(), true));
+        }
+        let mut names = (0..).map(|number| format!("mount{number}"));
+        let name = names.find(|name| !layout.mounts.contains_key(name)).expect("names never run out");
+        layout.mounts.insert(name.clone(), path.to_owned());
+        layout.save(&self.dir)?;
+        Ok((name, false))
+    }
+
+    fn forget_mount(&self, path: &Path) -> Result<()> {
+        let mut layout = self.layout.lock();
+        layout.mounts.retain(|_, known| known != path);
+        layout.save(&self.dir)
+    }
+}
+
+/// The path as the kernel lists it. A mount whose process has died cannot be looked at.
+fn mount_point(path: &Path) -> Result<PathBuf> {
+    let path = path::absolute(path)?;
+    if let Some((parent, name)) = path.parent().zip(path.file_name())
+        && let Ok(path) = parent.canonicalize().map(|parent| parent.join(name))
+        && is_mounted(&path)
+    {
+        return Ok(path);
+    }
+    fs::create_dir_all(&path)?;
+    Ok(path.canonicalize()?)
+}
+
+fn is_mounted(path: &Path) -> bool {
+    let escape =
+        |&byte: &u8| if b" \t\n\\".contains(&byte) { format!("\\{byte:03o}").into() } else { vec![byte] };
+    let listed: Vec<u8> = path.as_os_str().as_bytes().iter().flat_map(escape).collect();
+    let table = fs::read("/proc/self/mounts").unwrap_or_default();
+    table.split(|&byte| byte == b'\n').any(|line| line.split(|&byte| byte == b' ').nth(1) == Some(&listed))
+}
+
+fn fusermount(flags: &str, path: &Path) -> Result<()> {
+    let output =
+        Command::new("fusermount3").arg(flags).arg(path).output().context("cannot run fusermount3")?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Namespace operations without a mount, in the manner of coreutils.
+
+mod make;
+mod name;
+mod remove;
+mod show;
+
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rankfs_client::Paths;
+
+use super::{OutputClosed, session};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The name of a credential in the cluster's folder
+    #[arg(long, global = true, default_value = "client", value_name = "NAME")]
+    credential: String,
+    #[command(subcommand)]
+    operation: Operation,
+}
+
+#[derive(clap::Subcommand)]
+enum Operation {
+    /// Make directories
+    Mkdir {
+        /// Make missing parents too, and accept a directory that exists
+        #[arg(short, long)]
+        parents: bool,
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+    /// Make empty files, or set the times of those that exist
+    Touch {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+    /// List directories, a name a line
+    Ls {
+        /// Show the mode, links, owner, group, size and time of each
+        #[arg(short)]
+        long: bool,
+        #[arg(default_value = "/")]
+        paths: Vec<PathBuf>,
+    },
+    /// Show attributes, and the rank that has them
+    Stat {
+        /// Follow a symbolic link
+        #[arg(short = 'L', long)]
+        dereference: bool,
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+    /// Rename, or move into a directory
+    Mv {
+        /// Fail rather than replace
+        #[arg(short, long)]
+        no_clobber: bool,
+        #[command(flatten)]
+        names: name::Names,
+    },
+    /// Make hard links
+    Ln {
+        /// Make symbolic links instead
+        #[arg(short, long)]
+        symbolic: bool,
+        #[command(flatten)]
+        names: name::Names,
+    },
+    /// Remove files and empty directories
+    Rm {
+        /// Remove directories with all that they hold
+        #[arg(short, short_alias = 'R', long)]
+        recursive: bool,
+        /// Accept a name that does not exist
+        #[arg(short, long)]
+        force: bool,
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    session::run(dir, &args.credential, session::current_user()?, async |fs| {
+        perform(fs, args.operation).await
+    })
+    .await
+}
+
+async fn perform(fs: &Paths, operation: Operation) -> Result<()> {
+    match operation {
+        Operation::Mkdir { parents, paths } => {
+            each("make", &paths, async |path| make::mkdir(fs, path, parents).await).await
+        }
+        Operation::Touch { paths } => each("touch", &paths, async |path| make::touch(fs, path).await).await,
+        Operation::Ls { long, paths } => {
+            each("list", &paths, async |path| show::list(fs, path, long, paths.len() > 1).await).await
+        }
+        Operation::Stat { dereference, paths } => {
+            each("stat", &paths, async |path| show::stat(fs, path, dereference).await).await
+        }
+        Operation::Mv { no_clobber, names } => name::rename(fs, names, no_clobber).await,
+        Operation::Ln { symbolic, names } => name::link(fs, names, symbolic).await,
+        Operation::Rm { recursive, force, paths } => {
+            each("remove", &paths, async |path| remove::remove(fs, path, recursive, force).await).await
+        }
+    }
+}
+
+/// Goes on past a path that fails, and reports every failure.
+async fn each(verb: &str, paths: &[PathBuf], act: impl AsyncFn(&[u8]) -> Result<()>) -> Result<()> {
+    let mut outcome = Ok(());
+    for path in paths {
+        match act(bytes(path)).await {
+            Ok(()) => {}
+            Err(error) if error.is::<OutputClosed>() => return Err(error),
+            failed => {
+                let failed = failed.with_context(|| format!("cannot {verb} {}", path.display()));
+                if let Err(earlier) = std::mem::replace(&mut outcome, failed) {
+                    eprintln!("rankfs: {earlier:#}");
+                }
+            }
+        }
+    }
+    outcome
+}
+
+fn bytes(path: &Path) -> &[u8] {
+    path.as_os_str().as_bytes()
+}

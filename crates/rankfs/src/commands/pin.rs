@@ -1,0 +1,21 @@
+use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
+
+use anyhow::{Context, Result};
+use rankfs_proto::{Caller, RankId};
+
+use super::session;
+use crate::subtree;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory, from the root of the file system
+    path: OsString,
+    rank: RankId,
+}
+
+pub async fn run(dir: &Path, Args { path, rank }: Args) -> Result<()> {
+    let pinned = session::run(dir, "admin", Caller::root(), async |paths| {
+        subtree::pin(paths, path.as_bytes(), rank).await
+    });
+    pinned.await.with_context(|| format!("cannot pin {}", path.display()))
+}

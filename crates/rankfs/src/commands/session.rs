@@ -1,0 +1,46 @@
+//! A client that lasts for one command.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Result, anyhow};
+use rankfs_client::{Client, Options, Paths};
+use rankfs_proto::Caller;
+use rustix::process::{getegid, geteuid, getgroups};
+use tokio::{select, signal::ctrl_c, time::sleep};
+
+const HINT_AFTER: Duration = Duration::from_secs(5);
+const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Closes the sessions whatever happens, or the ranks would keep their grants until an eviction.
+pub async fn run(
+    dir: &Path,
+    credential: &str,
+    caller: Caller,
+    work: impl AsyncFnOnce(&Paths) -> Result<()>,
+) -> Result<()> {
+    let options =
+        Options { credential: credential.to_owned(), connect_timeout: HINT_AFTER, ..Options::default() };
+    let client = Client::connect(dir, options).await?;
+    let paths = client.paths(caller);
+    let result = select! {
+        result = async { work(&paths).await.and(client.sync().await.map_err(Into::into)) } => result,
+        _ = ctrl_c() => Err(anyhow!("interrupted; a change that was under way may still take effect")),
+        () = hint_when_stuck(&client) => unreachable!(),
+    };
+    result.and(client.close_within(CLOSE_PATIENCE).await.map_err(Into::into))
+}
+
+async fn hint_when_stuck(client: &Client) {
+    let mut sent = None;
+    while sent.replace(client.stats().requests_sent) != sent {
+        sleep(HINT_AFTER).await;
+    }
+    eprintln!("rankfs: still waiting for a rank; `rankfs status` says why");
+    std::future::pending().await
+}
+
+/// The user who runs this process.
+pub fn current_user() -> Result<Caller> {
+    let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
+    Ok(Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups })
+}

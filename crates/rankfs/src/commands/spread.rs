@@ -1,0 +1,23 @@
+use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
+
+use anyhow::{Context, Result};
+use rankfs_proto::Caller;
+
+use super::session;
+use crate::subtree;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory, from the root of the file system
+    path: OsString,
+    /// Keep new child directories with their parent again
+    #[arg(long)]
+    off: bool,
+}
+
+pub async fn run(dir: &Path, Args { path, off }: Args) -> Result<()> {
+    let set = session::run(dir, "admin", Caller::root(), async |paths| {
+        subtree::spread(paths, path.as_bytes(), !off).await
+    });
+    set.await.with_context(|| format!("cannot spread {}", path.display()))
+}
