@@ -1,6 +1,7 @@
 //! The `rankfs` command, as a library so that tests and benchmarks share its parts.
 
 pub mod admin;
+mod bench;
 pub mod cluster;
 pub mod commands;
 mod daemon;

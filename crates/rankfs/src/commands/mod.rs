@@ -21,6 +21,8 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
+use crate::bench;
+
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
 #[command(name = "rankfs", version)]
@@ -51,6 +53,8 @@ enum Command {
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
+    /// Measure speed and takeovers, on a cluster of its own unless --cluster names one
+    Bench(Box<bench::Args>),
     /// Run one monitor in the foreground
     Mon(mon::Args),
 }
@@ -73,6 +77,7 @@ impl Cli {
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
+            Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),
         }
     }

@@ -19,7 +19,7 @@ use futures::{
 };
 use serde_json::{Value, json};
 
-pub use self::cephfs::CephFs;
+pub use self::cephfs::{CephFs, MetadataServer};
 use self::daemon::Daemon;
 use crate::{
     Login, RadosStore, SetupError, Store, StoreConfig,

@@ -1,0 +1,244 @@
+//! Runs a scenario: it starts the servers, hires workers, tells them what to do and keeps the record.
+//!
+//! Time is divided into windows. What clients see goes into the open one, which is either kept under a
+//! name or thrown away. Wrong answers and evictions count whichever window they fall in.
+
+mod crew;
+mod meter;
+mod outage;
+mod progress;
+mod setup;
+mod steward;
+
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+
+use self::{crew::Crew, meter::Meter, progress::Progress, steward::Steward};
+pub use self::{outage::Outage, setup::conduct};
+use super::{
+    clock::{self, Micros},
+    layout::Layout,
+    options::{Options, Part},
+    report::{Record, Window},
+    tally::Tally,
+    testbed::{Process, Testbed},
+    worker::orders::{Levels, Order},
+    workload::{Stage, Workload},
+};
+
+/// How often workers report.
+const REPORT_EVERY: Micros = 200_000;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A call or a takeover that has taken this long is taken to be stuck.
+const PATIENCE_S: f64 = 300.0;
+
+/// The clients of one workload.
+#[derive(Clone, Copy)]
+pub struct CrewId(usize);
+
+pub struct Conductor<'a> {
+    pub options: &'a Options,
+    pub layout: Layout,
+    pub testbed: &'a mut dyn Testbed,
+    pub record: Record,
+    part: Part,
+    crews: Vec<Crew>,
+    steward: Steward,
+    progress: Progress,
+    meter: Meter,
+    interrupted: Arc<AtomicBool>,
+    window: Tally,
+    window_began: Micros,
+    last_report: Micros,
+    meetings: usize,
+}
+
+impl Conductor<'_> {
+    /// Connects the workload's clients, and has them make the files that they start from.
+    pub fn hire(&mut self, workload: Workload) -> Result<CrewId> {
+        self.announce(format!("connecting {} clients", workload.teams() * workload.team_size()));
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let workers = self.options.workers.map_or(cores.div_ceil(4), usize::from);
+        self.crews.push(Crew::hire(&self.testbed.access(), self.layout, workload, self.part, workers)?);
+        let connected = self.crews.iter().map(|crew| crew.clients).sum();
+        self.record.clients = self.record.clients.max(connected);
+        let crew = CrewId(self.crews.len() - 1);
+        self.announce("making their files");
+        self.run(crew, Stage::Found)?;
+        self.run(crew, Stage::Prepare)?;
+        Ok(crew)
+    }
+
+    /// Stops the crew, checks what it has left, and ends its sessions.
+    pub fn audit(&mut self, crew: CrewId) -> Result<()> {
+        self.finish(crew)?;
+        self.announce("auditing");
+        self.run(crew, Stage::Audit)?;
+        self.crews[crew.0].dismiss();
+        self.crews[crew.0].clients = 0;
+        Ok(())
+    }
+
+    /// Runs a stage that ends by itself.
+    pub fn run(&mut self, crew: CrewId, stage: Stage) -> Result<()> {
+        self.begin(crew, stage, None)?;
+        self.join(crew)
+    }
+
+    /// `rate` is for the whole crew. None is a closed loop.
+    pub fn begin(&mut self, crew: CrewId, stage: Stage, rate: Option<f64>) -> Result<()> {
+        self.meet()?;
+        self.order(
+            crew,
+            Order::Begin { stage, rate: rate.map(|rate| rate / self.crews[crew.0].clients as f64) },
+        )
+    }
+
+    /// Ends a stage that would go on.
+    pub fn finish(&mut self, crew: CrewId) -> Result<()> {
+        self.order(crew, Order::Stop)?;
+        self.join(crew)
+    }
+
+    fn join(&mut self, crew: CrewId) -> Result<()> {
+        while self.crews[crew.0].levels.running > 0 {
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// Measures a stage from its start to its last client's end. Clients are told to stop after `seconds`.
+    pub fn measure_stage(
+        &mut self,
+        name: &str,
+        crew: CrewId,
+        stage: Stage,
+        seconds: Option<f64>,
+    ) -> Result<()> {
+        self.meet()?;
+        self.open_window(name)?;
+        self.order(crew, Order::Begin { stage, rate: None })?;
+        if let Some(seconds) = seconds {
+            self.wait(seconds)?;
+            self.order(crew, Order::Stop)?;
+        }
+        self.join(crew)?;
+        let end = self.window.last_finish;
+        self.keep_window(name, Some(end)).map(drop)
+    }
+
+    /// Measures whatever is running.
+    pub fn measure(&mut self, name: &str, seconds: f64) -> Result<()> {
+        self.open_window(name)?;
+        self.wait(seconds)?;
+        self.keep_window(name, None).map(drop)
+    }
+
+    pub fn wait(&mut self, seconds: f64) -> Result<()> {
+        let began = clock::now();
+        while clock::seconds_since(began) < seconds {
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    pub fn wait_until(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+        let began = clock::now();
+        while !done(self)? {
+            ensure!(clock::seconds_since(began) < PATIENCE_S, "gave up waiting until {what}");
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    pub fn announce(&mut self, doing: impl Into<String>) {
+        self.progress.announce(doing);
+    }
+
+    /// Adds a figure of the scenario's own to the report.
+    pub fn note(&mut self, name: &str, value: f64) {
+        self.record.facts.insert(name.to_owned(), value);
+    }
+
+    /// What the clients have seen in the open window.
+    pub fn seen(&self) -> &Tally {
+        &self.window
+    }
+
+    pub fn levels(&self) -> Levels {
+        self.crews.iter().fold(Levels::default(), |levels, crew| levels.and(crew.levels))
+    }
+
+    /// Lets a moment pass.
+    fn tick(&mut self) -> Result<()> {
+        thread::sleep(LOOK_EVERY);
+        ensure!(!self.interrupted.load(Relaxed), "interrupted");
+        if clock::now() - self.last_report >= REPORT_EVERY {
+            self.order_all(Order::Report)?;
+            let levels = self.levels();
+            self.progress.show(levels);
+            let waited = levels.oldest_call.map_or(0.0, clock::seconds_since);
+            ensure!(waited < PATIENCE_S, "a call has had no answer for {waited:.0} s");
+        }
+        Ok(())
+    }
+
+    fn order(&mut self, crew: CrewId, order: Order) -> Result<()> {
+        let mut news = Tally::default();
+        self.crews[crew.0].order(order, &mut news)?;
+        self.progress.count(&news);
+        self.record.problems.add(&mem::take(&mut news.problems));
+        self.window.add(&news);
+        Ok(())
+    }
+
+    fn order_all(&mut self, order: Order) -> Result<()> {
+        self.last_report = clock::now();
+        (0..self.crews.len()).try_for_each(|crew| self.order(CrewId(crew), order))
+    }
+
+    /// Throws away what has been seen since the last window that was kept.
+    fn open_window(&mut self, name: &str) -> Result<()> {
+        self.wait(self.options.start_at.map_or(0.0, |start| start - clock::seconds(clock::now())))?;
+        self.announce(format!("measuring {name}"));
+        self.turn_window(name, None).map(drop)
+    }
+
+    /// Records the open window, and opens the next without a gap.
+    fn keep_window(&mut self, name: &str, end: Option<Micros>) -> Result<Tally> {
+        let window = self.turn_window(name, end)?;
+        let tally = window.tally.clone();
+        self.record.add_window(window);
+        Ok(tally)
+    }
+
+    fn turn_window(&mut self, name: &str, end: Option<Micros>) -> Result<Window> {
+        self.read_meter()?;
+        self.order_all(Order::Report)?;
+        let began = mem::replace(&mut self.window_began, self.last_report);
+        let seconds = clock::seconds(end.unwrap_or(self.last_report).saturating_sub(began));
+        Ok(Window {
+            name: name.to_owned(),
+            seconds,
+            tally: mem::take(&mut self.window),
+            usage: self.meter.take(),
+        })
+    }
+
+    fn read_meter(&mut self) -> Result<()> {
+        // Only one part counts the servers, so that parts add up.
+        let mut processes = if self.part.index == 0 { self.testbed.processes()? } else { Vec::new() };
+        processes.extend(self.crews.iter().flat_map(Crew::pids).map(|pid| Process::local("generator", pid)));
+        self.meter.read(&processes);
+        Ok(())
+    }
+}

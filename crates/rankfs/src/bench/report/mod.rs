@@ -1,0 +1,12 @@
+//! The record of a run, and what is made from it: JSON, text and a plot.
+
+mod plot;
+mod record;
+mod summary;
+mod text;
+
+pub use self::{
+    plot::plot,
+    record::{Record, TAKEOVERS, Takeover, Usage, Window},
+    summary::Summary,
+};

@@ -1,0 +1,84 @@
+//! The scenarios. Each is a short script for the conductor, and names its own sizes.
+
+mod dead_clients;
+mod double_failure;
+mod failover;
+mod handover;
+mod imports;
+mod kestrel;
+mod long_journal;
+mod mdtest;
+mod pipeline;
+mod saturation;
+mod silent;
+mod storm;
+mod worst_day;
+
+use std::path::Path;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::{
+    conductor::{Conductor, conduct},
+    options::Options,
+    report::Record,
+    testbed::Shape,
+};
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Scenario {
+    /// Genomics jobs: stage by link, work, poll for another node's output, publish, sweep
+    Pipeline,
+    /// Create, stat and unlink in private directories and a shared one; link and rename across ranks
+    Mdtest,
+    /// The pipeline, while the busiest rank and rank 0 are killed in turn, 20 times
+    Failover,
+    /// The pipeline, while a holder stops and closes no socket
+    Silent,
+    /// 6,000 clients with 2,000 capabilities each reconnect to one rank
+    Storm,
+    /// 1% of 1,000 clients die with the server
+    DeadClients,
+    /// A cold standby replays a journal of 4 GiB
+    LongJournal,
+    /// Two ranks fail amid 400 half-committed renames, and one deposed server keeps coming back
+    DoubleFailure,
+    /// The pipeline, while ranks are moved to standbys on purpose
+    Handover,
+    /// storm, dead-clients, long-journal and double-failure at once
+    WorstDay,
+    /// One rank's highest rates of safe changes and reads; then 30 minutes of overload depose nobody
+    Saturation,
+    /// 16 ranks, 16 standbys and 12,000 clients at 250,000 requests a second, then a kill
+    Kestrel,
+    /// Thousands of clients start one Python environment while it is upgraded
+    Imports,
+}
+
+type Script = fn(&mut Conductor) -> Result<()>;
+
+impl Scenario {
+    pub fn run(self, options: &Options, cluster: Option<&Path>) -> Result<Record> {
+        let ranks = |usual| options.ranks.unwrap_or(usual);
+        let warm = |usual| Shape::with_standbys(ranks(usual));
+        let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, hold_checkpoints: true };
+        let (shape, script): (Shape, Script) = match self {
+            Scenario::Pipeline => (warm(4), pipeline::run),
+            Scenario::Mdtest => (warm(2), mdtest::run),
+            Scenario::Failover => (warm(4), failover::run),
+            Scenario::Silent => (warm(4), silent::run),
+            Scenario::Storm => (warm(2), storm::run),
+            Scenario::DeadClients => (warm(4), dead_clients::run),
+            Scenario::LongJournal => (cold(2), long_journal::run),
+            Scenario::DoubleFailure => (warm(4), double_failure::run),
+            Scenario::Handover => (warm(4), handover::run),
+            Scenario::WorstDay => (cold(4), worst_day::run),
+            Scenario::Saturation => (warm(1), saturation::run),
+            Scenario::Kestrel => (warm(16), kestrel::run),
+            Scenario::Imports => (warm(1), imports::run),
+        };
+        let name = self.to_possible_value().expect("no scenario is hidden");
+        conduct(name.get_name(), options, shape, cluster, script)
+    }
+}

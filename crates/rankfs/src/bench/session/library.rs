@@ -1,0 +1,60 @@
+//! rankfs through its client library.
+
+use std::io;
+
+use rankfs_client::{Client, Error, Paths};
+use rankfs_proto::{Caller, ops::RenameMode};
+
+use super::{Call, Counters, Node, Reply};
+
+pub struct Library(Paths);
+
+impl Library {
+    pub fn new(client: Client) -> Library {
+        Library(client.paths(Caller::root()))
+    }
+
+    pub async fn call(&self, call: Call<'_>) -> io::Result<Reply> {
+        self.try_call(call).await.map_err(|error| match error {
+            Error::Errno(errno) => io::Error::from_raw_os_error(errno as i32),
+            other => io::Error::other(other),
+        })
+    }
+
+    async fn try_call(&self, call: Call<'_>) -> Result<Reply, Error> {
+        let paths = &self.0;
+        match call {
+            Call::Stat(path) => {
+                let attr = paths.stat(path).await?;
+                return Ok(Reply::Node(Node { mode: attr.core.mode.into(), links: attr.counts.links }));
+            }
+            Call::List(path) => {
+                let entries = paths.list(path, false).await?;
+                let names = entries.iter().map(|entry| String::from_utf8_lossy(&entry.name).into_owned());
+                return Ok(Reply::Names(names.collect()));
+            }
+            Call::Create { path, mode } => _ = paths.create(path, mode as u16).await?,
+            Call::Mkdir(path) => _ = paths.mkdir(path, 0o755).await?,
+            Call::Link { from, to } => _ = paths.link(from, to).await?,
+            Call::Rename { from, to } => _ = paths.rename(from, to, RenameMode::Replace).await?,
+            Call::Unlink(path) => _ = paths.unlink(path).await?,
+            Call::Rmdir(path) => _ = paths.rmdir(path).await?,
+            Call::Sync(_) => paths.client().sync().await?,
+        }
+        Ok(Reply::Done)
+    }
+
+    pub fn counters(&self) -> Counters {
+        let stats = self.0.client().stats();
+        Counters {
+            requests: stats.requests_sent,
+            evictions: stats.evictions,
+            capabilities: stats.capabilities,
+        }
+    }
+
+    /// Whatever a workload needed to be safe, it has waited for already.
+    pub async fn close(&self) {
+        _ = self.0.client().close().await;
+    }
+}

@@ -1,0 +1,167 @@
+//! A rankfs cluster: one that is started for the run, or one that is running already.
+
+use std::{
+    env,
+    path::{self, Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_net::{ClusterConfig, Tuning};
+use rankfs_proto::{
+    RankId,
+    control::{Action, ClusterStatus, Phase, RankInfo},
+};
+use rankfs_store::StoreConfig;
+use tokio::runtime::Handle;
+
+use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
+use crate::{
+    admin::Admin,
+    bench::{layout::Layout, session::Access},
+    cluster::{Launch, LocalCluster, Plan, StoreChoice},
+};
+
+pub struct Rankfs {
+    mounts: Mounts,
+    dir: PathBuf,
+    admin: Admin,
+    /// None if the cluster was not made on this machine by `rankfs up`.
+    local: Option<LocalCluster>,
+}
+
+impl Rankfs {
+    pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16) -> Result<Rankfs> {
+        let dir = scratch.join("cluster");
+        let tuning = Tuning { hold_checkpoints: shape.hold_checkpoints.then_some(true), ..Tuning::default() };
+        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
+        let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
+        Rankfs::new(dir, Some(local), scratch, mounts)
+    }
+
+    pub fn join(dir: &Path, scratch: &Path, shape: Shape, mounts: u16) -> Result<Rankfs> {
+        let local = LocalCluster::open(dir, Launch::lasting()?).ok();
+        let cluster = Rankfs::new(path::absolute(dir)?, local, scratch, mounts)?;
+        let (has, needs) = (cluster.status()?.ranks.len(), usize::from(shape.ranks));
+        ensure!(
+            has >= needs,
+            "the scenario uses {needs} ranks and the cluster has {has}: give --ranks {has}"
+        );
+        Ok(cluster)
+    }
+
+    fn new(dir: PathBuf, local: Option<LocalCluster>, scratch: &Path, mounts: u16) -> Result<Rankfs> {
+        let admin = Admin::open(&dir)?;
+        Ok(Rankfs { mounts: Mounts::make(scratch, mounts, || command(&dir, "mount"))?, dir, admin, local })
+    }
+
+    fn status(&self) -> Result<ClusterStatus> {
+        wait(self.admin.status())
+    }
+
+    /// A process id in the status means nothing here unless the node is one of this machine's.
+    fn local_pid(&self, node: &str) -> Option<u32> {
+        self.local.as_ref()?.pid(node)
+    }
+
+    fn state(&self, rank: &RankInfo) -> RankState {
+        let phases = rank.status.iter().flat_map(|status| &status.phase_micros);
+        let phases = phases.filter(|(phase, _)| *phase != Phase::Active);
+        RankState {
+            epoch: rank.epoch,
+            active: rank.phase == Some(Phase::Active),
+            pid: rank.server.as_ref().and_then(|server| self.local_pid(server)),
+            phases: phases
+                .map(|(phase, micros)| (format!("{phase:?}").to_lowercase(), *micros as f64 / 1e6))
+                .collect(),
+            counters: rank.status.as_ref().map(|status| status.counters).unwrap_or_default(),
+        }
+    }
+}
+
+impl Testbed for Rankfs {
+    fn access(&self) -> Access {
+        self.mounts.access().unwrap_or(Access::Library { cluster: self.dir.clone() })
+    }
+
+    fn describe(&self) -> String {
+        let client = if self.mounts.access().is_some() { "mounts" } else { "library" };
+        let config = ClusterConfig::load(&self.dir).ok();
+        let on_rados = config.is_some_and(|config| matches!(config.store, StoreConfig::Rados { .. }));
+        format!("rankfs ({client}, {})", if on_rados { "RADOS" } else { "local store" })
+    }
+
+    fn pin(&mut self, layout: Layout) -> Result<()> {
+        for rank in 0..layout.ranks {
+            let dir = layout.subtree(rank);
+            let output = command(&self.dir, "pin")?.args([&dir.path, &rank.to_string()]).output()?;
+            ensure!(output.status.success(), "cannot pin {dir}: {}", String::from_utf8_lossy(&output.stderr));
+        }
+        Ok(())
+    }
+
+    fn ranks(&mut self) -> Result<Vec<RankState>> {
+        Ok(self.status()?.ranks.iter().map(|rank| self.state(rank)).collect())
+    }
+
+    fn processes(&mut self) -> Result<Vec<Process>> {
+        let status = self.status()?;
+        let holders = status.ranks.iter().map(|rank| {
+            let RankState { pid, counters, .. } = self.state(rank);
+            Process { kind: "holder", pid, requests: counters.queries_total + counters.changes_total }
+        });
+        let standbys = status.standbys.iter().map(|standby| ("standby", &standby.server));
+        let monitors = status.monitors.iter().map(|monitor| ("monitor", &monitor.name));
+        let others = standbys
+            .chain(monitors)
+            .filter_map(|(kind, node)| Some(Process::local(kind, self.local_pid(node)?)));
+        let ceph = self.local.as_ref().and_then(LocalCluster::ceph);
+        Ok(holders
+            .chain(others)
+            .chain(ceph.iter().flat_map(ceph_processes))
+            .chain(self.mounts.processes())
+            .collect())
+    }
+
+    fn evictions(&mut self) -> Result<u64> {
+        Ok(self.ranks()?.iter().map(|rank| rank.counters.evictions_total).sum())
+    }
+
+    fn restart_missing(&mut self) -> Result<()> {
+        self.local
+            .iter()
+            .try_for_each(|local| local.servers().iter().try_for_each(|name| local.start_node(name)))
+    }
+
+    fn standbys_ready(&mut self) -> Result<bool> {
+        let status = self.status()?;
+        let running =
+            self.local.iter().flat_map(LocalCluster::servers).filter(|name| self.local_pid(name).is_some());
+        let all_known = status.ranks.len() + status.standbys.len() >= running.count();
+        let warm = status.standbys.iter().filter(|standby| standby.warm).count();
+        Ok(all_known && warm >= status.standbys.len().min(status.ranks.len()))
+    }
+
+    fn hand_over(&mut self, rank: RankId) -> Result<()> {
+        let epoch = self.status()?.ranks[usize::from(rank)].epoch;
+        wait(self.admin.act(Action::HandOver { rank, epoch }))
+    }
+
+    fn start_cold_standbys(&mut self, count: u16) -> Result<()> {
+        let local = self.local.as_ref().context("the cluster is not on this machine")?;
+        let mut config = local.config()?;
+        config.tuning.hold_checkpoints = None;
+        config.save(&self.dir)?;
+        (0..count).try_for_each(|_| local.add_server().map(drop))
+    }
+}
+
+fn command(cluster: &Path, verb: &str) -> Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    command.arg("--cluster").arg(cluster).arg(verb);
+    Ok(command)
+}
+
+fn wait<T>(work: impl Future<Output = T>) -> T {
+    Handle::current().block_on(work)
+}

@@ -1,0 +1,122 @@
+//! What clients do, and what they expect to see. A script fails at its first wrong answer.
+//!
+//! Clients come in teams. A team runs in one process, so that its members know exactly what each other
+//! has been told, though each has a session and a cache of its own.
+
+mod churn;
+mod imports;
+mod mdtest;
+mod pipeline;
+mod shuttle;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    churn::Churn,
+    imports::Imports,
+    mdtest::{Mdtest, Sharing},
+    pipeline::{Pipeline, Placement},
+    shuttle::Shuttle,
+};
+use super::{layout::Layout, probe::Probe};
+
+/// All of a workload's clients go through a stage together. One that a workload lacks is empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Makes what all clients share.
+    Found,
+    /// Makes what each client owns.
+    Prepare,
+    /// Fills the clients' caches.
+    Hoard,
+    /// The workload's own mix.
+    Load,
+    /// Changes as fast as they are accepted, with few waits for safety.
+    Fill,
+    Create,
+    Stat,
+    Link,
+    Rename,
+    Unlink,
+    /// From a new session: every acknowledged change is there, once.
+    Audit,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Workload {
+    Pipeline(Pipeline),
+    Mdtest(Mdtest),
+    Churn(Churn),
+    Shuttle(Shuttle),
+    Imports(Imports),
+}
+
+impl Workload {
+    pub fn teams(&self) -> usize {
+        match self {
+            Workload::Pipeline(pipeline) => pipeline.teams,
+            Workload::Mdtest(mdtest) => mdtest.pairs,
+            Workload::Churn(Churn { clients, .. })
+            | Workload::Shuttle(Shuttle { clients, .. })
+            | Workload::Imports(Imports { clients }) => *clients,
+        }
+    }
+
+    pub fn team_size(&self) -> usize {
+        match self {
+            Workload::Pipeline(_) => Pipeline::TEAM,
+            Workload::Mdtest(_) => 2,
+            Workload::Churn(_) | Workload::Shuttle(_) | Workload::Imports(_) => 1,
+        }
+    }
+
+    /// The teams whose process will be killed. They come last.
+    pub fn doomed_teams(&self) -> usize {
+        match self {
+            Workload::Pipeline(pipeline) => pipeline.doomed_teams,
+            _ => 0,
+        }
+    }
+
+    /// How many capabilities a library client may keep, if not as many as usual.
+    pub fn cache(&self) -> Option<usize> {
+        match self {
+            Workload::Pipeline(pipeline) => Some(pipeline.cache()),
+            Workload::Churn(_) => Some(Churn::CACHE),
+            _ => None,
+        }
+    }
+
+    /// The number and the script of each of the team's clients.
+    pub fn team(&self, layout: Layout, team: usize) -> Vec<(usize, Script)> {
+        let scripts = match *self {
+            Workload::Pipeline(pipeline) => pipeline.team(layout, team).map(Script::Pipeline).collect(),
+            Workload::Mdtest(mdtest) => mdtest.pair(layout, team).map(Script::Mdtest).into(),
+            Workload::Churn(churn) => vec![Script::Churn(churn.client(layout, team))],
+            Workload::Shuttle(shuttle) => vec![Script::Shuttle(shuttle.client(layout, team))],
+            Workload::Imports(_) => vec![Script::Imports(imports::Client::new(layout, team))],
+        };
+        (team * self.team_size()..).zip(scripts).collect()
+    }
+}
+
+pub enum Script {
+    Pipeline(pipeline::Job),
+    Mdtest(mdtest::Client),
+    Churn(churn::Client),
+    Shuttle(shuttle::Client),
+    Imports(imports::Client),
+}
+
+impl Script {
+    pub async fn run(&mut self, stage: Stage, probe: &mut Probe) -> Result<()> {
+        match self {
+            Script::Pipeline(job) => job.run(stage, probe).await,
+            Script::Mdtest(client) => client.run(stage, probe).await,
+            Script::Churn(client) => client.run(stage, probe).await,
+            Script::Shuttle(client) => client.run(stage, probe).await,
+            Script::Imports(client) => client.run(stage, probe).await,
+        }
+    }
+}
