@@ -16,6 +16,7 @@ pub enum Halt {
     Damaged(String),
 }
 
+/// Why some work on the store did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("a later epoch has taken the rank over")]

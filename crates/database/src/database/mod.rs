@@ -3,6 +3,7 @@
 mod checkpoint;
 mod compaction;
 mod garbage;
+mod ingest;
 mod publish;
 mod read;
 
@@ -11,15 +12,24 @@ use std::{sync::Arc, time::Duration};
 use checkpoint::{Checkpoints, Written};
 use compaction::Compaction;
 use garbage::Garbage;
+pub use ingest::{Loaded, Loader};
 use publish::Publisher;
-use rankfs_proto::{Instant, machine::Job, mark};
+use rankfs_proto::{
+    Instant,
+    machine::Job,
+    mark,
+    time::{HOLDER_LEASE, outwait},
+};
 use rankfs_store::Guard;
 
 use crate::{
     Done, Halt, Key, Ledger, Seq, Tuning, Value,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     format::{filter::Hashed, row::Row},
-    journal::{Chain, Writer, frame},
+    journal::{
+        Chain, Writer,
+        frame::{self, Handover},
+    },
     manifest::Checkpoint,
     memory::{Frozen, Memtable, Packed, RowCache},
     objects::{Id, Object, Objects},
@@ -43,6 +53,8 @@ pub struct Database<L: Ledger> {
     journal: Writer,
     checkpoints: Checkpoints,
     compactions: Vec<Compaction>,
+    /// Layers that loaders are writing.
+    loading: Vec<Id>,
     publisher: Publisher,
     garbage: Garbage,
     /// Of the layer or ledger that was begun last.
@@ -113,7 +125,9 @@ impl<L: Ledger> Database<L> {
                 at.offset
             );
         }
-        let no_lease = !torn && (at.volume == 0 || chain.label.is_some_and(|label| label.handover));
+        let no_lease = !torn
+            && (at.volume == 0
+                || chain.label.is_some_and(|label| label.handover == Some(Handover::NoLeaseLeft)));
         Database {
             owner: Owner::default(),
             ledger,
@@ -123,6 +137,7 @@ impl<L: Ledger> Database<L> {
             journal: Writer::new(objects.clone(), guard.epoch, at, end, chain.segments, tuning.segment_bytes),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Vec::new(),
+            loading: Vec::new(),
             publisher: Publisher::new(guard, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             last_id: Id { epoch: guard.epoch, number: 0 },
@@ -231,7 +246,7 @@ impl<L: Ledger> Database<L> {
         let pauses = self.backoffs.each_ref().map(|backoff| backoff.pending(now));
         let upkeep = pauses[Lane::Upkeep as usize].is_none() && !self.handing_over;
         if pauses[Lane::Append as usize].is_none() {
-            let framed = self.journal.frame(now, self.publisher.guard.position, self.handing_over);
+            let framed = self.journal.frame(now, self.publisher.guard.position, self.handover(now));
             jobs.run(self.journal.send(), Finished::Append);
             if framed && upkeep {
                 self.begin_checkpoint(jobs);
@@ -282,6 +297,15 @@ impl<L: Ledger> Database<L> {
             Ok(()) => self.backoffs[lane as usize].succeed(),
             Err(failure) => self.fail(now, lane, failure),
         }
+    }
+
+    fn handover(&self, now: Instant) -> Option<Handover> {
+        let outwaited = self.sealed_at.is_none_or(|sealed| now >= sealed + outwait(HOLDER_LEASE));
+        self.handing_over.then_some(if outwaited {
+            Handover::NoLeaseLeft
+        } else {
+            Handover::OlderLeaseMayRun
+        })
     }
 
     fn appended(&mut self, result: Fallible<()>) -> Fallible<()> {

@@ -36,6 +36,10 @@ impl Publisher {
         self.dropped.extend(dropped);
     }
 
+    pub fn is_idle(&self) -> bool {
+        !self.changed && self.swap.is_none()
+    }
+
     pub fn may_still_name(&self, object: Object) -> bool {
         self.dropped.contains(&object)
             || self.swap.as_ref().is_some_and(|swap| swap.dropped.contains(&object))

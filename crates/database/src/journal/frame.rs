@@ -33,7 +33,14 @@ pub struct Label {
     /// This frame ends its segment.
     pub next: Option<Id>,
     /// The holder gave up its lease before it sent this.
-    pub handover: bool,
+    pub handover: Option<Handover>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handover {
+    NoLeaseLeft,
+    /// The holder had not yet outwaited its own predecessor, so its successor must.
+    OlderLeaseMayRun,
 }
 
 pub fn put_row(out: &mut Vec<u8>, row: Row) {

@@ -45,10 +45,7 @@ pub async fn read<N: DeserializeOwned>(objects: Objects, request: Request) -> Fa
     let (bytes, position) = fetch(&objects, request.segment, offset).await?;
     let name = objects.name(object);
     let frames = Span { object: &name, offset, bytes: &bytes, position }.frames()?;
-    if frames.end < position {
-        let writer = frames.sound.last().map_or(request.writer, |frame| frame.label.epoch);
-        refuse_if_continued(&objects, request.segment, writer, frames.end).await?;
-    }
+    check_tail(&objects, request.segment, request.writer, &frames, position).await?;
     digest(&name, frames, position, request.block_bytes)
 }
 
@@ -65,7 +62,17 @@ pub async fn fetch(objects: &Objects, segment: Id, offset: u64) -> Fallible<(byt
 }
 
 /// A damaged frame that named the next segment looks like a torn tail, unless one looks for that segment.
-pub async fn refuse_if_continued(objects: &Objects, segment: Id, writer: Epoch, offset: u64) -> Fallible<()> {
+pub async fn check_tail(
+    objects: &Objects,
+    segment: Id,
+    writer: Epoch,
+    frames: &Frames<'_>,
+    position: u64,
+) -> Fallible<()> {
+    let (offset, writer) = (frames.end, frames.sound.last().map_or(writer, |frame| frame.label.epoch));
+    if offset == position {
+        return Ok(());
+    }
     for ahead in 1..=FOLLOWING_NAMES {
         let next = Object::Segment(Id { epoch: writer, number: segment.number.wrapping_add(ahead) });
         if objects.find(next).await?.is_some_and(|guard| guard.position > 0) {

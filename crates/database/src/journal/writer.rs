@@ -8,7 +8,7 @@ use rankfs_store::Guard;
 
 use super::{
     End, Position,
-    frame::{self, Label},
+    frame::{self, Handover, Label},
 };
 use crate::{
     Seq,
@@ -87,8 +87,8 @@ impl Writer {
     }
 
     /// Puts all unsent records in a frame, if one is due. `framed` is then just after them.
-    pub fn frame(&mut self, now: Instant, manifest: u64, handover: bool) -> bool {
-        if self.append.is_some() || (self.unsent.is_empty() && now < self.renew_at && !handover) {
+    pub fn frame(&mut self, now: Instant, manifest: u64, handover: Option<Handover>) -> bool {
+        if self.append.is_some() || (self.unsent.is_empty() && now < self.renew_at && handover.is_none()) {
             return false;
         }
         let Position { segment, offset, seq: after, .. } = self.framed;
@@ -109,7 +109,14 @@ impl Writer {
         }
         self.renew_at = now + RENEW_EVERY;
         let guard = Guard { epoch: self.epoch, position: offset };
-        self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
+        self.append = Some(Append {
+            segment,
+            guard,
+            bytes,
+            first_sent: now,
+            handover: handover.is_some(),
+            running: false,
+        });
         true
     }
 

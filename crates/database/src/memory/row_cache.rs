@@ -26,6 +26,10 @@ impl RowCache {
         RowCache { start: bytes.as_ptr().addr().wrapping_neg() % SLOT_BYTES, bytes, slots }
     }
 
+    pub fn clear(&mut self) {
+        *self = RowCache::new(self.slots * SLOT_BYTES);
+    }
+
     #[inline]
     pub fn find(&self, key: Hashed) -> Option<Hit> {
         let at = self.place(key.hash);

@@ -1,0 +1,65 @@
+//! Measures the database by itself, with rows shaped like a rank's and every answer checked.
+//!
+//! `cargo run --release -p rankfs-database --example measure -- --help`
+
+mod churn;
+mod driver;
+mod files;
+mod lookup;
+mod replay;
+
+use std::{path::PathBuf, sync::Arc};
+
+use clap::{Parser, Subcommand};
+use rankfs_store::{
+    MemoryStore, StoreConfig,
+    ceph::{self, LocalCeph},
+};
+
+#[derive(Parser)]
+struct Arguments {
+    /// Start or restart a loopback Ceph cluster in this folder and use it, and not memory.
+    #[arg(long)]
+    ceph: Option<PathBuf>,
+    /// Use this directory, and not memory.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// A rank that does not exist in that store, except for `--reuse`.
+    #[arg(long, default_value_t = 999)]
+    rank: u16,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(subcommand)]
+    scenario: Scenario,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// Creates and unlinks with a standby tailing, and then a warm takeover.
+    Churn(churn::Options),
+    /// A cold takeover of a long journal.
+    Replay(replay::Options),
+    /// A bulk load, a cold takeover, and skewed look-ups.
+    Lookup(lookup::Options),
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments = Arguments::parse();
+    let ceph = arguments.ceph.map(LocalCeph::new);
+    let store = match (&ceph, arguments.dir) {
+        (Some(ceph), _) => {
+            ceph.start(&ceph::Options { osd_bytes: 16 << 30, ..ceph::Options::default() })?;
+            ceph.store_config().open_metadata()?
+        }
+        (None, Some(dir)) => StoreConfig::Local { dir }.open_metadata()?,
+        (None, None) => Arc::new(MemoryStore::new()),
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let site = driver::Site { store, rank: arguments.rank, runtime: runtime.handle().clone() };
+    match arguments.scenario {
+        Scenario::Churn(options) => churn::run(&site, options, arguments.seed),
+        Scenario::Replay(options) => replay::run(&site, options),
+        Scenario::Lookup(options) => lookup::run(&site, options, arguments.seed),
+    }
+    Ok(ceph.map_or(Ok(()), |ceph| ceph.stop())?)
+}

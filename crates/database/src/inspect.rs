@@ -1,0 +1,138 @@
+//! Reads and verifies a rank's objects without sealing or writing any.
+//!
+//! It can run beside a holder, but then fails with [`Failure::Missing`] if a checkpoint overtakes it.
+
+use rankfs_proto::{Epoch, RankId};
+use rankfs_store::SharedStore;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Failure, Key, Ledger, Seq, Value,
+    failure::Flaw,
+    journal::{
+        frame::{Frame, Item, Span},
+        stretch,
+    },
+    manifest::Manifest,
+    objects::{Object, Objects},
+    table::{
+        Layer,
+        compact::{Input, LayerReader},
+    },
+};
+
+pub struct Inspector {
+    objects: Objects,
+    manifest: Manifest,
+    epoch: Epoch,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    /// The latest that has sealed the manifest.
+    pub epoch: Epoch,
+    /// The last record that the tables and the stored ledger hold.
+    pub checkpoint: Seq,
+    pub layers: usize,
+    /// Hidden versions and tombstones count too.
+    pub table_rows: u64,
+    pub table_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Record<N> {
+    pub seq: Seq,
+    pub epoch: Epoch,
+    pub rows: Vec<(Key, Option<Value>)>,
+    pub notes: Vec<N>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct JournalEnd {
+    pub seq: Seq,
+    pub object: String,
+    pub offset: u64,
+    /// What the next takeover will cut.
+    pub torn_bytes: u64,
+}
+
+impl Inspector {
+    /// `None` if the rank has never existed.
+    pub async fn open(store: SharedStore, rank: RankId) -> Result<Option<Inspector>, Failure> {
+        let objects = Objects { store, rank };
+        let found = Manifest::read(&objects).await?;
+        Ok(found.map(|(manifest, guard)| Inspector { objects, manifest, epoch: guard.epoch }))
+    }
+
+    pub fn summary(&self) -> Summary {
+        let layers = &self.manifest.layers;
+        Summary {
+            epoch: self.epoch,
+            checkpoint: self.manifest.checkpoint.position.seq,
+            layers: layers.len(),
+            table_rows: layers.iter().map(|layer| layer.rows).sum(),
+            table_bytes: layers.iter().map(|layer| layer.bytes).sum(),
+        }
+    }
+
+    /// As of the checkpoint.
+    pub async fn ledger<L: Ledger>(&self) -> Result<L, Failure> {
+        self.manifest.checkpoint.ledger.read(&self.objects).await
+    }
+
+    /// Verifies every block of every layer, and visits the checkpoint's live rows in order.
+    pub async fn tables(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
+        let inputs = self.manifest.layers.iter().rev().map(|stored| Input::new(&Layer::cold(*stored)));
+        let mut reader = LayerReader::new(self.objects.clone(), inputs.collect());
+        while reader
+            .visit_batch(|row, _| row.value.into_iter().for_each(|value| visit(row.key, value)))
+            .await?
+        {}
+        Ok(())
+    }
+
+    /// Verifies the journal after the checkpoint, and visits its records in order.
+    pub async fn journal<N: DeserializeOwned>(
+        &self,
+        mut visit: impl FnMut(Record<N>),
+    ) -> Result<JournalEnd, Failure> {
+        let start = self.manifest.checkpoint.position;
+        let (mut segment, mut offset, mut seq) = (start.segment, start.offset, start.seq);
+        loop {
+            let object = self.objects.name(Object::Segment(segment));
+            let (bytes, position) = stretch::fetch(&self.objects, segment, offset).await?;
+            let frames = Span { object: &object, offset, bytes: &bytes, position }.frames()?;
+            stretch::check_tail(&self.objects, segment, segment.epoch, &frames, position).await?;
+            for frame in &frames.sound {
+                visit_records(frame, &mut seq, &mut visit).map_err(|flaw| flaw.at(&object, frame.offset))?;
+            }
+            match frames.sound.last().and_then(|frame| frame.label.next) {
+                Some(next) => (segment, offset) = (next, 0),
+                None => {
+                    let offset = frames.end;
+                    return Ok(JournalEnd { seq, object, offset, torn_bytes: position - offset });
+                }
+            }
+        }
+    }
+}
+
+fn visit_records<N: DeserializeOwned>(
+    frame: &Frame,
+    seq: &mut Seq,
+    visit: &mut impl FnMut(Record<N>),
+) -> Result<(), Flaw> {
+    if frame.label.after != *seq {
+        return Err(Flaw::Malformed);
+    }
+    let (mut rows, mut notes) = (Vec::new(), Vec::new());
+    frame.visit(|item| match item {
+        Item::Row(row) => rows.push((row.key.into(), row.value.map(Value::from))),
+        Item::Note(note) => notes.push(note),
+        Item::EndOfRecord => {
+            *seq += 1;
+            let (rows, notes) = (std::mem::take(&mut rows), std::mem::take(&mut notes));
+            visit(Record { seq: *seq, epoch: frame.label.epoch, rows, notes });
+        }
+    })
+}

@@ -1,0 +1,148 @@
+//! A torn tail is cut. Any other damage halts the rank, and says where it is.
+
+use futures::FutureExt;
+use rankfs_database::{Halt, Tuning};
+use rankfs_store::Store;
+
+use crate::world::{World, key};
+
+/// A dead holder's objects. Its last append holds only the last record. Nothing checks for loss any more.
+fn abandoned(tuning: Tuning, records: usize) -> World {
+    let mut world = World::new(5, tuning);
+    let holder = world.cold_takeover();
+    world.write(holder, records - 1);
+    world.run(400);
+    world.commit(holder, vec![(key(1), Some(vec![9; 30].into()))]);
+    world.sync(holder);
+    world.kill(holder);
+    world.run(20);
+    world.forgive_loss();
+    world
+}
+
+fn journal_only() -> Tuning {
+    Tuning { hold_checkpoints: true, ..Tuning::tiny() }
+}
+
+fn length(world: &World, name: &str) -> usize {
+    world.store.load(name).now_or_never().unwrap().unwrap().0.len()
+}
+
+fn written_segments(world: &World) -> Vec<String> {
+    world.objects("journal").into_iter().filter(|name| length(world, name) > 0).collect()
+}
+
+fn flip(world: &World, name: &str, offset: usize) {
+    world.store.tamper(name, |bytes| bytes[offset] ^= 0x10).unwrap();
+}
+
+fn damage_found(world: &mut World) -> String {
+    let node = world.cold_takeover();
+    if world.is_holder(node) {
+        world.check_scan(node, &[], &[0xff], usize::MAX);
+    }
+    match world.halted(node) {
+        Some(Halt::Damaged(message)) => message.clone(),
+        other => panic!("the damage went unnoticed: {other:?}"),
+    }
+}
+
+#[test]
+fn a_torn_tail_is_cut_and_stays_cut() {
+    let one_segment = Tuning { segment_bytes: 1 << 20, ..journal_only() };
+    for (from_end, truncate) in (1..=60).flat_map(|bytes| [(bytes, true), (bytes, false)]) {
+        let mut world = abandoned(one_segment.clone(), 10);
+        let tail = written_segments(&world).pop().unwrap();
+        let offset = length(&world, &tail) - from_end;
+        match truncate {
+            true => world.store.tamper(&tail, |bytes| bytes.truncate(offset)).unwrap(),
+            false => flip(&world, &tail, offset),
+        }
+        let standby = world.add_follower();
+        world.run(50);
+        let successor = world.cold_takeover();
+        assert_eq!(world.database(successor).durable(), 9);
+        world.write(successor, 5);
+        world.take_over(standby);
+        world.check_everything(standby);
+        let last = world.cold_takeover();
+        assert_eq!(world.database(last).durable(), 14);
+    }
+}
+
+#[test]
+fn a_follower_that_applied_a_frame_which_is_later_cut_forgets_it() {
+    let mut world = abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10);
+    let standby = world.add_follower();
+    world.run(50);
+    let tail = written_segments(&world).pop().unwrap();
+    flip(&world, &tail, length(&world, &tail) - 5);
+    let successor = world.cold_takeover();
+    world.write(successor, 5);
+    world.take_over(standby);
+    assert_eq!(world.database(standby).durable(), 14);
+    world.check_everything(standby);
+}
+
+#[test]
+fn damage_to_any_byte_of_an_earlier_segment_halts() {
+    let mut world = abandoned(journal_only(), 30);
+    let name = written_segments(&world).remove(1);
+    for offset in 0..length(&world, &name) {
+        flip(&world, &name, offset);
+        let message = damage_found(&mut world);
+        assert!(message.contains(&name) && message.contains("offset"), "{message}");
+        flip(&world, &name, offset);
+        world.kill(world.nodes.len() - 1);
+    }
+    world.store.tamper(&name, |bytes| bytes.truncate(bytes.len() - 3)).unwrap();
+    assert!(damage_found(&mut world).contains(&name));
+}
+
+#[test]
+fn damage_just_before_the_last_frame_halts_a_standby_too() {
+    let mut world = abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10);
+    let tail = written_segments(&world).pop().unwrap();
+    flip(&world, &tail, length(&world, &tail) - 90);
+    let standby = world.add_follower();
+    world.run(50);
+    assert!(matches!(world.halted(standby), Some(Halt::Damaged(message)) if message.contains(&tail)));
+}
+
+#[test]
+fn a_damaged_or_missing_object_of_any_kind_is_named() {
+    let first_of = |world: &World, kind| match kind {
+        "journal" => written_segments(world).pop().unwrap(),
+        _ => world.objects(kind).remove(0),
+    };
+    for kind in ["manifest", "ledger", "table"] {
+        let mut world = abandoned(Tuning::tiny(), 80);
+        let name = first_of(&world, kind);
+        flip(&world, &name, 20);
+        let message = damage_found(&mut world);
+        assert!(message.contains(&name) && message.contains("offset 0"), "{message}");
+    }
+    for kind in ["manifest", "ledger", "table", "journal"] {
+        let mut world = abandoned(Tuning::tiny(), 80);
+        let name = first_of(&world, kind);
+        world.store.delete(&name).now_or_never().unwrap().unwrap();
+        let message = damage_found(&mut world);
+        assert!(message.contains(&name) && message.contains("missing"), "{message}");
+    }
+}
+
+#[test]
+fn an_unknown_format_version_is_refused() {
+    for kind in ["manifest", "ledger", "table", "journal"] {
+        let mut world = abandoned(if kind == "journal" { journal_only() } else { Tuning::tiny() }, 80);
+        let name = world.objects(kind).remove(0);
+        let from_the_future = |bytes: &mut Vec<u8>| {
+            bytes[0] = 2;
+            let checksum = crc32c::crc32c(&[name.as_bytes(), &[0; 8], &bytes[..9]].concat());
+            bytes[9..13].copy_from_slice(&checksum.to_le_bytes());
+        };
+        world.store.tamper(&name, from_the_future).unwrap();
+        let message = damage_found(&mut world);
+        assert!(message.contains(&name) && message.contains("version 2"), "{message}");
+    }
+}

@@ -1,0 +1,183 @@
+//! Bounds: on the cost of a takeover, on the journal, on the cache, and on garbage.
+
+use std::time::Duration;
+
+use rankfs_database::{Key, Tuning};
+
+use crate::world::{World, key};
+
+fn numbered(number: u32) -> Key {
+    Key::from_slice(&[&[1][..], &number.to_be_bytes()].concat())
+}
+
+fn fill(world: &mut World, node: usize, numbers: std::ops::Range<u32>, value: Option<&[u8]>) {
+    for number in numbers {
+        world.run_until(|world| !world.database(node).throttled());
+        world.commit(node, vec![(numbered(number), value.map(Into::into))]);
+    }
+    world.sync(node);
+}
+
+fn table_reads(world: &World, node: usize) -> usize {
+    world
+        .log
+        .iter()
+        .filter(|(by, verb, name, _)| (*by, *verb) == (node, "read") && name.contains("table"))
+        .count()
+}
+
+#[test]
+fn a_warm_takeover_takes_a_handful_of_operations_and_a_cold_one_reads_no_table() {
+    let mut world = World::new(1, Tuning { segment_bytes: 1 << 20, ..Tuning::tiny() });
+    let (holder, standby) = (world.cold_takeover(), world.add_follower());
+    world.write(holder, 300);
+    world.run(1000);
+    world.kill(holder);
+    world.run(300);
+    world.log.clear();
+    world.take_over(standby);
+    assert!(world.log.len() <= 5, "{:?}", world.log);
+    let cold = world.cold_takeover();
+    assert_eq!(table_reads(&world, cold), 0);
+    assert!(world.log.iter().all(|(_, verb, ..)| *verb != "list"));
+}
+
+#[test]
+fn a_follower_survives_being_trimmed_past() {
+    let mut world = World::new(1, Tuning::tiny());
+    let (holder, standby) = (world.cold_takeover(), world.add_follower());
+    for takes_over in [false, true] {
+        world.write(holder, 20);
+        world.nodes[standby].frozen = true;
+        world.write(holder, 200);
+        world.nodes[standby].frozen = false;
+        if takes_over {
+            world.take_over(standby);
+        }
+        world.run(300);
+    }
+    world.check_everything(standby);
+}
+
+#[test]
+fn writers_are_throttled_while_checkpoints_cannot_be_written() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    let mut stuck = Vec::new();
+    for _ in 0..3000 {
+        if !world.database(holder).throttled() {
+            world.commit_random(holder);
+        }
+        world.drive(holder);
+        stuck.extend(world.queue.lock().extract_if(.., |operation| operation.name.contains("ledger")));
+        world.step();
+    }
+    assert!(world.database(holder).throttled());
+    assert!(world.database(holder).sizes().journal_bytes < 5 * world.tuning.checkpoint_bytes as u64);
+    world.queue.lock().extend(stuck);
+    world.write(holder, 50);
+}
+
+#[test]
+fn a_successor_pays_a_held_journal_off_without_throttling() {
+    let mut world = World::new(1, Tuning { hold_checkpoints: true, ..Tuning::tiny() });
+    let holder = world.cold_takeover();
+    world.write(holder, 1000);
+    assert!(world.objects("table").is_empty());
+    world.tuning = Tuning::tiny();
+    let successor = world.cold_takeover();
+    assert!(world.database(successor).sizes().journal_bytes > 50_000);
+    assert!(!world.database(successor).throttled());
+    world.check_everything(successor);
+    world.run_until(|world| world.objects("journal").len() < 6);
+    world.check_everything(successor);
+}
+
+#[test]
+fn a_full_store_is_reported_and_loses_nothing() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.write(holder, 100);
+    world.store.set_capacity(0);
+    world.run(50);
+    world.commit_random(holder);
+    world.run(1000);
+    assert!(world.database(holder).trouble().unwrap().contains("full"));
+    assert_eq!(world.database(holder).durable(), 100);
+    world.check_everything(holder);
+    world.store.set_capacity(u64::MAX);
+    world.write(holder, 100);
+    assert_eq!(world.database(holder).trouble(), None);
+}
+
+#[test]
+fn what_crashes_leak_is_deleted_in_the_end() {
+    let mut world = World::new(1, Tuning::tiny());
+    world.faults = 10;
+    for _ in 0..20 {
+        let holder = world.cold_takeover();
+        world.write(holder, 25);
+        world.kill(holder);
+    }
+    world.faults = 0;
+    let holder = world.cold_takeover();
+    world.run(3000);
+    world.stragglers.drain(..).for_each(|straggler| straggler());
+    world.now = world.now + Duration::from_secs(60);
+    world.commit(holder, (0..300).map(|number| (key(number), None)).collect());
+    world.run(1000);
+    assert_eq!(world.objects("table"), Vec::<String>::new());
+    assert!(
+        world.objects("journal").len() <= 3 && world.objects("ledger").len() <= 2,
+        "{:?}",
+        world.objects("")
+    );
+}
+
+#[test]
+fn an_operation_that_needs_more_than_the_cache_holds_completes() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    fill(&mut world, holder, 0..3000, Some(&[1; 70]));
+    let all = world.retry(holder, |database| {
+        (0..3000)
+            .step_by(5)
+            .try_fold(0, |sum, number| Ok(sum + database.get(&numbered(number))?.unwrap().len()))
+    });
+    assert_eq!(all, Some(600 * 70));
+    world.run(3000);
+    assert!(world.database(holder).sizes().cache_bytes <= world.tuning.cache_bytes as u64);
+}
+
+#[test]
+fn hot_rows_stay_cached_through_compactions_and_a_takeover() {
+    let mut world = World::new(1, Tuning { cache_bytes: 1 << 20, ..Tuning::tiny() });
+    let first = world.cold_takeover();
+    fill(&mut world, first, 0..1000, Some(&[1; 70]));
+    world.run(3000);
+    let (holder, standby) = (world.cold_takeover(), world.add_follower());
+    let hot = || (0..1000).step_by(50).map(numbered);
+    hot().for_each(|key| world.check_get(holder, &key));
+    let before = world.objects("table");
+    fill(&mut world, holder, 1000..5000, Some(&[1; 70]));
+    world.run(10_000);
+    assert!(!world.objects("table").contains(&before[0]), "the old layers were compacted");
+    assert!(hot().all(|key| world.database(holder).get(&key).is_ok()));
+    world.take_over(standby);
+    assert!(hot().all(|key| world.database(standby).get(&key).is_ok()));
+}
+
+#[test]
+fn a_record_of_several_megabytes_survives_the_journal_and_a_checkpoint() {
+    let mut world = World::new(1, Tuning { checkpoint_bytes: 4 << 20, ..Tuning::default() });
+    let holder = world.cold_takeover();
+    world.commit(
+        holder,
+        (0..3).map(|number| (key(number), Some(vec![number as u8; 3 << 20].into()))).collect(),
+    );
+    world.sync(holder);
+    let successor = world.cold_takeover();
+    world.run_until(|world| world.database(successor).sizes().journal_bytes < 1000);
+    let last = world.cold_takeover();
+    world.check_everything(last);
+}

@@ -1,0 +1,9 @@
+//! The database through its public interface, on a store whose every step the test controls.
+
+mod damage;
+mod fencing;
+mod limits;
+mod model;
+mod offline;
+mod stepped;
+mod world;

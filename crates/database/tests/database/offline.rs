@@ -1,0 +1,84 @@
+//! Bulk loading, inspection, and the decoders.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use proptest::prelude::*;
+use rankfs_database::{Tuning, fuzz, inspect::Inspector};
+
+use crate::world::{History, Model, World};
+
+#[test]
+fn loaded_rows_appear_at_once_and_survive_a_takeover() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.write(holder, 50);
+    let rows: Model =
+        (0..2000u16).map(|n| ([&[9][..], &n.to_be_bytes()].concat(), vec![n as u8; 9])).collect();
+    world.check_get(holder, &[9, 0, 0]);
+
+    let mut loader = world.database(holder).loader();
+    let mut loading = Box::pin(async {
+        for (key, value) in &rows {
+            loader.push(key, value).await?;
+        }
+        loader.finish().await
+    });
+    // It is slow enough for a search for leaked objects to pass over it.
+    let loaded = loop {
+        world.run(50);
+        if let Some(loaded) = loading.as_mut().now_or_never() {
+            break loaded.unwrap();
+        }
+    };
+    world.database(holder).ingest(loaded);
+    world.nodes[holder].model.extend(rows.clone());
+    world.check_get(holder, &[9, 0, 0]);
+    world.run_until(|world| world.database(holder).is_published());
+    world.kill(holder);
+
+    let successor = world.cold_takeover();
+    world.nodes[successor].model.extend(rows.clone());
+    world.write(successor, 200);
+    world.check_everything(successor);
+}
+
+#[test]
+fn inspection_adds_up_to_the_rank_and_finds_damage() {
+    let mut world = World::new(1, Tuning::tiny());
+    let store = Arc::new(world.store.clone());
+    let open = || Inspector::open(store.clone(), 3).now_or_never().unwrap().unwrap();
+    assert!(open().is_none());
+    let holder = world.cold_takeover();
+    world.write(holder, 200);
+    world.run(500);
+    world.write(holder, 3);
+
+    let (inspector, mut rows) = (open().unwrap(), Model::new());
+    let mut history: History = inspector.ledger().now_or_never().unwrap().unwrap();
+    assert_eq!(inspector.summary().checkpoint, history.0.len() as u64);
+    inspector.tables(|key, value| _ = rows.insert(key.into(), value.into())).now_or_never().unwrap().unwrap();
+    let journal = inspector.journal::<usize>(|record| {
+        crate::world::apply(&mut rows, &record.rows);
+        history.0.extend(record.notes);
+    });
+    let end = journal.now_or_never().unwrap().unwrap();
+    assert_eq!((end.seq, end.torn_bytes), (203, 0));
+    assert_eq!((&rows, &history.0), (&world.nodes[holder].model.clone(), &world.database(holder).ledger().0));
+
+    let table = world.objects("table").remove(0);
+    world.store.tamper(&table, |bytes| bytes[30] ^= 1).unwrap();
+    assert!(inspector.tables(|_, _| {}).now_or_never().unwrap().unwrap_err().to_string().contains(&table));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    /// Small bytes are lengths and tags that decoders accept, so they get further than random ones.
+    #[test]
+    fn no_input_panics_a_decoder(input in prop::collection::vec(prop_oneof![9 => 0..3u8, 1 => any::<u8>()], 0..60)) {
+        fuzz::journal::<History>(&input);
+        fuzz::table(&input);
+        fuzz::manifest::<History>(&input);
+    }
+}
