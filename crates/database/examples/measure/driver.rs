@@ -82,7 +82,7 @@ impl<M> Driven<M> {
         &mut self,
         wait: Duration,
         finish: fn(&mut M, Instant, Done<Results>),
-        poll: fn(&mut M, Instant, &mut Vec<Job<Done<Results>>>) -> Instant,
+        poll: impl Fn(&mut M, Instant, &mut Vec<Job<Done<Results>>>) -> Instant,
     ) {
         let first = self.results.1.recv_timeout(wait).ok();
         let (started, mut jobs) = (thread_time(), Vec::new());

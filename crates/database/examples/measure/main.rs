@@ -16,6 +16,10 @@ use rankfs_store::{
     ceph::{self, LocalCeph},
 };
 
+/// As in the servers.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// Start or restart a loopback Ceph cluster in this folder and use it, and not memory.

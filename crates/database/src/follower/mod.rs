@@ -232,10 +232,10 @@ impl<L: Ledger> Follower<L> {
             let stretch = stretch?;
             self.backoff.succeed();
             if self.claim.zip(stretch.labels).is_some_and(|(claim, (_, last))| last.epoch >= claim.epoch) {
-// It sealed after we did, and wrote before we read.
-return Err(Failure::Fenced);
-}
-if stretch.cuts_earlier {
+                // It sealed after we did, and wrote before we read.
+                return Err(Failure::Fenced);
+            }
+            if stretch.cuts_earlier {
                 self.start_afresh();
             } else {
                 replay.apply(stretch, &mut self.rows.recent);
