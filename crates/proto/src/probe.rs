@@ -27,8 +27,21 @@ macro_rules! mark {
             static HITS: AtomicU64 = AtomicU64::new(0);
             $crate::probe::submit!($crate::probe::Mark { name: $name, hits: &HITS });
             HITS.fetch_add(1, Ordering::Relaxed);
+            $crate::probe::die_if_asked($name);
         }
     }};
+}
+
+/// `RANKFS_DIE_AT` names a mark at which a real process crashes.
+#[cfg(debug_assertions)]
+#[doc(hidden)]
+pub fn die_if_asked(mark: &str) {
+    static FATAL: std::sync::LazyLock<Option<String>> =
+        std::sync::LazyLock::new(|| std::env::var("RANKFS_DIE_AT").ok());
+    if FATAL.as_deref() == Some(mark) {
+        eprintln!("dying, as asked, at: {mark}");
+        std::process::abort();
+    }
 }
 
 /// A safeguard that a test can take out, to show that its checks would notice.

@@ -3,13 +3,13 @@
 
 use std::{
     fs,
-    os::unix::ffi::OsStrExt,
     path::{self, Path, PathBuf},
     process::Command,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use rankfs_mount::unmount as detach;
 use tokio::time::{sleep, timeout};
 
 use super::{LocalCluster, Signal};
@@ -31,8 +31,8 @@ impl LocalCluster {
             if !ours {
                 self.forget_mount(&path)?;
             }
-            ensure!(ours, "something else is mounted on {}", path.display());
-            fusermount("-uz", &path)?;
+            ensure!(ours, "another file system is mounted on {}", path.display());
+            detach(&path)?;
         }
         node.start(
             &self.launch,
@@ -58,10 +58,10 @@ impl LocalCluster {
         let mounts = self.layout.lock().mounts.clone();
         for (name, path) in mounts {
             let node = self.node(&name);
-            if is_mounted(&path) {
-                fusermount(if node.pid().is_some() { "-u" } else { "-uz" }, &path).with_context(|| {
-                    format!("cannot unmount {}: end the programs that use it", path.display())
-                })?;
+            match node.pid() {
+                _ if !is_mounted(&path) => {}
+                Some(_) => unmount(&path)?,
+                None => detach(&path)?,
             }
             if timeout(EXIT_PATIENCE, node.exited()).await.is_err() {
                 self.kill(&name).await;
@@ -74,7 +74,7 @@ impl LocalCluster {
     pub(super) fn abandon_mounts(&self) {
         for (name, path) in &self.layout.lock().mounts {
             self.signal(name, Signal::KILL);
-            let _ = fusermount("-uz", path);
+            let _ = detach(path);
         }
     }
 
@@ -112,16 +112,14 @@ fn mount_point(path: &Path) -> Result<PathBuf> {
 }
 
 fn is_mounted(path: &Path) -> bool {
-    let escape =
-        |&byte: &u8| if b" \t\n\\".contains(&byte) { format!("\\{byte:03o}").into() } else { vec![byte] };
-    let listed: Vec<u8> = path.as_os_str().as_bytes().iter().flat_map(escape).collect();
-    let table = fs::read("/proc/self/mounts").unwrap_or_default();
-    table.split(|&byte| byte == b'\n').any(|line| line.split(|&byte| byte == b' ').nth(1) == Some(&listed))
+    rankfs_mount::mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.path == path))
 }
 
-fn fusermount(flags: &str, path: &Path) -> Result<()> {
+/// Unlike [`detach`], it refuses while the mount is in use.
+fn unmount(path: &Path) -> Result<()> {
     let output =
-        Command::new("fusermount3").arg(flags).arg(path).output().context("cannot run fusermount3")?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Command::new("fusermount3").arg("-u").arg(path).output().context("cannot run fusermount3")?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "end the programs that use {}: {}", path.display(), complaint.trim());
     Ok(())
 }
