@@ -333,6 +333,7 @@ impl<L: Ledger> Database<L> {
 
     fn freeze_memtable(&mut self) {
         if self.memtable.bytes() > 0 {
+            self.memtable.sort();
             let full = std::mem::replace(&mut self.memtable, Memtable::with_room(self.tuning.memtable_bytes));
             self.rows.recent.push(Frozen::Memtable(Arc::new(full)), self.journal.submitted);
         }

@@ -37,6 +37,7 @@ impl<L: Ledger> Database<L> {
         to: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<Option<Key>, Cold> {
+        self.memtable.sort();
         let Rows { recent, tables, fetcher, .. } = &mut self.rows;
         let mut sources: Vec<Box<dyn Iterator<Item = Step>>> =
             vec![Box::new(self.memtable.rows_from(from).map(Step::Row))];

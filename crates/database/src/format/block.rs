@@ -3,6 +3,8 @@
 use super::row::{Row, head};
 use crate::failure::Flaw;
 
+const MAX_PREFIX: usize = 23;
+
 #[derive(Clone, Copy)]
 struct Slot {
     /// The key's first bytes after the shared prefix, so that most comparisons touch no row.
@@ -14,8 +16,9 @@ struct Slot {
 pub struct Block {
     bytes: Box<[u8]>,
     slots: Box<[Slot]>,
-    /// How many leading bytes all keys have in common.
-    shared: usize,
+    /// All keys start with the first `shared` bytes of this.
+    prefix: [u8; MAX_PREFIX],
+    shared: u8,
 }
 
 impl Block {
@@ -42,10 +45,10 @@ impl Block {
     fn new(bytes: Box<[u8]>, offsets: &[u32]) -> Block {
         let key = |offset: &u32| row_at(&bytes, *offset).key;
         let (first, last) = (offsets.first().map_or(&[][..], key), offsets.last().map_or(&[][..], key));
-        let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+        let shared = first.iter().zip(last).take(MAX_PREFIX).take_while(|(a, b)| a == b).count();
         let slot = |offset| Slot { head: u32::from_be_bytes(head(&key(offset)[shared..])), offset: *offset };
         let slots = offsets.iter().map(slot).collect();
-        Block { bytes, slots, shared }
+        Block { prefix: head(first), shared: shared as u8, bytes, slots }
     }
 
     pub fn len(&self) -> usize {
@@ -85,10 +88,7 @@ impl Block {
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        if self.slots.is_empty() {
-            return Err(0);
-        }
-        let prefix = &row_at(&self.bytes, 0).key[..self.shared];
+        let prefix = &self.prefix[..self.shared.into()];
         let Some(rest) = key.strip_prefix(prefix) else {
             return Err(if key < prefix { 0 } else { self.len() });
         };
@@ -101,7 +101,7 @@ impl Block {
 
 #[inline]
 fn row_at(bytes: &[u8], offset: u32) -> Row<'_> {
-    Row::take(&mut &bytes[offset as usize..]).expect("rows were checked when the block was made")
+    Row::at(bytes, offset as usize)
 }
 
 /// Takes rows in ascending order.

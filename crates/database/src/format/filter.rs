@@ -31,7 +31,7 @@ struct Line([u32; 8]);
 pub struct Filter(Box<[Line]>);
 
 impl Filter {
-    pub fn with_room(keys: usize) -> Filter {
+    fn with_room(keys: usize) -> Filter {
         Filter(vec![Line::default(); keys * BITS_PER_KEY / (8 * LINE_BYTES) + 1].into())
     }
 
@@ -42,7 +42,7 @@ impl Filter {
     }
 
     #[inline]
-    pub fn insert(&mut self, hash: u64) {
+    fn insert(&mut self, hash: u64) {
         let line = &mut self.0[self.line_of(hash)];
         line.0.iter_mut().zip(bits(hash)).for_each(|(word, bit)| *word |= bit);
     }

@@ -17,7 +17,13 @@ impl<'a> Row<'a> {
         out.extend_from_slice(self.value.unwrap_or_default());
     }
 
+    /// Of bytes that `put` has written, or that `take` has passed before.
     #[inline]
+    pub fn at(bytes: &'a [u8], offset: usize) -> Row<'a> {
+        Row::take(&mut &bytes[offset..]).expect("a row that was sound still is")
+    }
+
+    #[inline(always)]
     pub fn take(input: &mut &'a [u8]) -> Result<Row<'a>, Flaw> {
         let (key_length, value_length) = (take_length(input)?, take_length(input)?);
         let key = take_bytes(input, key_length)?;

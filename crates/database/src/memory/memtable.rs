@@ -1,53 +1,124 @@
 //! The newest rows, in the only structure that changes.
+//!
+//! Rows are appended to one buffer and found by hash. Their order is kept apart, as a few sorted stretches
+//! that are merged as they grow: sorting in bulk costs a fraction of finding each row's place in a tree.
 
-use std::collections::BTreeMap;
+use hashbrown::{HashTable, hash_table::Entry};
 
-use crate::{
-    Key, Value,
-    format::{
-        filter::{Filter, Hashed},
-        row::Row,
-    },
+use crate::format::{
+    filter::Hashed,
+    merge::Merge,
+    row::{Row, head},
 };
 
-/// Counted for each row, so that a memtable of tiny rows is bounded too.
-const ROW_OVERHEAD: usize = 8;
 const TYPICAL_ROW_BYTES: usize = 32;
+/// The most that a scan may have to sort first.
+const MAX_UNSORTED: usize = 1024;
+/// Each sorted stretch is at least this many times as long as the next.
+const GROWTH: usize = 3;
 
 pub struct Memtable {
-    rows: BTreeMap<Key, Option<Value>>,
-    filter: Filter,
-    bytes: usize,
+    /// Every version of every row.
+    log: Vec<u8>,
+    /// For each key, by its number: where its latest version starts.
+    latest: Vec<usize>,
+    by_hash: HashTable<u32>,
+    order: Vec<Ordered>,
+    /// Where each sorted stretch of `order` ends.
+    sorted_ends: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Ordered {
+    /// The key's first bytes, which settle most comparisons.
+    head: [u64; 3],
+    number: u32,
+}
+
+fn head_of(key: &[u8]) -> [u64; 3] {
+    let bytes: [u8; 24] = head(key);
+    std::array::from_fn(|i| u64::from_be_bytes(head(&bytes[8 * i..])))
 }
 
 impl Memtable {
     pub fn with_room(bytes: usize) -> Memtable {
-        Memtable { rows: BTreeMap::new(), filter: Filter::with_room(bytes / TYPICAL_ROW_BYTES), bytes: 0 }
+        let rows = bytes / TYPICAL_ROW_BYTES;
+        Memtable {
+            log: Vec::with_capacity(bytes + bytes / 8),
+            latest: Vec::with_capacity(rows),
+            by_hash: HashTable::with_capacity(rows),
+            order: Vec::with_capacity(rows),
+            sorted_ends: Vec::new(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.log.len()
     }
 
     pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>) {
-        self.filter.insert(key.hash);
-        self.bytes += ROW_OVERHEAD + key.key.len() + value.map_or(0, <[u8]>::len);
-        self.rows.insert(Key::from_slice(key.key), value.map(Value::from_slice));
+        let start = self.log.len();
+        Row { key: key.key, value }.put(&mut self.log);
+        let key_of = |number: &u32| Row::at(&self.log, self.latest[*number as usize]).key;
+        match self.by_hash.entry(
+            key.hash,
+            |other| key_of(other) == key.key,
+            |other| Hashed::new(key_of(other)).hash,
+        ) {
+            Entry::Occupied(entry) => self.latest[*entry.get() as usize] = start,
+            Entry::Vacant(entry) => {
+                let number = *entry.insert(self.latest.len() as u32).get();
+                self.latest.push(start);
+                self.order.push(Ordered { head: head_of(key.key), number });
+            }
+        }
+        if self.order.len() - self.sorted() >= MAX_UNSORTED {
+            self.sort();
+        }
     }
 
     #[inline]
     pub fn get(&self, key: Hashed) -> Option<Row<'_>> {
-        if !self.filter.may_contain(key.hash) {
-            return None;
+        self.by_hash.find(key.hash, |number| self.row(*number).key == key.key).map(|number| self.row(*number))
+    }
+
+    /// Must be called between `insert` and `rows_from`.
+    pub fn sort(&mut self) {
+        let (mut start, end) = (self.sorted(), self.order.len());
+        if start == end {
+            return;
         }
-        self.rows.get_key_value(key.key).map(row)
+        while let Some(last_end) = self.sorted_ends.pop() {
+            if last_end - self.sorted() >= GROWTH * (end - start) {
+                self.sorted_ends.push(last_end);
+                break;
+            }
+            start = self.sorted();
+        }
+        let key = |entry: &Ordered| Row::at(&self.log, self.latest[entry.number as usize]).key;
+        // The stable sort finds the stretches that are sorted already, and only merges them.
+        self.order[start..].sort_by(|a, b| a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b))));
+        self.sorted_ends.push(end);
     }
 
     pub fn rows_from<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {
-        self.rows.range(Key::from_slice(key)..).map(row)
+        assert_eq!(self.sorted(), self.order.len(), "the memtable was not sorted");
+        let (wanted, starts) = (head_of(key), std::iter::once(&0).chain(&self.sorted_ends));
+        let is_before = |entry: &Ordered| {
+            entry.head.cmp(&wanted).then_with(|| self.row(entry.number).key.cmp(key)).is_lt()
+        };
+        Merge::new(starts.zip(&self.sorted_ends).map(|(start, end)| {
+            let stretch = &self.order[*start..*end];
+            stretch[stretch.partition_point(is_before)..].iter().map(|entry| self.row(entry.number))
+        }))
     }
-}
 
-fn row<'a>((key, value): (&'a Key, &'a Option<Value>)) -> Row<'a> {
-    Row { key, value: value.as_deref() }
+    fn sorted(&self) -> usize {
+        self.sorted_ends.last().copied().unwrap_or(0)
+    }
+
+    #[inline]
+    fn row(&self, number: u32) -> Row<'_> {
+        Row::at(&self.log, self.latest[number as usize])
+    }
 }
