@@ -10,7 +10,7 @@ use rankfs_database::Tuning;
 
 use crate::{
     driver::{Holder, Site, memory, thread_time},
-    files::File,
+    files::{BATCH, FILES_PER_DIRECTORY, File},
 };
 
 const LIFETIME: u64 = 20_000;
@@ -45,7 +45,28 @@ pub fn run(site: &Site, options: Options, seed: u64) {
         let exists = number % 2 == 1 || number + LIFETIME >= files;
         successor.retry(|database| File(number).check(database, exists));
     }
+    list(
+        &mut successor,
+        (0..2000).map(|_| File(rng.random_range(0..files.saturating_sub(BATCH + LIFETIME).max(1)))),
+    );
     site.take_over(site.standby(Tuning::default()), "cold takeover");
+}
+
+/// Directories with even numbers have been emptied. The second time round, their blocks are cached.
+fn list(holder: &mut Holder, files: impl Iterator<Item = File>) {
+    let (mut time, mut count) = ([Duration::ZERO; 2], [0; 2]);
+    for file in files {
+        let is_full = file.0 % 2;
+        file.siblings(holder);
+        let before = thread_time();
+        assert_eq!(file.siblings(holder), is_full * FILES_PER_DIRECTORY);
+        time[is_full as usize] += thread_time() - before;
+        count[is_full as usize] += 1;
+    }
+    let [emptied, full] = [0, 1].map(|i| time[i].checked_div(count[i]).unwrap_or_default());
+    println!(
+        "listing a cached directory of {FILES_PER_DIRECTORY}: {full:.1?}; an emptied one: {emptied:.1?}"
+    );
 }
 
 fn churn(holder: &mut Holder, options: &Options) -> u64 {

@@ -4,10 +4,12 @@ use rankfs_database::{Cold, Database, Key, Ledger, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::driver::Holder;
+
 /// This many directories fill up at a time, each with so many files.
 const OPEN_DIRECTORIES: u64 = 256;
-const FILES_PER_DIRECTORY: u64 = 500;
-const BATCH: u64 = OPEN_DIRECTORIES * FILES_PER_DIRECTORY;
+pub const FILES_PER_DIRECTORY: u64 = 500;
+pub const BATCH: u64 = OPEN_DIRECTORIES * FILES_PER_DIRECTORY;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Results {
@@ -86,6 +88,21 @@ impl File {
         let rows = [self.entry(), core, counts.clone()].map(|(key, value)| (key, exists.then_some(value)));
         let directory = (key(2, self.directory(), &[1]), Some(counts.1));
         database.commit(rows.into_iter().chain([directory]), [(self.0 % OPEN_DIRECTORIES, self.0, [0; 16])]);
+    }
+
+    /// How many entries its directory has.
+    pub fn siblings(self, holder: &mut Holder) -> u64 {
+        let (mut next, to, mut count) =
+            (Some(key(1, self.directory(), &[])), key(1, self.directory() + 1, &[]), 0);
+        while let Some(from) = next {
+            next = holder.retry(|database| {
+                database.scan(&from, &to, |_, _| {
+                    count += 1;
+                    true
+                })
+            });
+        }
+        count
     }
 
     /// Three gets if it should exist, and one if not.

@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let ceph = arguments.ceph.map(LocalCeph::new);
     let store = match (&ceph, arguments.dir) {
         (Some(ceph), _) => {
-            ceph.start(&ceph::Options { osd_bytes: 16 << 30, ..ceph::Options::default() })?;
+            ceph.start(&ceph::Options::default())?;
             ceph.store_config().open_metadata()?
         }
         (None, Some(dir)) => StoreConfig::Local { dir }.open_metadata()?,

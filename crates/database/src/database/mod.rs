@@ -92,6 +92,8 @@ pub struct Inheritance<L: Ledger> {
     pub checkpoint: Checkpoint,
     /// The manifest's.
     pub guard: Guard,
+    /// The last name of a segment that the takeover may have tried to create.
+    pub claim: Id,
 }
 
 pub enum Finished {
@@ -114,7 +116,7 @@ impl<L: Ledger> From<Finished> for Outcome<L> {
 
 impl<L: Ledger> Database<L> {
     pub(crate) fn new(inherited: Inheritance<L>) -> Self {
-        let Inheritance { objects, tuning, rows, ledger, chain, checkpoint, guard } = inherited;
+        let Inheritance { objects, tuning, rows, ledger, chain, checkpoint, guard, claim } = inherited;
         let (at, end) = (chain.at, chain.end.expect("the journal's end was sealed"));
         let torn = at.offset < end.offset;
         if torn {
@@ -134,7 +136,7 @@ impl<L: Ledger> Database<L> {
             row_cache: RowCache::new(tuning.cache_bytes / 16),
             memtable: Memtable::with_room(tuning.memtable_bytes),
             rows,
-            journal: Writer::new(objects.clone(), guard.epoch, at, end, chain.segments, tuning.segment_bytes),
+            journal: Writer::new(objects.clone(), claim, at, end, chain.segments, tuning.segment_bytes),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Vec::new(),
             loading: Vec::new(),

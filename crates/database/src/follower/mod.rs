@@ -26,7 +26,7 @@ pub struct Follower<L: Ledger> {
     objects: Objects,
     tuning: Tuning,
     owner: Owner,
-    /// While taking over: the epoch, and a name for the first segment in case the rank is new.
+    /// While taking over: the epoch, and the last name offered for a first segment, in case the rank is new.
     claim: Option<Id>,
     manifest: Option<KnownManifest>,
     reading_manifest: Option<Access>,
@@ -173,6 +173,7 @@ impl<L: Ledger> Follower<L> {
             chain,
             checkpoint: contents.checkpoint,
             guard,
+            claim: self.claim.expect("it is ready"),
         })
     }
 
@@ -182,7 +183,8 @@ impl<L: Ledger> Follower<L> {
         if let Some(claim) = &mut self.claim {
             if ![self.reading_manifest, known.map(|known| known.access)].contains(&Some(Access::Sealed)) {
                 self.reading_manifest = Some(Access::Sealed);
-                let first_segment = std::mem::replace(claim, claim.next());
+                *claim = claim.next();
+                let first_segment = *claim;
                 let job = Job::light(async move { Manifest::claim(&objects, first_segment).await.map(Some) });
                 jobs.run(job, |result| Finished::Manifest(Access::Sealed, result));
             }

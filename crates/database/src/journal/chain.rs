@@ -17,6 +17,8 @@ use crate::{
     objects::{Id, Object, Objects},
 };
 
+/// A new follower has a few segments to read as a rule.
+const FIRST_PARALLEL_READS: usize = 4;
 const MAX_PARALLEL_READS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +59,16 @@ pub type ReadJob<N> = (Ticket, Job<Fallible<Stretch<N>>>);
 impl<N: DeserializeOwned + Send + 'static> Chain<N> {
     pub fn new(at: Position) -> Chain<N> {
         let (segments, reads, rest_until) = (vec![at.segment], VecDeque::new(), Instant(0));
-        Chain { at, segments, label: None, reads, width: 1, tickets: 0, rest_until, end: None }
+        Chain {
+            at,
+            segments,
+            label: None,
+            reads,
+            width: FIRST_PARALLEL_READS,
+            tickets: 0,
+            rest_until,
+            end: None,
+        }
     }
 
     /// When there will be something to read, unless a job comes back first.

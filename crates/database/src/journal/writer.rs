@@ -60,7 +60,7 @@ enum Spare {
 impl Writer {
     pub fn new(
         objects: Objects,
-        epoch: Epoch,
+        claim: Id,
         at: Position,
         end: End,
         segments: Vec<Id>,
@@ -70,7 +70,7 @@ impl Writer {
         framed.advance(end.offset, None);
         Writer {
             objects,
-            epoch,
+            epoch: claim.epoch,
             segment_bytes: limit as u64,
             unsent: Vec::new(),
             submitted: at.seq,
@@ -82,7 +82,7 @@ impl Writer {
             append: None,
             renew_at: Instant(0),
             spare: Spare::Wanted,
-            last_named: Id { epoch, number: at.segment.number },
+            last_named: Id { number: claim.number.max(at.segment.number), ..claim },
         }
     }
 

@@ -1,16 +1,14 @@
 //! Writes sorted rows as a new layer, and keeps in memory the blocks that are likely to be read.
 
-use std::cell::Cell;
-
 use super::{
-    layer::{Layer, Partition, Slot},
+    layer::{Layer, Partition},
     stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredLayer},
 };
 use crate::{
     Tuning,
     failure::Fallible,
     format::{
-        block::BlockBuilder,
+        block::{Block, BlockBuilder},
         envelope::Place,
         filter::{Filter, Hashed},
         row::Row,
@@ -35,12 +33,16 @@ pub struct LayerBuilder {
     layer: Layer,
     /// How much it may keep in memory.
     budget: usize,
+    /// The part of that for blocks with just a few rows from read ones. A small layer can spread those over
+    /// all of a big one, and they must not crowd out the rest.
+    diluted_budget: usize,
     block: BlockBuilder,
     /// Of the block's rows, by warmth.
     tally: [usize; 4],
     directory: BlockBuilder,
     hashes: Vec<u64>,
-    slots: Vec<Slot>,
+    /// The partition's blocks so far: those to keep, with whether they count as read.
+    blocks: Vec<Option<(Block, bool)>>,
     partition_was_cached: bool,
     root: BlockBuilder,
     part: u32,
@@ -55,11 +57,12 @@ impl LayerBuilder {
             tuning,
             layer: Layer::cold(StoredLayer { id, ..StoredLayer::default() }),
             budget,
+            diluted_budget: budget / 4,
             block: BlockBuilder::default(),
             tally: [0; 4],
             directory: BlockBuilder::default(),
             hashes: Vec::new(),
-            slots: Vec::new(),
+            blocks: Vec::new(),
             partition_was_cached: false,
             root: BlockBuilder::default(),
             part: 0,
@@ -80,7 +83,7 @@ impl LayerBuilder {
             self.end_block();
             let blocks = self.tuning.partition_blocks.min(MAX_PARTITION_BLOCKS);
             // Huge rows end a partition early, so that no object outgrows what the store takes.
-            if self.slots.len() >= blocks || self.object.len() >= 2 * self.tuning.object_bytes {
+            if self.blocks.len() >= blocks || self.object.len() >= 2 * self.tuning.object_bytes {
                 self.end_partition();
             }
         }
@@ -101,7 +104,7 @@ impl LayerBuilder {
         if !self.block.is_empty() {
             self.end_block();
         }
-        if !self.slots.is_empty() {
+        if !self.blocks.is_empty() {
             self.end_partition();
         }
         if self.root.is_empty() {
@@ -121,9 +124,12 @@ impl LayerBuilder {
         self.directory.push(Row { key: block.row(0).key, value: Some(&extent.encode()) });
         let [cold, indexed, cached, read] = std::mem::take(&mut self.tally);
         self.partition_was_cached |= indexed + cached + read > 0;
-        let keep = (read > 0 || cached > cold + indexed) && self.layer.cached_bytes < self.budget;
-        self.layer.cached_bytes += if keep { block.memory() } else { 0 };
-        self.slots.push(Slot { block: keep.then_some(block), used: Cell::new(0), read: Cell::new(read > 0) });
+        let mut keep = 4 * read + cached > cold + indexed;
+        if !keep && read > 0 {
+            self.diluted_budget = self.diluted_budget.saturating_sub(block.memory());
+            keep = self.diluted_budget > 0;
+        }
+        self.blocks.push((keep && self.layer.cached_bytes < self.budget).then_some((block, read > 0)));
     }
 
     fn end_partition(&mut self) {
@@ -131,9 +137,12 @@ impl LayerBuilder {
         self.hashes.clear();
         let extent = self.emit(&index.encode());
         self.root.push(Row { key: index.directory.row(0).key, value: Some(&extent.encode()) });
-        let partition = Partition { index, slots: std::mem::take(&mut self.slots), used: Cell::new(0) };
+        let mut partition = Partition::new(index, 0);
+        for (number, kept) in self.blocks.drain(..).enumerate() {
+            self.layer.cached_bytes += kept.map_or(0, |(block, read)| partition.insert(number, block, read));
+        }
         let wanted = std::mem::take(&mut self.partition_was_cached) && self.layer.cached_bytes < self.budget;
-        let keep = wanted || partition.mask(|_| true) != 0;
+        let keep = wanted || partition.cached != 0;
         self.layer.cached_bytes += if keep { partition.memory() } else { 0 };
         self.layer.partitions.push(keep.then(|| Box::new(partition)));
         if self.object.len() >= self.tuning.object_bytes {

@@ -95,11 +95,7 @@ impl Tables {
         cached.sort_unstable_by_key(|&(used, layer, number, _)| std::cmp::Reverse((used, layer, number)));
         let hottest = cached.into_iter().take(MAX_HOT_PARTITIONS);
         hottest
-            .map(|(_, layer, partition, cached)| HotBlocks {
-                layer,
-                partition,
-                blocks: cached.mask(|slot| slot.read.get()),
-            })
+            .map(|(_, layer, partition, cached)| HotBlocks { layer, partition, blocks: cached.read.get() })
             .collect()
     }
 
@@ -139,11 +135,8 @@ impl Tables {
         let is_stale = |used: Tick| tick.wrapping_sub(used).min(tick.wrapping_sub(layer.born)) > spared;
         let place = &mut layer.partitions[self.hand.1 - 1];
         let Some(partition) = place else { return 0 };
-        let mut freed = 0;
-        for slot in partition.slots.iter_mut().filter(|slot| is_stale(slot.used.get())) {
-            freed += std::mem::take(slot).block.map_or(0, |block| block.memory());
-        }
-        if is_stale(partition.used.get()) && partition.mask(|_| true) == 0 {
+        let mut freed = partition.evict(is_stale);
+        if is_stale(partition.used.get()) && partition.cached == 0 {
             mark!("database: an index was evicted");
             freed += partition.memory();
             *place = None;

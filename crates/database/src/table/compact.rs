@@ -34,11 +34,10 @@ impl<'a> Keyed<'a> for (Row<'a>, Warmth) {
 
 impl Input {
     pub fn new(layer: &Layer) -> Input {
-        let masks = layer.partitions.iter().map(|partition| {
-            partition
-                .as_ref()
-                .map(|partition| (partition.mask(|_| true), partition.mask(|slot| slot.read.get())))
-        });
+        let masks = layer
+            .partitions
+            .iter()
+            .map(|partition| partition.as_ref().map(|partition| (partition.cached, partition.read.get())));
         Input {
             stored: layer.stored,
             cached: masks.collect(),

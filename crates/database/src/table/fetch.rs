@@ -8,7 +8,7 @@ use rankfs_proto::{Epoch, machine::Job, mark};
 use super::{
     cache::Tables,
     layer::{Layer, Partition, Tick},
-    stored::{Extent, Index, Mask},
+    stored::{Extent, Index, Mask, numbers},
 };
 use crate::{
     failure::Fallible,
@@ -170,9 +170,9 @@ fn refresh(layer: &Layer, piece: Piece, now: Tick) -> bool {
     let Piece::Partition(number, mask) = piece else { return layer.root.is_some() };
     let Some(Some(partition)) = layer.partitions.get(number) else { return false };
     partition.used.set(now);
-    let slots = || partition.slots.iter().enumerate().filter(|(i, _)| mask >> i & 1 == 1);
-    slots().for_each(|(_, slot)| slot.used.set(now));
-    slots().all(|(_, slot)| slot.block.is_some())
+    let slots = || numbers(mask).map_while(|number| partition.slots.get(number));
+    slots().for_each(|slot| slot.used.set(now));
+    slots().all(|slot| slot.block.is_some())
 }
 
 /// Reads what the layer lacks of a piece, if it lacks anything.
@@ -194,7 +194,7 @@ fn read(
             Ok(Contents::Partition(number, Some(index), blocks))
         }));
     };
-    let lacking = partition.index.select(mask & !partition.mask(|_| true));
+    let lacking = partition.index.select(mask & !partition.cached);
     (!lacking.is_empty()).then(|| {
         Box::pin(async move {
             Ok(Contents::Partition(number, None, stored.read_blocks(&objects, &lacking).await?))
@@ -217,12 +217,8 @@ fn install(layer: &mut Layer, contents: Contents, now: Tick) {
             let Some(partition) = place else { return };
             partition.used.set(now);
             for (number, block) in blocks {
-                let slot = &mut partition.slots[number];
-                slot.used.set(now);
-                slot.read.set(true);
-                if slot.block.is_none() {
-                    layer.cached_bytes += slot.block.insert(block).memory();
-                }
+                partition.slots[number].used.set(now);
+                layer.cached_bytes += partition.insert(number, block, true);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use super::{
     fetch::{Cold, Piece},
-    stored::{Index, Mask, StoredLayer},
+    stored::{Index, Mask, StoredLayer, numbers},
 };
 use crate::format::{block::Block, filter::Hashed, merge::Keyed, row::Row};
 
@@ -29,20 +29,22 @@ pub struct Partition {
     pub index: Index,
     pub slots: Vec<Slot>,
     pub used: Cell<Tick>,
+    /// The slots that hold a block.
+    pub cached: Mask,
+    /// Those that somebody has read, as opposed to those cached because they were written.
+    pub read: Cell<Mask>,
 }
 
 #[derive(Default)]
 pub struct Slot {
     pub block: Option<Block>,
     pub used: Cell<Tick>,
-    /// Somebody has read it, as opposed to it being cached because it was written.
-    pub read: Cell<bool>,
 }
 
 impl Partition {
     pub fn new(index: Index, now: Tick) -> Partition {
         let slots = (0..index.directory.len()).map(|_| Slot::default()).collect();
-        Partition { index, slots, used: Cell::new(now) }
+        Partition { index, slots, used: Cell::new(now), cached: 0, read: Cell::new(0) }
     }
 
     /// Without its blocks.
@@ -50,18 +52,33 @@ impl Partition {
         size_of::<Partition>() + self.index.memory() + size_of_val(&*self.slots)
     }
 
-    pub fn mask(&self, test: impl Fn(&Slot) -> bool) -> Mask {
-        self.slots
-            .iter()
-            .rev()
-            .fold(0, |mask, slot| mask << 1 | Mask::from(slot.block.is_some() && test(slot)))
+    /// Returns the memory that it has added.
+    pub fn insert(&mut self, number: usize, block: Block, is_read: bool) -> usize {
+        self.cached |= 1 << number;
+        *self.read.get_mut() |= Mask::from(is_read) << number;
+        let added = block.memory();
+        self.slots[number].block.replace(block).map_or(added, |_| 0)
+    }
+
+    /// Returns the memory that it has freed.
+    pub fn evict(&mut self, is_stale: impl Fn(Tick) -> bool) -> usize {
+        let mut freed = 0;
+        for number in numbers(self.cached) {
+            let slot = &mut self.slots[number];
+            if let Some(block) = slot.block.take_if(|_| is_stale(slot.used.get())) {
+                freed += block.memory();
+                self.cached &= !(1 << number);
+            }
+        }
+        *self.read.get_mut() &= self.cached;
+        freed
     }
 
     fn block(&self, number: usize, now: Tick) -> Option<&Block> {
         let slot = &self.slots[number];
         let block = slot.block.as_ref()?;
         slot.used.set(now);
-        slot.read.set(true);
+        self.read.set(self.read.get() | 1 << number);
         Some(block)
     }
 }

@@ -12,6 +12,12 @@ use crate::{
 pub type Mask = u64;
 pub const MAX_PARTITION_BLOCKS: usize = Mask::BITS as usize;
 
+/// The blocks in a mask, in ascending order.
+pub fn numbers(mask: Mask) -> impl Iterator<Item = usize> {
+    let rests = std::iter::successors(Some(mask), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredLayer {
     pub id: Id,
@@ -76,8 +82,8 @@ impl Index {
 
     /// The numbers and extents of those blocks in `mask` that exist.
     pub fn select(&self, mask: Mask) -> Vec<(usize, Extent)> {
-        let numbers = (0..self.directory.len()).filter(|number| mask >> number & 1 == 1);
-        numbers.map(|number| (number, Extent::of(&self.directory, number))).collect()
+        let existing = numbers(mask).take_while(|number| *number < self.directory.len());
+        existing.map(|number| (number, Extent::of(&self.directory, number))).collect()
     }
 }
 
