@@ -80,6 +80,30 @@ fn acknowledged_writes_survive_a_loss_of_power() {
 
 #[test]
 #[ignore = "needs root, to mount a loop device"]
+fn each_kind_of_write_is_on_disk_when_it_returns() {
+    let disk = Disk::format();
+    let store = disk.config().open_metadata().unwrap();
+    let at = |position| Guard { epoch: 1, position };
+    let writes = [
+        store.create("journal", 1, Bytes::new()),
+        store.append("journal", at(0), "first".into()),
+        store.append("journal", at(5), "second".into()),
+        store.seal("journal", 2),
+        store.create("document", 1, "first".into()),
+        store.swap("document", at(0), "second".into()),
+        store.delete("journal"),
+    ];
+    for write in writes {
+        finish(write).unwrap();
+        let survivor = disk.after_power_loss();
+        for name in ["journal", "document"] {
+            assert_eq!(finish(survivor.config().open_metadata().unwrap().load(name)), finish(store.load(name)));
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
 fn a_full_disk_refuses_writes_until_something_is_deleted() {
     let disk = Disk::format();
     let store = disk.config().open_metadata().unwrap();
