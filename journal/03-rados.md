@@ -18,7 +18,8 @@ Median of 500 appends, one at a time (`examples/append_latency.rs`):
 
 Ceph's own unguarded 4 KiB write (`rados bench -t 1`, busy) averaged 3.6 to 4.7 ms, and was never below 1.9. So
 the time is Ceph's replication, not the guard or the binding, and a batch of 100 kB costs little more than one record.
-Aligning appends to 4 KiB gained nothing consistent. Deferred writes may gain a few tenths of a millisecond, but
+Aligned 4 KiB appends beat 4,000-byte ones by about 0.2 ms but not 100-byte ones, so frames are not padded.
+Deferred writes may gain a few tenths of a millisecond, but
 one run of three had a p99 of 150 ms, and the noise is as large as the gain. Neither setting is shipped.
 
 ## Traps in librados

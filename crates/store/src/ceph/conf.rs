@@ -16,6 +16,14 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
     if ceph.conf_path().exists() {
         return Ok(());
     }
+    let dir = ceph.dir.to_string_lossy();
+    if let Some(character) =
+        dir.chars().find(|&character| character.is_whitespace() || "#;,=$\\".contains(character))
+    {
+        return Err(SetupError(format!(
+            "Ceph cannot use a path with {character:?} in it: choose another than {dir}"
+        )));
+    }
     fs::create_dir_all(&ceph.dir)?;
     for folder in ["keys", "log", "run"] {
         DirBuilder::new().recursive(true).mode(0o700).create(ceph.dir.join(folder))?;
@@ -24,7 +32,7 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
         .replace("{fsid}", &random_uuid())
         .replace("{port}", &free_port()?.to_string())
         .replace("{osd_bytes}", &options.osd_bytes.to_string())
-        .replace("{dir}", &ceph.dir.to_string_lossy());
+        .replace("{dir}", &dir);
     let failover = include_str!("../../../../deploy/ceph/fast-failover.conf");
     replace_file(&ceph.conf_path(), &format!("{local}\n{failover}\n[global]\n{}\n", options.extra_conf))
 }

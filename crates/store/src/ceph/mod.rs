@@ -188,7 +188,7 @@ impl LocalCeph {
             Either::Left(_) => {
                 self.wait_until("Ceph to measure its pools", || Ok(block_on(store.space()).is_ok()))
             }
-            Either::Right(_) => Err(self.timed_out(&format!("the pool {pool} to answer"))),
+            Either::Right(_) => Err(self.failure(&format!("the pool {pool} does not answer"))),
         }
     }
 
@@ -196,15 +196,15 @@ impl LocalCeph {
         let deadline = Instant::now() + PATIENCE;
         while !done()? {
             if Instant::now() > deadline {
-                return Err(self.timed_out(what));
+                return Err(self.failure(&format!("gave up waiting for {what}")));
             }
             thread::sleep(Duration::from_millis(50));
         }
         Ok(())
     }
 
-    fn timed_out(&self, what: &str) -> SetupError {
-        SetupError(format!("gave up waiting for {what}: see the logs in {}", self.dir.join("log").display()))
+    fn failure(&self, what: &str) -> SetupError {
+        SetupError(format!("{what}: see the logs in {}", self.dir.join("log").display()))
     }
 }
 

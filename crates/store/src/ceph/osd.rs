@@ -20,7 +20,10 @@ impl LocalCeph {
         // The map shows a killed OSD as up until a peer reports it, so wait for a newer start than that.
         let stale = osd.pid().is_none().then(|| up_since(&admin, id)).transpose()?.flatten();
         osd.start()?;
-        self.wait_until(&format!("osd.{id} to come up"), || Ok(up_since(&admin, id)? > stale))
+        self.wait_until(&format!("osd.{id} to come up"), || match osd.pid() {
+            Some(_) => Ok(up_since(&admin, id)? > stale),
+            None => Err(self.failure(&format!("osd.{id} quit as it started"))),
+        })
     }
 
     pub fn kill_osd(&self, id: u32) -> Result<()> {

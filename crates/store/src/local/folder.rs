@@ -116,12 +116,19 @@ impl Folder {
         Ok(())
     }
 
+    /// On its way, it finishes deletes that a crash cut short.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for shard in self.shards() {
-            for entry in fs::read_dir(shard)? {
+            for entry in fs::read_dir(&shard)? {
                 let file_name = entry?.file_name();
-                let Some(escaped) = file_name.to_str().filter(|name| !name.contains('~')) else { continue };
+                let Some(escaped) = file_name.to_str() else { continue };
+                if let Some((owner, _)) = escaped.split_once('~') {
+                    if !shard.join(owner).try_exists()? {
+                        let _ = fs::remove_dir_all(shard.join(escaped));
+                    }
+                    continue;
+                }
                 let name = percent_decode_str(escaped).decode_utf8_lossy();
                 if name.starts_with(prefix) {
                     names.push(name.into_owned());

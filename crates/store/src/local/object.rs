@@ -115,7 +115,7 @@ impl Object {
         if head.guard.epoch == epoch { Ok(()) } else { Err(StoreError::Refused) }
     }
 
-    /// For once the object is deleted. What a race or a crash leaves behind is never looked at again.
+    /// For once the object is deleted. What a race or a crash leaves behind, the next listing removes.
     pub fn remove_changes(&self) {
         let draft = self.draft();
         if fs::rename(&self.changes, &draft).is_ok() {

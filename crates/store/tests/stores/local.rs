@@ -50,6 +50,20 @@ fn a_writer_cannot_bring_back_what_another_deleted() {
 }
 
 #[test]
+fn a_listing_finishes_an_interrupted_delete() {
+    let dir = tempdir().unwrap();
+    let store = LocalStore::open(dir.path()).unwrap();
+    for name in ["gone", "kept"] {
+        finish(store.create(name, 1, Bytes::new())).unwrap();
+        finish(store.seal(name, 2)).unwrap();
+    }
+    let mut shards = fs::read_dir(dir.path()).unwrap();
+    assert!(shards.any(|shard| fs::remove_file(shard.unwrap().path().join("gone")).is_ok()));
+    assert_eq!(finish(store.list("")).unwrap(), ["kept"]);
+    assert_eq!(count_files(dir.path()), 2, "the original and the head of what is kept");
+}
+
+#[test]
 fn an_unusable_folder_is_named() {
     let error = LocalStore::open("/dev/null/store").err().unwrap().to_string();
     assert!(error.contains("/dev/null/store"), "{error}");
@@ -97,7 +111,10 @@ fn each_kind_of_write_is_on_disk_when_it_returns() {
         finish(write).unwrap();
         let survivor = disk.after_power_loss();
         for name in ["journal", "document"] {
-            assert_eq!(finish(survivor.config().open_metadata().unwrap().load(name)), finish(store.load(name)));
+            assert_eq!(
+                finish(survivor.config().open_metadata().unwrap().load(name)),
+                finish(store.load(name))
+            );
         }
     }
 }

@@ -48,6 +48,13 @@ fn an_unreachable_cluster_is_an_error_not_a_hang() {
     assert!(refusal(StoreConfig::rados(&conf, "any")).contains("check that its monitors are running"));
 }
 
+#[test]
+fn a_folder_that_ceph_would_misread_is_refused() {
+    let dir = tempdir().unwrap();
+    let error = LocalCeph::new(dir.path().join("my cluster")).start(&Options::default()).unwrap_err();
+    assert!(error.to_string().contains("a path with ' ' in it"), "{error}");
+}
+
 fn refusal(config: StoreConfig) -> String {
     config.open_metadata().err().expect("it must not open").to_string()
 }
