@@ -70,6 +70,10 @@ impl RankMap {
         held.map(|(rank, slot)| (rank, slot.epoch))
     }
 
+    pub fn service(&self, rank: RankId) -> Option<Service> {
+        self.ranks.get(usize::from(rank)).map(|slot| slot.service)
+    }
+
     /// The ranks that accept new subtrees.
     pub fn serving(&self) -> impl Iterator<Item = RankId> + '_ {
         (0..).zip(&self.ranks).filter(|(_, slot)| slot.service == Service::Serving).map(|(rank, _)| rank)

@@ -1,0 +1,184 @@
+//! Runs each request exactly once, and chooses between an early reply and a safe one.
+
+use std::sync::Arc;
+
+use rankfs_database::Seq;
+use rankfs_proto::{
+    Attr, Errno, Identity, Ino, Kind, Timestamp, Topic,
+    machine::Conn,
+    mark,
+    ops::{Change, Outcome},
+    probe::Breach,
+    session::{Request, ToClient, WINDOW},
+};
+
+use super::Author;
+use crate::{
+    Rank,
+    coherence::Lessor,
+    commit::Proposal,
+    ledger::Note,
+    namespace::{RemoteRows, Rows, Step, Stop},
+    outbox::Held,
+    rows::SessionNo,
+    sessions::{Violation, authority},
+    tasks::Goal,
+};
+
+pub struct ChangeTask {
+    pub session: SessionNo,
+    pub identity: Arc<Identity>,
+    pub request: Request,
+    /// The time in the early reply that a predecessor gave.
+    pub replay: Option<Timestamp>,
+}
+
+impl Rank {
+    /// Takes a request in. The table of results comes before anything else.
+    pub(crate) fn accept_change(
+        &mut self,
+        (no, conn): (SessionNo, Conn),
+        mut request: Request,
+        replay: Option<Timestamp>,
+    ) -> Result<(), Violation> {
+        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
+        else {
+            return Ok(());
+        };
+        let id = request.id;
+        if id < request.acked || id - request.acked >= WINDOW || session.running.len() as u64 > WINDOW {
+            return Err(Violation("a change outside the window"));
+        }
+        if id < record.acked {
+            return Ok(());
+        }
+        if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
+            mark!("rank: a retry gets the original result");
+            self.send_after(
+                self.db.submitted(),
+                conn,
+                ToClient::Reply { id, outcome, early: None, cacheable: false },
+            );
+            return Ok(());
+        }
+        if session.running.insert(id, conn).is_some() {
+            mark!("rank: a retry finds the original still running");
+            return Ok(());
+        }
+        let identity = session.identity.clone();
+        if record.new_ino(self.id, id).is_none() {
+            session.range_journaled = self.db.commit([], [Note::Range { session: no, request: id }]);
+        }
+        authority::squash(&identity, &mut request.caller);
+        self.counters.changes_total += 1;
+        self.spawn(Goal::Change(ChangeTask { session: no, identity, request, replay }));
+        Ok(())
+    }
+
+    pub(crate) fn attempt_change(
+        &mut self,
+        task: &mut ChangeTask,
+        remote: &mut RemoteRows,
+    ) -> Step<Option<Proposal>> {
+        let ChangeTask { session: no, ref request, .. } = *task;
+        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
+        else {
+            return Ok(None);
+        };
+        let Some(new_ino) = record.new_ino(self.id, request.id).filter(|_| request.id >= record.acked) else {
+            session.running.remove(&request.id);
+            return Ok(None);
+        };
+        let author = Author { caller: &request.caller, session: no, client: record.client, new_ino };
+        if task.replay.is_none() {
+            self.capabilities.release(session.cache, &request.released);
+            self.admit()?;
+        }
+
+        let mut view = self.view(Some(no), remote);
+        view.time = task.replay.unwrap_or(view.time);
+        let allowed = authority::check_change(&task.identity, &request.change);
+        let ran = allowed.and_then(|()| super::run(&mut view, &author, &request.change));
+        let mut plan = view.plan;
+        let outcome = match ran {
+            Ok(outcome) => outcome,
+            Err(Stop::Fail(errno)) => Outcome::Error(errno),
+            Err(Stop::Moved(rank)) => Outcome::Moved(rank),
+            Err(stop) => return Err(stop),
+        };
+        if matches!(outcome, Outcome::Error(_) | Outcome::Moved(_)) {
+            plan.keep_only_reads();
+            plan.safe_only |= matches!(outcome, Outcome::Moved(_) | Outcome::Error(Errno::Stale));
+        }
+        if task.replay.is_some() && !self.within_write_grants(no, &plan) {
+            tracing::warn!(
+                session = no,
+                "a replay lies outside its session's grants, and runs as a new change"
+            );
+            task.replay = None;
+            return Err(Stop::Retry);
+        }
+        self.clear_caches(&plan, Some(no), task.replay.is_some())?;
+        Ok(Some(Proposal { plan, outcome }))
+    }
+
+    pub(crate) fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
+        let (ChangeTask { session: no, request, .. }, Proposal { mut plan, outcome }) = (task, proposal);
+        let id = request.id;
+        let session = self.sessions.get_mut(&no).expect("its session was there when it was checked");
+        let conn = session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn));
+        let journaled = session.range_journaled.max(plan.depends_on) <= self.db.durable();
+        let early = conn.is_some() && journaled && self.may_reply_early(no, &plan);
+
+        self.update_write_grants(Some(no), &mut plan);
+        if let (Change::Make { .. }, Outcome::Node(made)) = (&request.change, outcome)
+            && made.core.kind == Kind::Directory
+            && made.handle.rank == self.id
+        {
+            self.grant_new_directory(no, made.handle.ino, &mut plan);
+        }
+        plan.notes.push(Note::Result { session: no, request: id, outcome });
+        if self.db.ledger().sessions.get(&no).is_some_and(|record| record.acked < request.acked) {
+            plan.notes.push(Note::Ack { session: no, below: request.acked });
+        }
+        let scope = plan.claims.first().and_then(|claim| claim.scope);
+        let seq = self.record(plan, rows, early.then_some(no));
+
+        let safe_reply = ToClient::Reply { id, outcome, early: None, cacheable: false };
+        match conn {
+            Some(conn) if Breach::EagerSafe.planted() => self.send(conn, safe_reply),
+            Some(conn) if early => {
+                self.counters.early_replies_total += 1;
+                let cacheable = match (outcome, scope) {
+                    (Outcome::Node(attr), Some(scope)) => {
+                        self.lease_outcome(no, &request.change, &attr, scope)
+                    }
+                    _ => false,
+                };
+                self.send(conn, ToClient::Reply { id, outcome, early: Some(self.now.wall), cacheable });
+                self.hold(seq, Held::Safe(conn, id));
+            }
+            Some(conn) => self.send_after(seq, conn, safe_reply),
+            None => self.replay_next(no),
+        }
+        seq
+    }
+
+    /// Lets the author of an early change cache what it made. `home` is the scope of the change's home inode.
+    fn lease_outcome(&mut self, session: SessionNo, change: &Change, attr: &Attr, home: Ino) -> bool {
+        let ino = attr.handle.ino;
+        let scope = if attr.core.kind == Kind::Directory { ino } else { home };
+        let name = match change {
+            Change::Make { dir, name, .. } => Some((Topic::name(dir.ino, name), dir.ino)),
+            _ => None,
+        };
+        let (mut lessor, mut remote) = (self.lessor(session), RemoteRows::default());
+        let mut view = self.view(Some(session), &mut remote);
+        let mut topics = name.into_iter().chain([(Topic::core(ino), scope), (Topic::counts(ino), scope)]);
+        let leased = Lessor::counts_are_steady(&attr.core, &attr.counts)
+            && topics.all(|(topic, scope)| lessor.lease(&mut view, topic, scope, ()).cacheable);
+        drop(view);
+        self.grant_reads(lessor);
+        leased
+    }
+}

@@ -1,0 +1,28 @@
+//! Block ids are journaled before a client writes under them, so that what a dead client left in the data
+//! pool can be deleted without listing the pool.
+
+use rankfs_proto::{
+    Errno,
+    control::Service,
+    ops::{MAX_RESERVED_BLOCKS, Outcome},
+};
+
+use crate::{
+    ledger::Note,
+    namespace::{Step, Stop, View, require},
+    rows::SessionNo,
+};
+
+pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<Outcome> {
+    view.plan.safe_only = true;
+    if let Some(Service::Draining { heir }) = view.map.service(view.rank).filter(|_| view.closed) {
+        return Err(Stop::Moved(heir));
+    }
+    let ledger = view.db.ledger();
+    let held = ledger.sessions.get(&session).map_or(0, |record| record.blocks.len());
+    require(count > 0, Errno::Invalid)?;
+    require(held + count as usize <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
+    let first = ledger.next_block(view.rank);
+    view.plan.notes.push(Note::ReserveBlocks { session, first, count });
+    Ok(Outcome::Blocks { first, count })
+}

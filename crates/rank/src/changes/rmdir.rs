@@ -1,0 +1,29 @@
+//! rmdir.
+
+use rankfs_proto::{Caller, Errno, Ino, Name, ops::Outcome};
+
+use crate::namespace::{Node, Step, View, require, shadows};
+
+pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Outcome> {
+    let dir = view.home(dir)?;
+    dir.check_search(caller, name)?;
+    let victim = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
+    dir.check_remove(caller, &victim)?;
+
+    remove_empty(view, victim)?;
+    view.set_entry(&dir, name, None)?;
+    view.count_entries(&dir, -1, -1)?;
+    Ok(Outcome::Done)
+}
+
+/// Ends a directory that is about to lose its name.
+pub fn remove_empty(view: &mut View, mut dir: Node) -> Step<()> {
+    let shadowed_on = dir.directory()?.shadows.clone();
+    require(view.exact_counts(&dir)?.entries == 0, Errno::NotEmpty)?;
+    for rank in shadowed_on {
+        shadows::remove(view, &mut dir, rank)?;
+    }
+    dir.directory_mut()?.removed = true;
+    view.save(&dir)?;
+    view.count_links(&dir, -2)
+}

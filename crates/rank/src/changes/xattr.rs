@@ -1,0 +1,73 @@
+//! Setting and removing extended attributes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rankfs_proto::{
+    Caller, Core, Errno, Ino, Kind, Name,
+    access::{READ, WRITE},
+    attr::STICKY,
+    name::MAX_NAME,
+    ops::{MAX_XATTR_BYTES, Outcome, XattrMode},
+};
+
+use crate::{
+    namespace::{Step, View, require},
+    rows::{self, Key},
+};
+
+const MAX_VALUE_BYTES: usize = 64 << 10;
+
+pub type Xattrs = BTreeMap<Name, Bytes>;
+
+pub fn set_xattr(
+    view: &mut View,
+    caller: &Caller,
+    ino: Ino,
+    name: &Name,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Step<Outcome> {
+    let mut node = view.home(ino)?;
+    check_namespace(caller, node.core(), name, WRITE)?;
+    let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
+    let existed = match value {
+        Some(value) => {
+            require(value.len() <= MAX_VALUE_BYTES, Errno::TooBig)?;
+            xattrs.insert(name.clone(), value.clone()).is_some()
+        }
+        None => xattrs.remove(name).is_some(),
+    };
+    require(!existed || mode != XattrMode::Create, Errno::Exists)?;
+    require(existed || (value.is_some() && mode != XattrMode::Replace), Errno::NoAttribute)?;
+    let bytes: usize = xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+    require(bytes <= MAX_XATTR_BYTES, Errno::NoSpace)?;
+
+    let has_xattrs = !xattrs.is_empty();
+    view.write(node.rank, Key::Xattrs(ino), has_xattrs.then(|| rows::encode(&xattrs)))?;
+    if node.core().has_xattrs != has_xattrs {
+        node.inode.core.has_xattrs = has_xattrs;
+        view.save(&node)?;
+    }
+    view.count_links(&node, 0)?;
+    Ok(Outcome::Done)
+}
+
+/// Linux's rules for who may [`READ`] or [`WRITE`] each family of attributes.
+pub fn check_namespace(caller: &Caller, core: &Core, name: &Name, wanted: u16) -> Step<()> {
+    require((1..=MAX_NAME).contains(&name.len()), Errno::Range)?;
+    require(!name.contains(&0), Errno::Invalid)?;
+    let refusal = if wanted == READ { Errno::NoAttribute } else { Errno::NotPermitted };
+    if name.starts_with(b"user.") {
+        require(matches!(core.kind, Kind::File | Kind::Directory), refusal)?;
+        let sticky = core.kind == Kind::Directory && core.mode & STICKY != 0;
+        require(wanted == READ || !sticky || caller.owns(core), refusal)?;
+        Ok(caller.may(wanted, core)?)
+    } else if name.starts_with(b"trusted.") {
+        require(caller.is_root(), refusal)
+    } else if name.starts_with(b"security.") {
+        require(wanted == READ || caller.is_root(), refusal)
+    } else {
+        Err(if wanted == READ { refusal } else { Errno::Unsupported }.into())
+    }
+}

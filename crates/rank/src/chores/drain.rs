@@ -1,0 +1,166 @@
+//! Emptying a rank so that it can retire. Afterwards every handle that names it means its heir.
+
+use std::time::Duration;
+
+use rankfs_database::Key as RawKey;
+use rankfs_proto::{
+    Handle, Ino, Instant, Name, RankId, control::Service, machine::Effect, mark, session::ToClient,
+};
+
+use super::{Chore, patrol::Patrol};
+use crate::{
+    Rank,
+    namespace::{Step, Stop, View},
+    rows::{self, Export, Key, Place, Purge},
+    sessions::Stage as SessionStage,
+    tasks::Goal,
+};
+
+const ROWS_PER_STEP: usize = 128;
+const REST: Duration = Duration::from_millis(200);
+
+/// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// Directories leave by migration, and take most files along.
+    Directories,
+    /// Files with several names, or none.
+    Files,
+    /// From here on the rank is closed. It copies its stubs to the heir, and asks its clients to leave.
+    Stubs,
+    Leftovers,
+    Drained,
+}
+
+pub struct Drain {
+    pub(super) patrol: Patrol,
+    stage: Stage,
+    /// Nothing was written during this pass.
+    quiet_since: rankfs_database::Seq,
+    reopen: bool,
+}
+
+impl Drain {
+    pub(super) fn new(now: Instant) -> Drain {
+        let patrol = Patrol::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
+        Drain { patrol, stage: Stage::Directories, quiet_since: 0, reopen: false }
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.stage >= Stage::Stubs
+    }
+}
+
+impl Rank {
+    pub(super) fn heir(&self) -> Option<RankId> {
+        match self.map.service(self.id)? {
+            Service::Draining { heir } => Some(heir),
+            Service::Serving | Service::Retired { .. } => None,
+        }
+    }
+
+    /// It holds nothing that anyone needs, durably, and takes nothing on.
+    pub fn is_drained(&self) -> bool {
+        self.chores.drain.stage == Stage::Drained
+    }
+
+    pub(super) fn drain(&mut self) {
+        if self.heir().is_none() || self.is_drained() {
+            return;
+        }
+        let (now, drain) = (self.now.instant, &mut self.chores.drain);
+        let Some(rows) = drain.patrol.next(&mut self.db, now, ROWS_PER_STEP) else { return };
+        let mut inodes = Vec::new();
+        for (key, value) in rows {
+            match (&key, drain.stage) {
+                (Key::Inode(ino), stage) => match rows::decode(&value) {
+                    Some(Place::Moved { .. }) if stage == Stage::Stubs => inodes.push(*ino),
+                    Some(Place::Here(_)) if stage >= Stage::Stubs => drain.reopen = true,
+                    Some(Place::Here(inode)) if stage == Stage::Files || inode.directory.is_some() => {
+                        inodes.push(*ino)
+                    }
+                    _ => {}
+                },
+                (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => drain.patrol.noticed(),
+                (Key::Session(..) | Key::Purge(..), _) => {}
+                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
+                    drain.patrol.noticed();
+                }
+                (_, stage) => drain.reopen |= stage >= Stage::Stubs,
+            }
+        }
+        if !inodes.is_empty() {
+            drain.patrol.started();
+            self.spawn(Goal::Chore(Chore::Evacuate(inodes)));
+        } else if let Some(found) = drain.patrol.end_of_pass() {
+            self.end_drain_pass(found);
+        }
+    }
+
+    fn end_drain_pass(&mut self, found: bool) {
+        let settled = self.txns.is_idle() && self.db.ledger().open_transactions() == 0;
+        let drain = &mut self.chores.drain;
+        let unchanged = drain.quiet_since == self.db.submitted() && drain.quiet_since <= self.db.durable();
+        drain.stage = match drain.stage {
+            _ if std::mem::take(&mut drain.reopen) => Stage::Directories,
+            Stage::Directories if !found => Stage::Files,
+            Stage::Files if !found && settled => Stage::Stubs,
+            Stage::Stubs => Stage::Leftovers,
+            Stage::Leftovers if !found && settled && unchanged => {
+                mark!("rank: is drained");
+                Stage::Drained
+            }
+            stage => stage,
+        };
+        drain.quiet_since = self.db.submitted();
+        drain.patrol.restart(self.now.instant + REST);
+        self.chores.shadows.hurry(self.now.instant);
+        if drain.is_closed() {
+            let welcomed =
+                self.sessions.values().filter(|session| matches!(session.stage, SessionStage::Welcomed));
+            let leave = |conn| Effect::Send { conn, message: ToClient::Leave.into() };
+            self.out.extend(welcomed.filter_map(|session| session.conn).map(leave));
+        }
+    }
+}
+
+/// Does for each inode what its kind calls for. One that does not fit in this step waits for the next pass.
+pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
+    let here = view.rank;
+    if view.closed {
+        inodes.iter().for_each(|&ino| view.prefetch(heir, Key::Inode(ino)));
+        return inodes.iter().try_for_each(|&ino| pass_on_stub(view, ino, heir));
+    }
+    for &ino in inodes {
+        let Some(mut node) = view.local(ino)? else { continue };
+        if node.directory().is_ok_and(|directory| !directory.removed) {
+            if view.get_raw(here, Key::Export(ino))?.is_none() {
+                view.put(
+                    here,
+                    Key::Export(ino),
+                    &Export { to: heir, forced: true, copied_through: Name::default() },
+                )?;
+            }
+        } else if view.planned(heir).is_none_or(|part| part.bytes() < 1 << 20) {
+            if view.exact_counts(&node)?.links == 0 {
+                view.part(heir).purges.push(Purge::Orphan(ino));
+            }
+            view.relocate(&mut node, heir, true)?;
+        }
+    }
+    Ok(())
+}
+
+/// The heir's stub must point straight at the inode: a chain that led back through this rank would be a loop.
+fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
+    let to = match view.node(Handle { ino, rank: view.rank }) {
+        Ok(node) if node.rank == heir => return Ok(()),
+        Ok(node) => Some(node.rank),
+        Err(Stop::Fail(_)) => None,
+        Err(stop) => return Err(stop),
+    };
+    if let Some(Place::Here(_)) = view.get(heir, Key::Inode(ino))? {
+        return Ok(());
+    }
+    view.write(heir, Key::Inode(ino), to.map(|to| rows::encode(&Place::Moved { to, lasting: true })))
+}

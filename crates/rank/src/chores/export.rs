@@ -1,0 +1,102 @@
+//! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over a few
+//! hundred names, so nothing is frozen for longer than a commit, and every name always has one owner.
+
+use rankfs_proto::{Entry, Ino, Kind, Name, RankId, control::Service, mark};
+
+use crate::{
+    namespace::{Node, Step, Stop, View, shadows},
+    rows::{Export, Key, Place, Table},
+};
+
+const NAMES_PER_STEP: usize = 256;
+const BYTES_PER_STEP: usize = 1 << 20;
+
+pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
+    let (here, key) = (view.rank, Key::Export(dir));
+    let Some(mut export) = view.get::<Export>(here, key.clone())? else { return Ok(()) };
+    let Some(mut dir) = view.local(dir)? else { return view.delete(here, key) };
+    let directory = dir.directory()?;
+    let leaving = directory.leaving;
+    if !leaving {
+        export.to = successor(view, export.to);
+    }
+    let stays = !leaving && directory.pinned && !export.forced && !draining;
+    if directory.removed || stays || export.to == here {
+        return view.delete(here, key);
+    }
+    if !leaving && view.get_raw(export.to, Key::Sweep(dir.ino))?.is_some() {
+        // It has only just left that rank, whose old entries would mix with the new.
+        return Err(Stop::Retry);
+    }
+
+    let (entries, mut next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
+    for (_, entry) in &entries {
+        view.prefetch(here, Key::Inode(entry.handle.ino));
+    }
+    let mut names = Vec::new();
+    for (name, entry) in entries {
+        copy_entry(view, &dir, &name, entry, export.to)?;
+        names.push(name);
+        if view.part(export.to).bytes() > BYTES_PER_STEP {
+            next = names.last().cloned();
+            break;
+        }
+    }
+    let Some(copied_through) = next else { return hand_over(view, dir, export.to, names) };
+    mark!("rank: copies part of a large directory");
+    if !leaving {
+        dir.directory_mut()?.leaving = true;
+        view.put(here, Key::Inode(dir.ino), &Place::Here(dir.inode))?;
+    }
+    view.put(here, key, &Export { copied_through, ..export })
+}
+
+/// The rank that takes new subtrees in place of `rank`.
+fn successor(view: &View, rank: RankId) -> RankId {
+    let rank = view.map.resolve(rank);
+    match view.map.service(rank) {
+        Some(Service::Draining { heir }) => heir,
+        _ => rank,
+    }
+}
+
+/// The copy stays out of sight until the directory follows. A file moves now, and its old name points there.
+fn copy_entry(view: &mut View, dir: &Node, name: &Name, mut entry: Entry, to: RankId) -> Step<()> {
+    let key = Key::Entry(dir.ino, name.clone());
+    view.export_along(entry, dir.rank, to)?;
+    if entry.kind != Kind::Directory
+        && let Some(mut file) = view.local(entry.handle.ino)?
+    {
+        view.move_with_name(&mut file, to)?;
+        entry = file.entry();
+        view.put(dir.rank, key.clone(), &entry)?;
+    }
+    view.put(to, key, &entry)
+}
+
+/// The last step: the directory itself moves, and its parent's entry says so.
+fn hand_over(view: &mut View, mut dir: Node, to: RankId, last_names: Vec<Name>) -> Step<()> {
+    let here = view.rank;
+    if std::mem::take(&mut dir.directory_mut()?.leaving) {
+        view.put(here, Key::Sweep(dir.ino), &())?;
+    }
+    last_names.into_iter().try_for_each(|name| view.delete(here, Key::Entry(dir.ino, name)))?;
+    view.delete(here, Key::Export(dir.ino))?;
+    view.plan.vacates = Some(dir.ino);
+
+    let parent = view.node(dir.parent()?)?;
+    view.relocate(&mut dir, to, true)?;
+    shadows::settle(view, &mut dir, parent.handle())?;
+    view.set_entry(&parent, &dir.directory()?.name, Some(dir.entry()))
+}
+
+/// Deletes some of the entries that a large directory left behind.
+pub fn sweep(view: &mut View, dir: Ino) -> Step<()> {
+    let here = view.rank;
+    // The row holds the key to go on from.
+    let Some(resume) = view.get_raw(here, Key::Sweep(dir))? else { return Ok(()) };
+    let from = if resume.is_empty() { Key::Entry(dir, Name::default()).encode() } else { resume };
+    let scanned = view.scan(&from, &Table::Entries.end_of(dir.0), 4 * NAMES_PER_STEP)?;
+    scanned.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
+    view.write(here, Key::Sweep(dir), scanned.resume)
+}

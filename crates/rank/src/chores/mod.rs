@@ -1,0 +1,139 @@
+//! Work that a rank finds for itself in its own rows. Nothing about it is kept only in memory, so a
+//! successor carries on simply by looking.
+
+mod drain;
+mod export;
+mod patrol;
+mod purge;
+mod unshadow;
+
+use std::time::Duration;
+
+use rankfs_proto::{Ino, Instant, ops::Outcome};
+
+pub use purge::BlocksDeleted;
+
+use self::{drain::Drain, patrol::Patrol, purge::Purger};
+use crate::{
+    Rank,
+    commit::Proposal,
+    namespace::{RemoteRows, Step},
+    rows::{Key, Purge, Table},
+    tasks::Goal,
+};
+
+const EXPORTS_AT_ONCE: usize = 64;
+const EXPORT_REST: Duration = Duration::from_millis(100);
+const SHADOW_REST: Duration = Duration::from_secs(20);
+
+/// One bounded step, which commits like a client's change.
+pub enum Chore {
+    Export(Ino),
+    Sweep(Ino),
+    Unshadow(Ino),
+    Evacuate(Vec<Ino>),
+    /// Queued items, and whether a client has each open.
+    Purge(Vec<(Key, Purge, bool)>),
+}
+
+pub struct Chores {
+    exports: Patrol,
+    shadows: Patrol,
+    drain: Drain,
+    pub purge: Purger,
+}
+
+impl Chores {
+    pub fn new(now: Instant, epoch: u64) -> Chores {
+        Chores {
+            exports: Patrol::new(Table::Exports.start(), Table::Exports.end(), now),
+            shadows: Patrol::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
+            drain: Drain::new(now),
+            purge: Purger::new(now, epoch),
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.drain.is_closed()
+    }
+
+    pub fn finished(&mut self, chore: &Chore) {
+        let patrol = match chore {
+            Chore::Export(_) | Chore::Sweep(_) => &mut self.exports,
+            Chore::Unshadow(_) => &mut self.shadows,
+            Chore::Evacuate(_) => &mut self.drain.patrol,
+            Chore::Purge(_) => &mut self.purge.patrol,
+        };
+        patrol.running -= 1;
+    }
+}
+
+impl Rank {
+    /// Returns when there is more to look for.
+    pub(crate) fn look_for_chores(&mut self) -> Instant {
+        self.look_for_exports();
+        self.look_for_stale_shadows();
+        self.drain();
+        self.purge();
+        let Chores { exports, shadows, drain, purge } = &self.chores;
+        let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
+        if busy { self.now.instant } else { Instant::NEVER }
+    }
+
+    fn look_for_exports(&mut self) {
+        let Some(rows) = self.chores.exports.next(&mut self.db, self.now.instant, EXPORTS_AT_ONCE) else {
+            return;
+        };
+        for (key, _) in rows {
+            let chore = match key {
+                Key::Export(dir) => Chore::Export(dir),
+                Key::Sweep(dir) => Chore::Sweep(dir),
+                _ => continue,
+            };
+            self.chores.exports.started();
+            self.spawn(Goal::Chore(chore));
+        }
+        // An export leaves more of them behind, so a pass that found any is followed by another at once.
+        if let Some(found) = self.chores.exports.end_of_pass() {
+            self.chores.exports.restart(self.now.instant + if found { Duration::ZERO } else { EXPORT_REST });
+        }
+    }
+
+    fn look_for_stale_shadows(&mut self) {
+        let Some(rows) = self.chores.shadows.next(&mut self.db, self.now.instant, EXPORTS_AT_ONCE) else {
+            return;
+        };
+        for (key, _) in rows {
+            if let Key::Shadow(dir) = key {
+                self.chores.shadows.started();
+                self.spawn(Goal::Chore(Chore::Unshadow(dir)));
+            }
+        }
+        if self.chores.shadows.end_of_pass().is_some() {
+            let rest = if self.heir().is_some() { EXPORT_REST } else { SHADOW_REST };
+            self.chores.shadows.restart(self.now.instant + rest);
+        }
+    }
+
+    pub(crate) fn attempt_chore(&mut self, chore: &Chore, remote: &mut RemoteRows) -> Step<Option<Proposal>> {
+        self.admit()?;
+        let heir = self.heir();
+        let mut view = self.view(None, remote);
+        match chore {
+            Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
+            Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
+            Chore::Unshadow(dir) => unshadow::unshadow(&mut view, *dir, heir.is_some())?,
+            Chore::Evacuate(inodes) => {
+                heir.map_or(Ok(()), |heir| drain::evacuate(&mut view, inodes, heir))?
+            }
+            Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
+        }
+        let plan = view.plan;
+        if plan.local.changes_nothing() && plan.remote.values().all(|part| part.changes_nothing()) {
+            self.chores.finished(chore);
+            return Ok(None);
+        }
+        self.clear_caches(&plan, None, false)?;
+        Ok(Some(Proposal { plan, outcome: Outcome::Done }))
+    }
+}

@@ -1,0 +1,191 @@
+//! Who may have what in cache. A capability is a hash and a number: no inode is loaded to hold one.
+
+use std::{collections::hash_map::Entry, time::Duration};
+
+use rankfs_proto::{Instant, Topic, session::MAX_CAPABILITIES, time::CACHE_LEASE};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{namespace::Mode, rows::SessionNo};
+
+/// Many small tables, so that growing or sweeping one never stalls the rank.
+const SHARDS: usize = 256;
+/// Counts that changed under a cache are likely to change again.
+const COOLING: Duration = Duration::from_secs(1);
+
+/// One life of a session's cache. Emptying the cache retires its number, which costs nothing per capability.
+pub type CacheId = u32;
+
+enum Holders {
+    One(CacheId),
+    Many(Box<FxHashSet<CacheId>>),
+}
+
+struct Cache {
+    session: SessionNo,
+    held: usize,
+}
+
+pub struct Capabilities {
+    shards: Vec<FxHashMap<Topic, Holders>>,
+    caches: FxHashMap<CacheId, Cache>,
+    last_cache: CacheId,
+    /// Topics that a change is waiting for. They are not leased, so readers cannot starve it.
+    contended: FxHashMap<Topic, Instant>,
+    /// How many clients have yet to answer a revoke of each topic.
+    revoking: FxHashMap<Topic, u32>,
+    next_sweep: usize,
+    sweeps_due: usize,
+}
+
+impl Default for Capabilities {
+    fn default() -> Capabilities {
+        Capabilities {
+            shards: (0..SHARDS).map(|_| FxHashMap::default()).collect(),
+            caches: FxHashMap::default(),
+            last_cache: 0,
+            contended: FxHashMap::default(),
+            revoking: FxHashMap::default(),
+            next_sweep: 0,
+            sweeps_due: 0,
+        }
+    }
+}
+
+fn shard_of(topic: Topic) -> usize {
+    (topic.0 >> 32) as usize % SHARDS
+}
+
+impl Capabilities {
+    pub fn open_cache(&mut self, session: SessionNo) -> CacheId {
+        loop {
+            self.last_cache = self.last_cache.wrapping_add(1);
+            if let Entry::Vacant(free) = self.caches.entry(self.last_cache) {
+                free.insert(Cache { session, held: 0 });
+                return self.last_cache;
+            }
+        }
+    }
+
+    pub fn close_cache(&mut self, cache: CacheId) {
+        if self.caches.remove(&cache).is_some_and(|cache| cache.held > 0) {
+            self.sweeps_due = SHARDS;
+        }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.caches.values().map(|cache| cache.held as u64).sum()
+    }
+
+    /// False if the cache is at its bound.
+    pub fn add(&mut self, id: CacheId, topics: &[Topic]) -> bool {
+        let Some(cache) = self.caches.get_mut(&id) else { return false };
+        for &topic in topics {
+            if cache.held >= MAX_CAPABILITIES {
+                return false;
+            }
+            let added = match self.shards[shard_of(topic)].entry(topic) {
+                Entry::Vacant(slot) => {
+                    slot.insert(Holders::One(id));
+                    true
+                }
+                Entry::Occupied(slot) => slot.into_mut().insert(id),
+            };
+            cache.held += usize::from(added);
+        }
+        true
+    }
+
+    pub fn release(&mut self, id: CacheId, topics: &[Topic]) {
+        let Some(cache) = self.caches.get_mut(&id) else { return };
+        for &topic in topics {
+            let Entry::Occupied(mut slot) = self.shards[shard_of(topic)].entry(topic) else { continue };
+            let (removed, now_empty) = match slot.get_mut() {
+                Holders::One(holder) => (*holder == id, *holder == id),
+                Holders::Many(holders) => (holders.remove(&id), holders.is_empty()),
+            };
+            cache.held -= usize::from(removed);
+            if now_empty {
+                slot.remove();
+            }
+        }
+    }
+
+    /// Takes a topic away from all who hold it, and names them.
+    pub fn take(&mut self, topic: Topic) -> SmallVec<[SessionNo; 4]> {
+        let holders: SmallVec<[CacheId; 4]> = match self.shards[shard_of(topic)].remove(&topic) {
+            None => return SmallVec::new(),
+            Some(Holders::One(holder)) => smallvec![holder],
+            Some(Holders::Many(holders)) => holders.into_iter().collect(),
+        };
+        let sessions = holders.into_iter().filter_map(|id| {
+            let cache = self.caches.get_mut(&id)?;
+            cache.held -= 1;
+            Some(cache.session)
+        });
+        sessions.collect()
+    }
+
+    pub fn is_contended(&self, topic: Topic, now: Instant) -> bool {
+        self.contended.get(&topic).is_some_and(|&until| now < until) || self.is_revoking(topic)
+    }
+
+    /// Lasts until the change is made, or for as long as a revoke can take.
+    pub fn contend(&mut self, topic: Topic, now: Instant) {
+        self.contended.insert(topic, now + CACHE_LEASE + 2 * COOLING);
+    }
+
+    pub fn changed(&mut self, topic: Topic, mode: Mode, now: Instant) {
+        match self.contended.get_mut(&topic) {
+            Some(until) if mode == Mode::Intent => *until = now + COOLING,
+            Some(_) => _ = self.contended.remove(&topic),
+            None => {}
+        }
+    }
+
+    pub fn is_revoking(&self, topic: Topic) -> bool {
+        self.revoking.contains_key(&topic)
+    }
+
+    pub fn revoke_sent(&mut self, topic: Topic) {
+        *self.revoking.entry(topic).or_default() += 1;
+    }
+
+    /// True if that was the last one.
+    pub fn revoke_answered(&mut self, topic: Topic) -> bool {
+        let Entry::Occupied(mut waiting) = self.revoking.entry(topic) else { return true };
+        *waiting.get_mut() -= 1;
+        *waiting.get() == 0 && waiting.remove() == 0
+    }
+
+    /// Forgets old contention, and clears the next shard of closed caches.
+    pub fn sweep(&mut self, now: Instant) {
+        self.contended.retain(|_, until| now < *until);
+        if self.sweeps_due == 0 {
+            return;
+        }
+        (self.sweeps_due, self.next_sweep) = (self.sweeps_due - 1, (self.next_sweep + 1) % SHARDS);
+        let shard = &mut self.shards[self.next_sweep];
+        shard.retain(|_, holders| match holders {
+            Holders::One(holder) => self.caches.contains_key(holder),
+            Holders::Many(holders) => {
+                holders.retain(|holder| self.caches.contains_key(holder));
+                !holders.is_empty()
+            }
+        });
+        shard.shrink_to(2 * shard.len());
+    }
+}
+
+impl Holders {
+    fn insert(&mut self, id: CacheId) -> bool {
+        match self {
+            Holders::One(holder) if *holder == id => false,
+            Holders::One(holder) => {
+                *self = Holders::Many(Box::new([*holder, id].into_iter().collect()));
+                true
+            }
+            Holders::Many(holders) => holders.insert(id),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Write grants: where a session may have early replies.
+//!
+//! This holder drops one without asking, because the note that drops it follows every early change in the
+//! journal. Each is a directory that a dead client would block, so they are given late and dropped soon.
+
+use std::time::Duration;
+
+use rankfs_proto::{Ino, Instant, mark};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Grant;
+use crate::{
+    Rank,
+    ledger::Note,
+    namespace::{Mode, Plan},
+    rows::{Key, SessionNo},
+};
+
+const IDLE: Duration = Duration::from_secs(2);
+/// A directory counts as shared for this long after two writers met in it.
+const SHARED: Duration = Duration::from_secs(5);
+
+/// Who changed each directory last.
+#[derive(Default)]
+pub struct Writers {
+    recent: FxHashMap<Ino, Recent>,
+}
+
+struct Recent {
+    /// None for another rank.
+    writer: Option<SessionNo>,
+    idle_at: Instant,
+    shared_until: Instant,
+}
+
+impl Writers {
+    /// Notes a change, and says whether its author seems to have the directory to itself.
+    fn saw(&mut self, dir: Ino, writer: Option<SessionNo>, now: Instant) -> bool {
+        let recent = self.recent.entry(dir).or_insert(Recent { writer, idle_at: now, shared_until: now });
+        let busy = now < recent.idle_at;
+        if busy && recent.writer != writer {
+            recent.shared_until = now + SHARED;
+        }
+        (recent.writer, recent.idle_at) = (writer, now + IDLE);
+        busy && recent.shared_until <= now
+    }
+}
+
+impl Rank {
+    /// Whether a successor would keep everyone else away from all that the plan touches.
+    pub(crate) fn within_write_grants(&self, session: SessionNo, plan: &Plan) -> bool {
+        let grants = &self.db.ledger().write_grants;
+        let granted = |dir| grants.get(&dir) == Some(&session);
+        plan.remote.is_empty()
+            && !plan.safe_only
+            && plan.claims.iter().all(|claim| claim.scope.is_none_or(granted))
+    }
+
+    pub(crate) fn may_reply_early(&self, session: SessionNo, plan: &Plan) -> bool {
+        !plan.claims.is_empty()
+            && self.within_write_grants(session, plan)
+            && plan.claims.iter().all(|claim| {
+                !self.locks.is_held(claim.topic)
+                    && claim.scope.is_none_or(|dir| !self.undurable.includes(Grant::Write(dir)))
+            })
+    }
+
+    /// Adds to the plan's record the grants that it earns its author, and drops those that it contends.
+    pub(crate) fn update_write_grants(&mut self, author: Option<SessionNo>, plan: &mut Plan) {
+        let written = plan.claims.iter().filter(|claim| claim.mode != Mode::Shared);
+        let mut dirs: SmallVec<[Ino; 8]> = written.filter_map(|claim| claim.scope).collect();
+        dirs.sort_unstable();
+        dirs.dedup();
+        // A link earns a grant where the name goes, not where the file happens to live.
+        let named = || {
+            plan.local
+                .writes
+                .keys()
+                .filter_map(|key| if let Key::Entry(dir, _) = key { Some(*dir) } else { None })
+        };
+        for dir in dirs {
+            let alone = self.writers.saw(dir, author, self.now.instant);
+            let earned = alone
+                && plan.remote.is_empty()
+                && (named().next().is_none() || named().any(|other| other == dir));
+            match (self.db.ledger().write_grants.get(&dir).copied(), author) {
+                (holder @ Some(_), _) if holder != author => {
+                    mark!("rank: drops a contended write grant");
+                    plan.notes.push(Note::DropWriteGrant { dir });
+                }
+                (None, Some(session)) if earned => {
+                    plan.notes.push(Note::WriteGrant { session, dir });
+                    self.undurable.granted(Grant::Write(dir), self.db.submitted() + 1);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// These count at once: if the record is lost so is the directory, and the replay grants them again.
+    pub(crate) fn grant_new_directory(&mut self, session: SessionNo, dir: Ino, plan: &mut Plan) {
+        self.writers.saw(dir, Some(session), self.now.instant);
+        plan.notes.push(Note::WriteGrant { session, dir });
+        if self.inherited.contains(session) || self.has_room_for_read_grant(session) {
+            plan.notes.push(Note::ReadGrant { session, dir });
+        }
+    }
+
+    pub(crate) fn drop_idle_write_grants(&mut self) {
+        let now = self.now.instant;
+        self.writers.recent.retain(|_, recent| now < recent.idle_at.max(recent.shared_until));
+        let in_use = |dir| self.writers.recent.get(dir).is_some_and(|recent| now < recent.idle_at);
+        let grants = self.db.ledger().write_grants.iter();
+        let idle = grants.filter(|&(dir, &session)| !self.inherited.contains(session) && !in_use(dir));
+        let notes: Vec<_> = idle.map(|(&dir, _)| Note::DropWriteGrant { dir }).collect();
+        if !notes.is_empty() {
+            self.db.commit([], notes);
+        }
+    }
+}

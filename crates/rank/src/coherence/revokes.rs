@@ -1,0 +1,200 @@
+//! Taking capabilities back before a change is applied, journaled or voted for.
+
+use std::collections::VecDeque;
+
+use rankfs_proto::{
+    Ino, Instant, Topic, mark,
+    probe::Breach,
+    session::{MAX_TOPICS, ToClient},
+};
+
+use crate::{
+    Rank,
+    ledger::Note,
+    namespace::{Plan, Step},
+    rows::SessionNo,
+    tasks::Wait,
+};
+
+/// What one session has been told to drop.
+#[derive(Default)]
+pub struct Revokes {
+    queued: Vec<Topic>,
+    unanswered: VecDeque<Revoke>,
+    serial: u64,
+    emptying: bool,
+}
+
+struct Revoke {
+    serial: u64,
+    /// None at all means the whole cache.
+    topics: Vec<Topic>,
+    /// The end of the client's lease when this was sent. Every later renewal travels behind it, so by
+    /// then the client has either seen it or lost its lease.
+    lapses: Instant,
+}
+
+impl Revokes {
+    pub fn is_emptying(&self) -> bool {
+        self.emptying
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = ToClient> {
+        self.unanswered
+            .iter()
+            .map(|revoke| ToClient::Revoke { serial: revoke.serial, topics: revoke.topics.clone() })
+    }
+}
+
+/// Stands for all that can be cached in a directory.
+pub fn vacating(dir: Ino) -> Topic {
+    Topic::name(dir, b"/vacating")
+}
+
+impl Rank {
+    /// Waits until no cache holds anything that the plan changes.
+    ///
+    /// A replay was cleared by the predecessor: it waits for no absent reader, and its author's
+    /// capabilities describe the state after it.
+    pub(crate) fn clear_caches(&mut self, plan: &Plan, author: Option<SessionNo>, replay: bool) -> Step<()> {
+        if Breach::NoRevoke.planted() {
+            return Ok(());
+        }
+        let changed = || plan.claims.iter().filter(|claim| claim.revokes);
+        let mut wait = plan.vacates.and_then(|dir| self.vacate(dir));
+        for claim in changed() {
+            for holder in self.capabilities.take(claim.topic) {
+                self.revoke(holder, claim.topic, replay && Some(holder) == author);
+            }
+            if self.capabilities.is_revoking(claim.topic) {
+                wait = Some(Wait::Revoked(claim.topic));
+            }
+            if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
+                wait = self.inherited.reader_of(self.db.ledger(), scope, author).map(Wait::Session);
+            }
+        }
+        let Some(wait) = wait else { return Ok(()) };
+        changed().for_each(|claim| self.capabilities.contend(claim.topic, self.now.instant));
+        Err(wait.into())
+    }
+
+    /// Absent names cannot be listed, so all who have read in the directory must empty their caches.
+    fn vacate(&mut self, dir: Ino) -> Option<Wait> {
+        let reads_there = |rank: &Rank, no: &SessionNo| {
+            rank.db.ledger().sessions.get(no).is_some_and(|record| record.read_grants.contains(&dir))
+        };
+        let readers: Vec<_> = self.sessions.keys().copied().filter(|no| reads_there(self, no)).collect();
+        readers.iter().for_each(|&reader| self.empty_cache(reader));
+        let slow = readers.into_iter().find(|no| reads_there(self, no))?;
+        mark!("rank: a migration waits for a cache to empty");
+        self.capabilities.contend(vacating(dir), self.now.instant);
+        Some(Wait::Session(slow))
+    }
+
+    fn revoke(&mut self, no: SessionNo, topic: Topic, spare: bool) {
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        if spare {
+            self.capabilities.add(session.cache, &[topic]);
+        } else if self.now.instant < session.lease_end {
+            session.revokes.queued.push(topic);
+            self.capabilities.revoke_sent(topic);
+            self.revokes_queued.insert(no);
+            self.counters.revokes_total += 1;
+        }
+    }
+
+    /// Has a session drop all its capabilities, and then clears its read grants.
+    pub(crate) fn empty_cache(&mut self, no: SessionNo) {
+        let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) else {
+            return;
+        };
+        session.revokes.emptying = true;
+        if self.now.instant < session.lease_end {
+            self.send_revoke(no, Vec::new());
+        } else {
+            self.cache_emptied(no);
+        }
+    }
+
+    fn cache_emptied(&mut self, no: SessionNo) {
+        self.forget_capabilities(no);
+        if let Some(session) = self.sessions.get_mut(&no) {
+            session.revokes.emptying = false;
+            self.note(Note::ClearReadGrants { session: no });
+        }
+        self.tasks.wake(Wait::Session(no));
+    }
+
+    pub(crate) fn forget_capabilities(&mut self, no: SessionNo) {
+        if let Some(session) = self.sessions.get_mut(&no) {
+            self.capabilities.close_cache(session.cache);
+            session.cache = self.capabilities.open_cache(no);
+        }
+    }
+
+    pub(crate) fn flush_all_revokes(&mut self) {
+        while let Some(no) = self.revokes_queued.pop_first() {
+            self.flush_revokes(no);
+        }
+    }
+
+    /// Must come before anything that extends the session's lease.
+    pub(crate) fn flush_revokes(&mut self, no: SessionNo) {
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        for topics in std::mem::take(&mut session.revokes.queued).chunks(MAX_TOPICS) {
+            self.send_revoke(no, topics.to_vec());
+        }
+    }
+
+    fn send_revoke(&mut self, no: SessionNo, topics: Vec<Topic>) {
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        session.revokes.serial += 1;
+        let serial = session.revokes.serial;
+        session.revokes.unanswered.push_back(Revoke {
+            serial,
+            topics: topics.clone(),
+            lapses: session.lease_end,
+        });
+        self.revokes_unanswered.insert(no);
+        if let Some(conn) = session.conn {
+            self.send(conn, ToClient::Revoke { serial, topics });
+        }
+    }
+
+    pub(crate) fn revokes_answered(&mut self, no: SessionNo, through: u64) {
+        self.settle_revokes(no, |revoke| revoke.serial <= through);
+    }
+
+    pub(crate) fn lapse_revokes(&mut self) {
+        let now = self.now.instant;
+        for no in self.revokes_unanswered.clone() {
+            self.settle_revokes(no, |revoke| {
+                if revoke.lapses <= now {
+                    mark!("rank: a revoke lapses unanswered");
+                }
+                revoke.lapses <= now
+            });
+        }
+    }
+
+    fn settle_revokes(&mut self, no: SessionNo, settled: impl Fn(&Revoke) -> bool) {
+        while let Some(session) = self.sessions.get_mut(&no) {
+            let unanswered = &mut session.revokes.unanswered;
+            match unanswered.front() {
+                Some(revoke) if !settled(revoke) => return,
+                Some(_) => {}
+                None => break,
+            }
+            let topics = unanswered.pop_front().map(|revoke| revoke.topics).unwrap_or_default();
+            if topics.is_empty() {
+                self.cache_emptied(no);
+            }
+            for topic in topics {
+                if self.capabilities.revoke_answered(topic) {
+                    self.tasks.wake(Wait::Revoked(topic));
+                }
+            }
+        }
+        self.revokes_unanswered.remove(&no);
+    }
+}

@@ -1,0 +1,68 @@
+//! From a plan to a journal record.
+
+use rankfs_database::Seq;
+use rankfs_proto::{Topic, ops::Outcome};
+
+use crate::{
+    Rank,
+    ledger::Note,
+    namespace::{Mode, Plan, Rows},
+    rows::SessionNo,
+    tasks::{Goal, Task},
+};
+
+/// A plan that nothing on this rank stands in the way of, and the result that it will have.
+pub struct Proposal {
+    pub plan: Plan,
+    pub outcome: Outcome,
+}
+
+impl Rank {
+    pub(crate) fn propose(&mut self, task: Task, proposal: Proposal) {
+        if !proposal.plan.remote.is_empty() {
+            return self.begin_transaction(task, proposal);
+        }
+        match proposal.plan.local.rows(&mut self.db) {
+            Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
+            Err(cold) => self.suspend(task, cold.into()),
+        }
+    }
+
+    /// Writes the one record that holds a change's effects and its result.
+    pub(crate) fn conclude(&mut self, goal: Goal, proposal: Proposal, rows: Rows) -> Seq {
+        match goal {
+            Goal::Change(change) => self.conclude_change(change, proposal, rows),
+            Goal::Chore(chore) => {
+                self.chores.finished(&chore);
+                self.record(proposal.plan, rows, None)
+            }
+            _ => unreachable!("only changes and chores make proposals"),
+        }
+    }
+
+    /// `early_for` has been told of the change already, and may see it before it is durable.
+    pub(crate) fn record(&mut self, plan: Plan, rows: Rows, early_for: Option<SessionNo>) -> Seq {
+        let Plan { local, claims, notes, .. } = plan;
+        let inodes = (local.inodes_added != 0).then_some(Note::Inodes { added: local.inodes_added });
+        let seq = self.db.commit(rows, notes.into_iter().chain(inodes));
+        self.wrote(claims.iter().map(|claim| (claim.topic, claim.mode)), seq, early_for);
+        seq
+    }
+
+    pub(crate) fn wrote(
+        &mut self,
+        claims: impl Iterator<Item = (Topic, Mode)>,
+        seq: Seq,
+        early_for: Option<SessionNo>,
+    ) {
+        for (topic, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
+            self.undurable.hide(topic, seq, early_for);
+            self.capabilities.changed(topic, mode, self.now.instant);
+        }
+    }
+
+    /// Journals a change to the ledger alone.
+    pub(crate) fn note(&mut self, note: Note) -> Seq {
+        self.db.commit([], [note])
+    }
+}

@@ -1,0 +1,169 @@
+//! What an operation read and means to write.
+
+use std::collections::BTreeMap;
+
+use rankfs_database::{Cold, Database, Key as RawKey, Seq, Value};
+use rankfs_proto::{Counts, Ino, RankId, Timestamp, Topic, ops::SetTime};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    ledger::{Ledger, Note},
+    rows::{self, Key, Purge, StoredCounts},
+};
+
+#[derive(Default)]
+pub struct Plan {
+    pub local: Part,
+    pub remote: BTreeMap<RankId, Part>,
+    /// The local topics that it touched.
+    pub claims: SmallVec<[Claim; 10]>,
+    pub notes: SmallVec<[Note; 4]>,
+    /// It saw what this record wrote, and must not reveal that before the record is durable.
+    pub depends_on: Seq,
+    /// A replay might not reproduce it, or an absent session's grants would not protect it.
+    pub safe_only: bool,
+    /// A directory that is leaving the rank, in which no client may keep anything cached.
+    pub vacates: Option<Ino>,
+}
+
+impl Plan {
+    /// What a transaction must lock on this rank.
+    pub fn locks(&self) -> Vec<(Topic, Mode)> {
+        let mut locks: Vec<_> = self.claims.iter().map(|claim| (claim.topic, claim.mode)).collect();
+        locks.sort_unstable();
+        locks.dedup();
+        locks
+    }
+
+    /// An error changes nothing, but what it was based on must still be found true.
+    pub fn keep_only_reads(&mut self) {
+        self.local = Part::default();
+        self.remote.retain(|_, part| {
+            *part = Part { reads: std::mem::take(&mut part.reads), ..Part::default() };
+            !part.reads.is_empty()
+        });
+        self.claims.retain(|claim| claim.mode == Mode::Shared);
+        self.notes.clear();
+        self.vacates = None;
+    }
+}
+
+/// One rank's share of a plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Part {
+    /// Fetched rows, which their owner must find unchanged.
+    pub reads: BTreeMap<Key, Option<Value>>,
+    pub writes: BTreeMap<Key, Option<Value>>,
+    pub adjusts: SmallVec<[Adjust; 2]>,
+    pub purges: Vec<Purge>,
+    pub inodes_added: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mode {
+    Shared,
+    /// For adjustments, which commute with each other but not with an exact read.
+    Intent,
+    Exclusive,
+}
+
+impl Mode {
+    pub fn conflicts_with(self, other: Mode) -> bool {
+        self != other || self == Mode::Exclusive
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub topic: Topic,
+    pub mode: Mode,
+    /// The directory whose grants cover the topic. None for what no client can have seen.
+    pub scope: Option<Ino>,
+    /// It changes something that a client may have cached.
+    pub revokes: bool,
+}
+
+/// A change to an inode's counts that does not depend on their value.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Adjust {
+    pub ino: Ino,
+    pub links: i32,
+    pub entries: i32,
+    /// The time of the change, which becomes the ctime.
+    pub at: Option<Timestamp>,
+    pub mtime: Option<SetTime>,
+    pub atime: Option<SetTime>,
+}
+
+/// Times from other ranks, and from transactions that took a while, may arrive this far out of order.
+const CLOCK_SLACK_SECONDS: i64 = 60;
+
+impl Adjust {
+    /// Moves the ctime alone.
+    pub fn touch(ino: Ino, at: Timestamp) -> Adjust {
+        Adjust { ino, links: 0, entries: 0, at: Some(at), mtime: None, atime: None }
+    }
+
+    /// Takes back the counts. The times stay, since later changes may have built on them.
+    pub fn undo(&self) -> Adjust {
+        Adjust { links: -self.links, entries: -self.entries, at: None, mtime: None, atime: None, ..*self }
+    }
+
+    pub fn apply(&self, counts: &mut Counts) {
+        counts.links = counts.links.saturating_add_signed(self.links);
+        counts.entries = counts.entries.saturating_add_signed(self.entries.into());
+        let Some(at) = self.at else { return };
+        let slightly_late = counts.ctime.seconds.saturating_sub(at.seconds) < CLOCK_SLACK_SECONDS;
+        let now = if slightly_late { at.max(counts.ctime) } else { at };
+        counts.ctime = now;
+        for (set, time) in [(self.mtime, &mut counts.mtime), (self.atime, &mut counts.atime)] {
+            match set {
+                Some(SetTime::Now) => *time = now,
+                Some(SetTime::To(given)) => *time = given,
+                None => {}
+            }
+        }
+    }
+}
+
+pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;
+
+impl Part {
+    pub fn changes_nothing(&self) -> bool {
+        self.writes.is_empty() && self.adjusts.is_empty() && self.purges.is_empty()
+    }
+
+    /// Roughly what it takes to send.
+    pub fn bytes(&self) -> usize {
+        self.writes.values().flatten().map(|value| value.len()).sum()
+    }
+
+    /// The rows that carry this part out, if they are the database's next record.
+    pub fn rows(&self, db: &mut Database<Ledger>) -> Result<Rows, Cold> {
+        let mut rows = Rows::new();
+        let mut purges = self.purges.clone();
+        for adjust in &self.adjusts {
+            let key = Key::Counts(adjust.ino).encode();
+            let earlier = rows.iter().position(|(done, _)| *done == key).map(|at| rows.swap_remove(at).1);
+            let stored = match &earlier {
+                Some(value) => value.as_deref(),
+                None => db.get(&key)?,
+            };
+            let Some(mut counts) = stored.and_then(rows::decode::<StoredCounts>).map(Counts::from) else {
+                continue;
+            };
+            adjust.apply(&mut counts);
+            if adjust.links < 0 && counts.links == 0 {
+                purges.push(Purge::Orphan(adjust.ino));
+            }
+            rows.push((key, Some(rows::encode(&StoredCounts::from(counts)))));
+        }
+        rows.extend(self.writes.iter().map(|(key, value)| (key.encode(), value.clone())));
+        let seq = db.submitted() + 1;
+        rows.extend(
+            (0..).zip(purges).map(|(at, purge)| (Key::Purge(seq, at).encode(), Some(rows::encode(&purge)))),
+        );
+        Ok(rows)
+    }
+}

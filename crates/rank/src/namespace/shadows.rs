@@ -1,0 +1,113 @@
+//! Each rank keeps shadows of the directories from its subtrees' roots up to `/`. With them it resolves
+//! paths, rules out cycles and confines a credential while the owners of those directories are down.
+//! A shadow changes in the same transaction as its directory, so it is never out of date.
+
+use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark};
+
+use super::{Node, Step, View};
+use crate::rows::{Key, Place, Shadow};
+
+/// No real path is this deep, so a longer chain is a loop made of rows fetched at different times.
+const MAX_DEPTH: usize = 4096;
+
+fn ranks(node: &Node) -> &[RankId] {
+    node.inode.directory.as_ref().map_or(&[], |directory| &directory.shadows)
+}
+
+fn name_key(dir: &Node) -> Step<Key> {
+    Ok(Key::ShadowName(
+        if dir.ino == Ino::ROOT { Ino(0) } else { dir.inode.parent },
+        dir.directory()?.name.clone(),
+    ))
+}
+
+fn put(view: &mut View, dir: &Node, rank: RankId) -> Step<()> {
+    let directory = dir.directory()?;
+    let shadow = Shadow {
+        handle: dir.handle(),
+        parent: dir.inode.parent,
+        name: directory.name.clone(),
+        core: *dir.core(),
+        pinned: directory.pinned,
+        spread: directory.spread,
+    };
+    view.put(rank, Key::Shadow(dir.ino), &shadow)?;
+    view.put(rank, name_key(dir)?, &dir.ino)
+}
+
+pub fn refresh(view: &mut View, node: &Node) -> Step<()> {
+    ranks(node).iter().try_for_each(|&rank| put(view, node, rank))
+}
+
+/// Takes the directory's present name out of all its shadows, before it is renamed.
+pub fn unname(view: &mut View, dir: &Node) -> Step<()> {
+    ranks(dir).iter().try_for_each(|&rank| view.delete(rank, name_key(dir)?))
+}
+
+/// Deletes one rank's shadow. The caller stores the directory.
+pub fn remove(view: &mut View, dir: &mut Node, rank: RankId) -> Step<()> {
+    view.delete(rank, name_key(dir)?)?;
+    view.delete(rank, Key::Shadow(dir.ino))?;
+    dir.directory_mut()?.shadows.retain(|other| *other != rank);
+    Ok(())
+}
+
+/// Gives each of `wanted` a shadow of this directory and of all above it.
+pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
+    if wanted.is_empty() {
+        return Ok(());
+    }
+    for _ in 0..MAX_DEPTH {
+        let mut node = view.node(dir)?;
+        let missing: Vec<_> = wanted.iter().copied().filter(|rank| !ranks(&node).contains(rank)).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        missing.iter().try_for_each(|&rank| put(view, &node, rank))?;
+        node.directory_mut()?.shadows.extend(missing);
+        // Not `save`: the shadows that exist already do not change, and their ranks may be down.
+        view.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))?;
+        dir = node.parent()?;
+    }
+    Err(Errno::Loop.into())
+}
+
+/// Stores a directory that has a new parent or a new rank, with all the shadows that this calls for.
+pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
+    let rank = dir.rank;
+    dir.inode.parent = parent.ino;
+    let directory = dir.directory_mut()?;
+    directory.parent_rank = parent.rank;
+    if (parent.rank != rank || directory.pinned) && !directory.shadows.contains(&rank) {
+        directory.shadows.push(rank);
+    }
+    view.save(dir)?;
+    cast(view, parent, ranks(dir))
+}
+
+/// Shows `visit` each directory from `dir` up to the root, with its name, until it returns false.
+/// It stays on one rank for as long as that rank has the directories or their shadows.
+pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name) -> bool) -> Step<()> {
+    let (mut at, mut near) = (dir, view.map.resolve(dir.rank));
+    for _ in 0..MAX_DEPTH {
+        view.prefetch(near, Key::Inode(at.ino));
+        let (name, parent) = match view.peek::<Shadow>(near, &Key::Shadow(at.ino))? {
+            Some(shadow) => {
+                mark!("rank: climbs through a shadow");
+                view.rely_on(near, Key::Shadow(at.ino))?;
+                (shadow.name, Handle { ino: shadow.parent, rank: near })
+            }
+            None => {
+                let here = matches!(view.peek(near, &Key::Inode(at.ino))?, Some(Place::Here(_)));
+                let node = view.node(Handle { rank: if here { near } else { at.rank }, ..at })?;
+                near = node.rank;
+                (node.directory()?.name.clone(), node.parent()?)
+            }
+        };
+        if !visit(at.ino, &name) || at.ino == Ino::ROOT {
+            return Ok(());
+        }
+        at = parent;
+    }
+    Err(Errno::Loop.into())
+}

@@ -1,0 +1,306 @@
+//! Reading and writing rows, local or remote, while noting all that the operation touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rankfs_database::{Database, Key as RawKey, Value};
+use rankfs_proto::{
+    Core, Entry, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, mark,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
+
+use super::{Claim, Mode, Part, Plan, Step, Stop};
+use crate::{
+    coherence::{Capabilities, Inherited, Undurable},
+    ledger::Ledger,
+    rows::{self, Key, Place, SessionNo},
+    tasks::Wait,
+    txn::Locks,
+};
+
+/// What a task has fetched from other ranks so far, and what it will ask for next.
+#[derive(Default)]
+pub struct RemoteRows {
+    pub fetched: BTreeMap<(RankId, Key), Option<Value>>,
+    pub wanted: BTreeSet<(RankId, Key)>,
+}
+
+pub struct View<'a> {
+    pub rank: RankId,
+    /// What the operation stamps on files.
+    pub time: Timestamp,
+    pub now: Instant,
+    pub map: &'a RankMap,
+    /// The session on whose behalf it runs, which may see its own early changes.
+    pub actor: Option<SessionNo>,
+    /// The rank is drained, and takes on nothing new.
+    pub closed: bool,
+    pub db: &'a mut Database<Ledger>,
+    pub locks: &'a Locks,
+    pub undurable: &'a Undurable,
+    pub inherited: &'a Inherited,
+    pub capabilities: &'a mut Capabilities,
+    pub remote: &'a mut RemoteRows,
+    pub plan: Plan,
+    /// The last few local inodes that it read, as they are stored.
+    pub recent: SmallVec<[(Ino, Option<Whereabouts>); 4]>,
+}
+
+/// What grants and capabilities need to know of a stored inode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Whereabouts {
+    core: Core,
+    parent: Ino,
+    scope: Ino,
+}
+
+impl Whereabouts {
+    fn of(ino: Ino, value: Option<&[u8]>) -> Option<Whereabouts> {
+        match rows::decode(value?)? {
+            Place::Here(inode) => {
+                Some(Whereabouts { core: inode.core, parent: inode.parent, scope: inode.scope(ino) })
+            }
+            Place::Moved { .. } => None,
+        }
+    }
+}
+
+/// The rows of a range that one step of a scan reached, and whether that was all of them.
+pub struct Scanned {
+    pub rows: Vec<(Key, Value)>,
+    pub resume: Option<RawKey>,
+}
+
+impl View<'_> {
+    pub fn part(&mut self, rank: RankId) -> &mut Part {
+        if rank == self.rank { &mut self.plan.local } else { self.plan.remote.entry(rank).or_default() }
+    }
+
+    pub fn planned(&self, rank: RankId) -> Option<&Part> {
+        if rank == self.rank { Some(&self.plan.local) } else { self.plan.remote.get(&rank) }
+    }
+
+    /// Reads a row, which will still have this value when the operation commits.
+    pub fn get<T: DeserializeOwned>(&mut self, rank: RankId, key: Key) -> Step<Option<T>> {
+        typed(self.get_raw(rank, key)?)
+    }
+
+    /// Reads a row that may change before the operation commits.
+    pub fn peek<T: DeserializeOwned>(&mut self, rank: RankId, key: &Key) -> Step<Option<T>> {
+        typed(self.peek_raw(rank, key)?)
+    }
+
+    pub fn get_raw(&mut self, rank: RankId, key: Key) -> Step<Option<Value>> {
+        let value = self.peek_raw(rank, &key)?;
+        self.rely_on(rank, key)?;
+        Ok(value)
+    }
+
+    pub fn peek_raw(&mut self, rank: RankId, key: &Key) -> Step<Option<Value>> {
+        if let Some(written) = self.planned(rank).and_then(|part| part.writes.get(key)) {
+            return Ok(written.clone());
+        }
+        if rank != self.rank {
+            return self.remote.fetched.get(&(rank, key.clone())).cloned().ok_or_else(|| {
+                self.remote.wanted.insert((rank, key.clone()));
+                Stop::Fetch(rank)
+            });
+        }
+        let topic = key.topic();
+        if self.locks.is_exclusive(topic) {
+            return Err(Wait::Unlock(topic).into());
+        }
+        self.depend_on(topic);
+        let value = self.db.get(&key.encode())?.map(Value::from_slice);
+        if let Key::Inode(ino) = *key {
+            self.remember(ino, Whereabouts::of(ino, value.as_deref()));
+        }
+        if !self.inherited.is_empty() {
+            self.respect_inherited(key, value.as_deref())?;
+        }
+        Ok(value)
+    }
+
+    /// Makes the operation conditional on a row that it has peeked at.
+    pub fn rely_on(&mut self, rank: RankId, key: Key) -> Step<()> {
+        if rank == self.rank {
+            let scope = self.scope(&key)?;
+            return self.claim(Claim { topic: key.topic(), mode: Mode::Shared, scope, revokes: false });
+        }
+        if let Some(value) = self.remote.fetched.get(&(rank, key.clone())).cloned() {
+            self.part(rank).reads.insert(key, value);
+        }
+        Ok(())
+    }
+
+    /// Starts on a row that will be needed, so that it comes together with the others.
+    pub fn prefetch(&mut self, rank: RankId, key: Key) {
+        if rank == self.rank {
+            _ = self.db.get(&key.encode());
+        } else if !self.remote.fetched.contains_key(&(rank, key.clone())) {
+            self.remote.wanted.insert((rank, key));
+        }
+    }
+
+    /// Up to `limit` local rows. The caller claims whatever keeps the range from changing.
+    pub fn scan(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
+        let mut rows = Vec::new();
+        let resume = self.db.scan(from, to, |key, value| {
+            rows.extend(Key::decode(key).map(|key| (key, Value::from_slice(value))));
+            rows.len() < limit
+        })?;
+        Ok(Scanned { rows, resume })
+    }
+
+    /// Like `scan`, but it goes on until it has `limit` rows or the range ends.
+    pub fn scan_fully(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
+        let mut all = self.scan(from, to, limit)?;
+        while let Some(from) = all.resume.take_if(|_| all.rows.len() < limit) {
+            let more = self.scan(&from, to, limit - all.rows.len())?;
+            all.rows.extend(more.rows);
+            all.resume = more.resume;
+        }
+        Ok(all)
+    }
+
+    /// Keeps every name in a local directory, and every shadow name below it, as it is.
+    pub fn claim_listing(&mut self, dir: Ino) -> Step<()> {
+        self.wait_for_writer(dir)?;
+        self.claim(Claim { topic: Topic::counts(dir), mode: Mode::Shared, scope: Some(dir), revokes: false })
+    }
+
+    pub fn put(&mut self, rank: RankId, key: Key, row: &impl Serialize) -> Step<()> {
+        self.write(rank, key, Some(rows::encode(row)))
+    }
+
+    pub fn delete(&mut self, rank: RankId, key: Key) -> Step<()> {
+        self.write(rank, key, None)
+    }
+
+    pub fn write(&mut self, rank: RankId, key: Key, value: Option<Value>) -> Step<()> {
+        if rank == self.rank {
+            self.claim_for_writing(&key, value.as_deref())?;
+        }
+        self.part(rank).writes.insert(key, value);
+        Ok(())
+    }
+
+    fn claim_for_writing(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
+        let (topic, scope) = (key.topic(), self.scope(key)?);
+        let mut revokes = scope.is_some();
+        match *key {
+            Key::Entry(dir, _) | Key::ShadowName(dir, _) => {
+                self.claim(Claim { topic: Topic::counts(dir), mode: Mode::Intent, scope, revokes })?;
+            }
+            Key::Inode(ino) => {
+                let old = self.whereabouts(ino)?;
+                revokes &= old != Whereabouts::of(ino, value);
+                // An early change to a directory itself needs its parent's grant too: see `respect_inherited`.
+                if let Some(dir) = old.filter(|old| old.core.kind == Kind::Directory) {
+                    self.plan.safe_only |= ino == Ino::ROOT || self.writer(dir.parent) != self.actor;
+                }
+            }
+            _ => {}
+        }
+        self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
+        self.claim(Claim { topic, mode: Mode::Exclusive, scope, revokes })
+    }
+
+    pub fn claim(&mut self, claim: Claim) -> Step<()> {
+        if self.locks.conflicts(claim.topic, claim.mode) {
+            return Err(Wait::Unlock(claim.topic).into());
+        }
+        if let Some(scope) = claim.scope.filter(|_| claim.mode != Mode::Shared) {
+            self.wait_for_writer(scope)?;
+        }
+        self.depend_on(claim.topic);
+        self.plan.claims.push(claim);
+        Ok(())
+    }
+
+    fn depend_on(&mut self, topic: Topic) {
+        self.plan.depends_on = self.plan.depends_on.max(self.undurable.hidden_until(topic, self.actor));
+    }
+
+    pub fn scope(&mut self, key: &Key) -> Step<Option<Ino>> {
+        Ok(match *key {
+            Key::Entry(dir, _) | Key::ShadowName(dir, _) | Key::Shadow(dir) | Key::Export(dir) => Some(dir),
+            Key::Inode(ino)
+            | Key::Counts(ino)
+            | Key::Target(ino)
+            | Key::Xattrs(ino)
+            | Key::Locks(ino)
+            | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
+            Key::Sweep(_) | Key::Session(..) | Key::Purge(..) => None,
+        })
+    }
+
+    fn whereabouts(&mut self, ino: Ino) -> Step<Option<Whereabouts>> {
+        if let Some(&(_, found)) = self.recent.iter().rfind(|(recent, _)| *recent == ino) {
+            return Ok(found);
+        }
+        let found = Whereabouts::of(ino, self.db.get(&Key::Inode(ino).encode())?);
+        self.remember(ino, found);
+        Ok(found)
+    }
+
+    /// Saves looking for an inode whose number has just been issued.
+    pub fn is_new(&mut self, ino: Ino) {
+        self.remember(ino, None);
+    }
+
+    fn remember(&mut self, ino: Ino, found: Option<Whereabouts>) {
+        if self.recent.len() == self.recent.inline_size() {
+            self.recent.remove(0);
+        }
+        self.recent.push((ino, found));
+    }
+
+    fn writer(&self, dir: Ino) -> Option<SessionNo> {
+        self.db.ledger().write_grants.get(&dir).copied()
+    }
+
+    fn wait_for_writer(&self, dir: Ino) -> Step<()> {
+        if self.inherited.is_empty() {
+            return Ok(());
+        }
+        self.wait_for(self.writer(dir))
+    }
+
+    fn wait_for(&self, writer: Option<SessionNo>) -> Step<()> {
+        match writer {
+            Some(session) if writer != self.actor && self.inherited.blocks(session) => {
+                mark!("rank: waits for an absent session's write grant");
+                Err(Wait::Session(session).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits if a session that is not back yet may have changed this row early.
+    ///
+    /// A directory's own name and permissions change early only under grants on both it and its parent.
+    /// So paths still lead through a directory whose writer has died.
+    fn respect_inherited(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
+        let (parent, dir) = match *key {
+            Key::Shadow(_) | Key::ShadowName(..) | Key::Locks(_) | Key::Inode(Ino::ROOT) => return Ok(()),
+            Key::Entry(parent, _) => match value.and_then(rows::decode::<Entry>) {
+                Some(entry) if entry.kind == Kind::Directory => (parent, entry.handle.ino),
+                _ => (parent, parent),
+            },
+            Key::Inode(ino) => match self.whereabouts(ino)? {
+                Some(found) => (found.parent, found.scope),
+                None => return self.wait_for(self.inherited.maker_of(self.db.ledger(), self.rank, ino)),
+            },
+            _ => match self.scope(key)? {
+                Some(scope) => (scope, scope),
+                None => return Ok(()),
+            },
+        };
+        self.wait_for(self.writer(dir).filter(|&writer| self.writer(parent) == Some(writer)))
+    }
+}
+
+fn typed<T: DeserializeOwned>(value: Option<Value>) -> Step<Option<T>> {
+    value.map(|value| rows::decode(&value).ok_or(Errno::Io.into())).transpose()
+}

@@ -1,0 +1,71 @@
+//! What must not be said until a record is durable.
+
+use rankfs_database::Seq;
+use rankfs_proto::{
+    Message,
+    machine::{Conn, Effect},
+    session::{RequestId, ToClient},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{Rank, rows::SessionNo, txn::TxnId};
+
+#[expect(
+    clippy::large_enum_variant,
+    reason = "messages are the common case, and boxing each would cost more"
+)]
+pub enum Held {
+    Send(Conn, Message),
+    /// An early reply has become safe.
+    Safe(Conn, RequestId),
+    Welcome(SessionNo, Conn),
+    Decided(TxnId),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    held: Vec<(Seq, Held)>,
+}
+
+impl Rank {
+    pub(crate) fn send(&mut self, conn: Conn, message: impl Into<Message>) {
+        self.out.push(Effect::Send { conn, message: message.into() });
+    }
+
+    pub(crate) fn send_after(&mut self, seq: Seq, conn: Conn, message: impl Into<Message>) {
+        if seq <= self.db.durable() {
+            self.send(conn, message);
+        } else {
+            self.hold(seq, Held::Send(conn, message.into()));
+        }
+    }
+
+    pub(crate) fn hold(&mut self, seq: Seq, held: Held) {
+        self.outbox.held.push((seq, held));
+    }
+
+    pub(crate) fn release_durable(&mut self) {
+        let durable = self.db.durable();
+        let mut held = std::mem::take(&mut self.outbox.held);
+        // One `Safe` stands for all the earlier ones on its connection.
+        let mut safe = FxHashMap::default();
+        for (_, released) in held.extract_if(.., |(seq, _)| *seq <= durable) {
+            match released {
+                Held::Send(conn, message) => {
+                    if let Some(through) = safe.remove(&conn) {
+                        self.send(conn, ToClient::Safe { through });
+                    }
+                    self.send(conn, message);
+                }
+                Held::Safe(conn, through) => _ = safe.insert(conn, through),
+                Held::Welcome(session, conn) => self.welcome(session, conn),
+                Held::Decided(txn) => self.announce_commit(txn),
+            }
+        }
+        for (conn, through) in safe {
+            self.send(conn, ToClient::Safe { through });
+        }
+        held.append(&mut self.outbox.held);
+        self.outbox.held = held;
+    }
+}

@@ -1,0 +1,70 @@
+//! getattr and extended attributes.
+
+use rankfs_proto::{
+    Caller, Counts, Entry, Errno, Ino, Name, Topic,
+    access::READ,
+    ops::{self, Answer, Leased},
+};
+
+use crate::{
+    changes::{Xattrs, check_namespace},
+    coherence::Lessor,
+    namespace::{Node, Step, View},
+    rows::Key,
+};
+
+/// An inode's attributes, read and not yet leased.
+pub struct Stat {
+    node: Node,
+    counts: Option<Counts>,
+}
+
+impl Stat {
+    fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
+        Ok(Stat { counts: counts.then(|| view.rough_counts(&node)).transpose()?, node })
+    }
+
+    pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {
+        if view.map.resolve(entry.handle.rank) != view.rank {
+            return Ok(None);
+        }
+        view.local(entry.handle.ino)?.map(|node| Stat::of(view, node, counts)).transpose()
+    }
+
+    pub fn lease(self, view: &mut View, lessor: &mut Lessor) -> ops::Node {
+        let (ino, scope, core) = (self.node.ino, self.node.scope(), *self.node.core());
+        let counts = self.counts.map(|counts| match Lessor::counts_are_steady(&core, &counts) {
+            true => lessor.lease(view, Topic::counts(ino), scope, counts),
+            false => Leased { value: counts, cacheable: false },
+        });
+        ops::Node { core: lessor.lease(view, Topic::core(ino), scope, core), counts }
+    }
+}
+
+pub fn getattr(view: &mut View, lessor: &mut Lessor, ino: Ino, counts: bool) -> Step<Answer> {
+    let node = view.home(ino)?;
+    Ok(Answer::Node(Stat::of(view, node, counts)?.lease(view, lessor)))
+}
+
+pub fn get_xattr(
+    view: &mut View,
+    lessor: &mut Lessor,
+    caller: &Caller,
+    ino: Ino,
+    name: &Name,
+) -> Step<Answer> {
+    let node = view.home(ino)?;
+    // First, so that a client can say the same from `has_xattrs` alone.
+    let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.ok_or(Errno::NoAttribute)?;
+    check_namespace(caller, node.core(), name, READ)?;
+    let value = xattrs.remove(name).ok_or(Errno::NoAttribute)?;
+    Ok(Answer::Bytes(lessor.lease(view, Topic::core(ino), node.scope(), value)))
+}
+
+pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {
+    let node = view.home(ino)?;
+    let xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
+    Ok(Answer::Names(
+        xattrs.into_keys().filter(|name| caller.is_root() || !name.starts_with(b"trusted.")).collect(),
+    ))
+}

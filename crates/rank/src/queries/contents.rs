@@ -1,0 +1,36 @@
+//! What is inside an inode: a link's target, a file's extents and its locks.
+
+use rankfs_proto::{Errno, Ino, Kind, Topic, content::MAX_CHUNKS_AT_ONCE, lock::FileLock, ops::Answer};
+
+use crate::{
+    changes::obstacle,
+    coherence::Lessor,
+    namespace::{Step, View, require},
+    rows::{HeldLock, Key, SessionNo},
+};
+
+pub fn readlink(view: &mut View, lessor: &mut Lessor, ino: Ino) -> Step<Answer> {
+    let link = view.home(ino)?;
+    require(link.core().kind == Kind::Symlink, Errno::Invalid)?;
+    let target = view.get(link.rank, Key::Target(ino))?.ok_or(Errno::Io)?;
+    Ok(Answer::Bytes(lessor.lease(view, Topic::core(ino), link.scope(), target)))
+}
+
+pub fn extents(view: &mut View, lessor: &mut Lessor, ino: Ino, first_chunk: u64) -> Step<Answer> {
+    let file = view.home(ino)?;
+    file.check_regular()?;
+    let (chunks, next_chunk) = view.chunks(&file, first_chunk, MAX_CHUNKS_AT_ONCE)?;
+    let extents = chunks.into_iter().flat_map(|(_, extents)| extents).collect();
+    Ok(Answer::Extents {
+        core: lessor.lease(view, Topic::core(ino), file.scope(), *file.core()),
+        extents,
+        next_chunk,
+    })
+}
+
+pub fn test_lock(view: &mut View, session: SessionNo, ino: Ino, lock: &FileLock) -> Step<Answer> {
+    let file = view.home(ino)?;
+    let client = view.db.ledger().sessions.get(&session).map_or(0, |record| record.client);
+    let held: Vec<HeldLock> = view.get(file.rank, Key::Locks(ino))?.unwrap_or_default();
+    Ok(Answer::Lock(obstacle(view, &held, client, lock)?))
+}

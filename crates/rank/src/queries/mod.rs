@@ -1,0 +1,103 @@
+//! The operations that read. One runs at once, and its answer is held until all that it saw is durable.
+
+mod attributes;
+mod contents;
+mod list;
+mod lookup;
+mod rank;
+
+use std::sync::Arc;
+
+use rankfs_proto::{
+    Caller, Identity,
+    machine::Conn,
+    mark,
+    ops::{Answer, Query},
+    session::{ToClient, WINDOW},
+};
+
+use crate::{
+    Rank,
+    coherence::Lessor,
+    namespace::{RemoteRows, Step, Stop, View},
+    rows::SessionNo,
+    sessions::{Violation, authority},
+    tasks::Goal,
+};
+
+pub struct QueryTask {
+    pub session: SessionNo,
+    pub conn: Conn,
+    pub identity: Arc<Identity>,
+    pub id: u64,
+    pub caller: Caller,
+    pub query: Query,
+}
+
+impl Rank {
+    pub(crate) fn accept_query(
+        &mut self,
+        (no, conn): (SessionNo, Conn),
+        id: u64,
+        mut caller: Caller,
+        query: Query,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        if session.open_queries >= WINDOW {
+            return Err(Violation("more open queries than the window allows"));
+        }
+        session.open_queries += 1;
+        let identity = session.identity.clone();
+        authority::squash(&identity, &mut caller);
+        self.counters.queries_total += 1;
+        self.spawn(Goal::Query(QueryTask { session: no, conn, identity, id, caller, query }));
+        Ok(())
+    }
+
+    pub(crate) fn answer(&mut self, task: &QueryTask, remote: &mut RemoteRows) -> Step<()> {
+        if !self.sessions.get(&task.session).is_some_and(|session| session.is_welcomed_on(task.conn)) {
+            return Ok(());
+        }
+        let mut lessor = self.lessor(task.session);
+        let mut view = self.view(Some(task.session), remote);
+        let allowed = authority::check_query(&task.identity, &task.query);
+        let answer = match allowed.and_then(|()| run(&mut view, &mut lessor, task)) {
+            Ok(answer) => answer,
+            Err(Stop::Fail(errno)) => Answer::Error(errno),
+            Err(Stop::Moved(rank)) => Answer::Moved(rank),
+            Err(stop) => return Err(stop),
+        };
+        let depends_on = view.plan.depends_on;
+        drop(view);
+        if depends_on > self.db.durable() {
+            mark!("rank: holds an answer that saw an unsafe change");
+        }
+        self.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
+        self.grant_reads(lessor);
+        if let Some(session) = self.sessions.get_mut(&task.session) {
+            session.open_queries -= 1;
+        }
+        Ok(())
+    }
+}
+
+/// Each of these reads everything first and leases last, when it is sure to answer.
+fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
+    let caller = &task.caller;
+    match &task.query {
+        Query::Lookup { dir, name, counts } => lookup::lookup(view, lessor, caller, *dir, name, *counts),
+        Query::Shadow { dir, name } => lookup::shadow(view, lessor, caller, *dir, name),
+        Query::Parent { dir } => lookup::parent(view, *dir),
+        Query::List { dir, after, limit, attrs } => {
+            list::list(view, lessor, caller, *dir, after, *limit, *attrs)
+        }
+        Query::GetAttr { node, counts } => attributes::getattr(view, lessor, *node, *counts),
+        Query::GetXattr { node, name } => attributes::get_xattr(view, lessor, caller, *node, name),
+        Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
+        Query::ReadLink { node } => contents::readlink(view, lessor, *node),
+        Query::Extents { file, first_chunk } => contents::extents(view, lessor, *file, *first_chunk),
+        Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),
+        Query::Usage => rank::usage(view),
+        Query::Rows { from } => rank::rows(view, from),
+    }
+}

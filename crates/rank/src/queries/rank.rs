@@ -1,0 +1,28 @@
+//! Questions about the rank as a whole.
+
+use bytes::Bytes;
+use rankfs_proto::ops::Answer;
+
+use crate::{
+    namespace::{Step, View},
+    rows::Table,
+};
+
+const PAGE_BYTES: usize = 256 << 10;
+
+pub fn usage(view: &mut View) -> Step<Answer> {
+    view.plan.depends_on = view.db.submitted();
+    let exports = view.scan_fully(&Table::Exports.start(), &Table::Exports.end(), 1)?;
+    Ok(Answer::Usage { inodes: view.db.ledger().inodes, exporting: !exports.rows.is_empty() })
+}
+
+pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {
+    view.plan.depends_on = view.db.submitted();
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let next = view.db.scan(from, &[u8::MAX], |key, value| {
+        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        bytes += key.len() + value.len();
+        bytes < PAGE_BYTES
+    })?;
+    Ok(Answer::Rows { rows, next: next.map(|key| Bytes::copy_from_slice(&key)) })
+}

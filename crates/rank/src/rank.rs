@@ -1,0 +1,334 @@
+//! One holder's tenure of one rank.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use rankfs_database::{Database, Done, Halt, Seq};
+use rankfs_proto::{
+    Core, Counts, Epoch, Identity, Ino, Instant, Kind, Message, Now, RankId,
+    control::{Control, Phase, RankCounters, RankMap},
+    machine::{Conn, Effect, Event, Machine},
+    probe::Breach,
+    session::ToRank,
+};
+use rankfs_store::SharedStore;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    chores::{BlocksDeleted, Chores},
+    coherence::{Capabilities, Inherited, Undurable, Writers},
+    ledger::{Ledger, Note},
+    outbox::Outbox,
+    rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
+    sessions::{Session, Violation},
+    takeover::Takeover,
+    tasks::{Tasks, Wait},
+    txn::{Locks, PeerMessage, Peers, Transactions},
+};
+
+const TICK: Duration = Duration::from_millis(100);
+const TICKS_PER_UPKEEP: u64 = 5;
+/// A gap between ticks that only a stopped process explains.
+const PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Setup {
+    pub rank: RankId,
+    pub epoch: Epoch,
+    /// Sealed and replayed.
+    pub database: Database<Ledger>,
+    pub data: SharedStore,
+    pub map: Arc<RankMap>,
+    pub replay_took: Duration,
+    /// The rank numbers the connections that it dials from here up.
+    pub first_dial: u64,
+}
+
+pub enum RankDone {
+    Database(Done<Ledger>),
+    Blocks(BlocksDeleted),
+}
+
+/// Who is at the far end of a connection.
+pub(crate) enum Link {
+    /// It has not said hello yet.
+    New(Identity),
+    Client(SessionNo),
+    /// A client whose session is over, and its tombstone.
+    Ended(Option<SessionNo>),
+    Peer(RankId, Epoch),
+}
+
+pub struct Rank {
+    pub(crate) id: RankId,
+    pub(crate) epoch: Epoch,
+    pub(crate) now: Now,
+    pub(crate) map: Arc<RankMap>,
+    pub(crate) db: Database<Ledger>,
+    pub(crate) data: SharedStore,
+    pub(crate) takeover: Takeover,
+    pub(crate) counters: RankCounters,
+
+    pub(crate) links: FxHashMap<Conn, Link>,
+    pub(crate) sessions: FxHashMap<SessionNo, Session>,
+    pub(crate) tasks: Tasks,
+    pub(crate) chores: Chores,
+    pub(crate) outbox: Outbox,
+    pub(crate) out: Vec<Effect<RankDone>>,
+
+    pub(crate) undurable: Undurable,
+    pub(crate) inherited: Inherited,
+    pub(crate) capabilities: Capabilities,
+    pub(crate) writers: Writers,
+    pub(crate) revokes_queued: BTreeSet<SessionNo>,
+    pub(crate) revokes_unanswered: BTreeSet<SessionNo>,
+
+    pub(crate) peers: Peers,
+    pub(crate) txns: Transactions,
+    pub(crate) locks: Locks,
+
+    map_changed: bool,
+    durable: Seq,
+    next_tick: Instant,
+    ticks: u64,
+    handover: Handover,
+}
+
+#[derive(PartialEq, Eq)]
+enum Handover {
+    No,
+    Wanted,
+    Begun,
+}
+
+impl Rank {
+    pub fn new(now: Now, Setup { rank, epoch, database, data, map, replay_took, first_dial }: Setup) -> Rank {
+        let inherited = || database.ledger().sessions.keys().copied();
+        let (mut capabilities, caches_lapse) = (Capabilities::default(), Takeover::caches_lapse(now.instant));
+        let mut rank = Rank {
+            id: rank,
+            epoch,
+            now,
+            map,
+            data,
+            takeover: Takeover::new(now.instant, replay_took, database.sealed_at(), inherited()),
+            counters: RankCounters::default(),
+            links: FxHashMap::default(),
+            sessions: inherited()
+                .map(|no| (no, Session::new(capabilities.open_cache(no), now.instant, caches_lapse)))
+                .collect(),
+            tasks: Tasks::default(),
+            chores: Chores::new(now.instant, epoch),
+            outbox: Outbox::default(),
+            out: Vec::new(),
+            undurable: Undurable::default(),
+            inherited: Inherited::new(inherited()),
+            capabilities,
+            writers: Writers::default(),
+            revokes_queued: BTreeSet::new(),
+            revokes_unanswered: BTreeSet::new(),
+            peers: Peers::new(first_dial),
+            txns: Transactions::default(),
+            locks: Locks::default(),
+            map_changed: true,
+            durable: database.durable(),
+            next_tick: now.instant + TICK,
+            ticks: 0,
+            handover: Handover::No,
+            db: database,
+        };
+        if rank.id == 0 && rank.db.ledger().inodes == 0 {
+            rank.make_root();
+        }
+        rank.start_resolve();
+        rank
+    }
+
+    /// Like `/tmp`, so that whoever started the cluster can use it at once.
+    fn make_root(&mut self) {
+        let time = self.now.wall;
+        let core = Core {
+            kind: Kind::Directory,
+            mode: 0o1777,
+            uid: 0,
+            gid: 0,
+            rdev: 0,
+            size: 0,
+            version: 0,
+            has_xattrs: false,
+        };
+        let inode =
+            Inode { core, parent: Ino::ROOT, came_from: Default::default(), directory: Some(Box::default()) };
+        let counts =
+            StoredCounts::from(Counts { links: 2, entries: 0, atime: time, mtime: time, ctime: time });
+        let rows = [
+            (Key::Inode(Ino::ROOT), rows::encode(&Place::Here(inode))),
+            (Key::Counts(Ino::ROOT), rows::encode(&counts)),
+        ];
+        self.db.commit(rows.map(|(key, value)| (key.encode(), Some(value))), [Note::Inodes { added: 1 }]);
+    }
+
+    pub fn set_map(&mut self, map: Arc<RankMap>) {
+        self.map_changed |= map.version != self.map.version;
+        self.map = map;
+    }
+
+    /// Stops serving and journals that it has, so that the successor need not outwait the lease.
+    pub fn hand_over(&mut self) {
+        if self.handover == Handover::No {
+            self.handover = Handover::Wanted;
+        }
+    }
+
+    pub fn halted(&self) -> Option<&Halt> {
+        self.db.halted()
+    }
+
+    pub fn close_all(self, out: &mut Vec<Effect<RankDone>>) {
+        out.extend(self.out.into_iter().filter(|effect| !matches!(effect, Effect::Run(_))));
+        out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
+    }
+
+    /// Whether what this holder knows is sure to be the present state.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.takeover.phase >= Phase::ClientReplay
+            && (self.now.instant < self.db.lease_end() || Breach::NoLease.planted())
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.handover == Handover::Begun || self.halted().is_some()
+    }
+
+    fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
+        let Some(link) = self.links.get(&conn) else { return Ok(()) };
+        match (link, message) {
+            (&Link::Client(session), Message::ToRank(message)) => {
+                self.client_message(session, conn, message)?
+            }
+            (&Link::Peer(rank, _), Message::Peer(bytes)) => {
+                self.peer_message(
+                    rank,
+                    conn,
+                    PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?,
+                );
+            }
+            (Link::New(identity), Message::ToRank(ToRank::Hello(hello))) => {
+                self.hello(conn, identity.clone(), hello)
+            }
+            (Link::New(identity), Message::Control(control)) => {
+                let Control::PeerHello { from, from_epoch, to, to_epoch } = *control else {
+                    return Err(Violation("a message that is meant for a monitor"));
+                };
+                self.peer_hello(conn, &identity.clone(), (from, from_epoch), (to, to_epoch));
+            }
+            (&Link::Ended(tombstone), Message::ToRank(ToRank::Goodbye)) => {
+                self.erase_tombstone(conn, tombstone)
+            }
+            (Link::Ended(_), _) => {}
+            _ => return Err(Violation("a message out of turn")),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reject(&mut self, conn: Conn, Violation(what): Violation) {
+        tracing::warn!(rank = self.id, ?conn, "closing a connection that sent {what}");
+        self.close(conn);
+    }
+
+    pub(crate) fn close(&mut self, conn: Conn) {
+        self.out.push(Effect::Close { conn });
+        self.closed(conn);
+    }
+
+    fn closed(&mut self, conn: Conn) {
+        match self.links.remove(&conn) {
+            Some(Link::Client(session)) => self.detach(session),
+            Some(Link::Peer(rank, _)) => self.peer_lost(rank, conn),
+            Some(Link::New(_) | Link::Ended(_)) | None => {}
+        }
+    }
+
+    fn notice_database(&mut self) {
+        if self.durable < self.db.durable() {
+            self.durable = self.db.durable();
+            self.undurable.advance(self.durable);
+            self.release_durable();
+        }
+        self.db.take_warmed().into_iter().for_each(|block| self.tasks.wake(Wait::Block(block)));
+        if !self.db.throttled() {
+            self.tasks.wake(Wait::Throttle);
+        }
+    }
+
+    fn tick(&mut self) {
+        let late = self.now.instant - self.next_tick;
+        if late > PAUSE {
+            self.excuse_silence(late);
+        }
+        self.next_tick = self.now.instant + TICK;
+        self.ticks += 1;
+        self.lapse_revokes();
+        self.give_up_slow_prepares();
+        self.check_peers();
+        self.capabilities.sweep(self.now.instant);
+        if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
+            self.remind(None);
+            self.evict_silent();
+            self.drop_idle_write_grants();
+        }
+    }
+
+    /// Returns when there is more to do.
+    fn work(&mut self) -> Instant {
+        if std::mem::take(&mut self.map_changed) {
+            self.follow_map();
+            self.expel_revoked();
+        }
+        if self.next_tick <= self.now.instant {
+            self.tick();
+        }
+        self.tasks.ring_alarms(self.now.instant);
+        self.notice_database();
+        self.advance_takeover();
+        self.run_tasks();
+        self.flush_all_revokes();
+        let phase_ends = self.advance_takeover();
+        let active = self.takeover.phase == Phase::Active;
+        let chores_due = if active && self.is_serving() { self.look_for_chores() } else { Instant::NEVER };
+        if active && self.handover == Handover::Wanted {
+            self.handover = Handover::Begun;
+            self.db.hand_over();
+        }
+        if self.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
+            return self.now.instant;
+        }
+        self.next_tick.min(phase_ends).min(chores_due).min(self.tasks.next_alarm())
+    }
+}
+
+impl Machine for Rank {
+    type Done = RankDone;
+
+    fn handle(&mut self, now: Now, event: Event<RankDone>, out: &mut Vec<Effect<RankDone>>) {
+        self.now = now;
+        match event {
+            Event::Accepted { conn, peer } => _ = self.links.insert(conn, Link::New(peer)),
+            Event::Done(RankDone::Database(done)) => self.db.finish(now.instant, done),
+            _ if self.has_stopped() => {}
+            Event::Done(RankDone::Blocks(deleted)) => self.blocks_deleted(deleted),
+            Event::Message { conn, message } => {
+                self.message(conn, message).unwrap_or_else(|why| self.reject(conn, why))
+            }
+            Event::Closed { conn } => self.closed(conn),
+        }
+        out.append(&mut self.out);
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {
+        self.now = now;
+        let due = if self.has_stopped() { Instant::NEVER } else { self.work() };
+        let mut jobs = Vec::new();
+        let database_due = self.db.poll(now.instant, &mut jobs);
+        out.append(&mut self.out);
+        out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(RankDone::Database))));
+        due.min(database_due)
+    }
+}

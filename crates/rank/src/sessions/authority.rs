@@ -1,0 +1,48 @@
+//! What a credential allows, whatever user its client claims to act for.
+
+use rankfs_proto::{
+    Caller, Errno, Identity, Role,
+    control::RankMap,
+    ops::{Change, Query},
+};
+
+use crate::namespace::{Step, require};
+
+const NOBODY: u32 = 65534;
+
+/// Why this credential can have no session, if so.
+pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
+    if !matches!(identity.role, Role::Client | Role::Admin) {
+        Some("only a client's or an administrator's credential can open a session")
+    } else if map.revoked.contains(&identity.name) {
+        Some("this credential has been revoked: ask the administrator for a new one")
+    } else if identity.path.is_some() {
+        Some("this server cannot confine a credential to a path: use one without")
+    } else {
+        None
+    }
+}
+
+pub fn squash(identity: &Identity, caller: &mut Caller) {
+    if identity.root_squash {
+        for id in
+            [&mut caller.uid, &mut caller.gid].into_iter().chain(&mut caller.groups).filter(|id| **id == 0)
+        {
+            *id = NOBODY;
+        }
+    }
+}
+
+pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
+    require(identity.role == Role::Admin || !matches!(query, Query::Rows { .. }), Errno::NotPermitted)
+}
+
+pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {
+    match change {
+        Change::Move { .. } | Change::Spread { .. } => {
+            require(identity.role == Role::Admin, Errno::NotPermitted)
+        }
+        Change::Lock { .. } => Ok(()),
+        _ => require(!identity.read_only, Errno::ReadOnly),
+    }
+}

@@ -1,0 +1,184 @@
+//! From `Hello` to `Welcome`. A new client, one that lost its connection, and one that follows a takeover,
+//! early or late, all take these same steps.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use rankfs_database::Value;
+use rankfs_proto::{
+    Identity, Timestamp, Topic,
+    machine::Conn,
+    mark,
+    session::{Hello, Request, ToClient, WINDOW},
+};
+
+use super::{Session, Stage, Violation, authority};
+use crate::{
+    Rank,
+    ledger::Note,
+    outbox::Held,
+    rank::Link,
+    rows::{Key, SessionNo},
+    tasks::{Goal, Wait},
+};
+
+const MAX_SESSIONS: usize = 1 << 16;
+
+impl Rank {
+    pub(crate) fn hello(&mut self, conn: Conn, identity: Identity, hello: Hello) {
+        if hello.rank != self.id || hello.epoch != self.epoch || self.is_drained() {
+            return self.close(conn);
+        }
+        let ledger = self.db.ledger();
+        let known = ledger.tokens.get(&hello.token).copied();
+        let record = known.and_then(|no| ledger.sessions.get(&no).or_else(|| ledger.tombstones.get(&no)));
+        let stolen = record.is_some_and(|record| record.credential != identity.name);
+        let refusal =
+            authority::refusal(&identity, &self.map).or(stolen.then_some("that session is another's"));
+        if let Some(reason) = refusal {
+            self.send(conn, ToClient::Refused { reason: reason.to_owned() });
+            return self.close(conn);
+        }
+        match known {
+            Some(no) if self.sessions.contains_key(&no) => self.attach(no, conn, identity, &hello),
+            None if hello.new && self.sessions.len() >= MAX_SESSIONS => {
+                tracing::warn!("this rank has {MAX_SESSIONS} sessions, and takes no more: add ranks");
+                self.close(conn);
+            }
+            None if hello.new => {
+                let no = self.open_session(&identity, &hello);
+                self.attach(no, conn, identity, &hello);
+            }
+            tombstone => self.tell_evicted(conn, tombstone),
+        }
+    }
+
+    fn open_session(&mut self, identity: &Identity, hello: &Hello) -> SessionNo {
+        let (no, now) = (self.db.ledger().next_session(), self.now.instant);
+        let open = Note::Open { token: hello.token, client: hello.client, credential: identity.name.clone() };
+        self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
+        self.sessions.insert(no, Session::new(self.capabilities.open_cache(no), now, now));
+        no
+    }
+
+    fn attach(&mut self, no: SessionNo, conn: Conn, identity: Identity, hello: &Hello) {
+        let Some(session) = self.sessions.get(&no) else { return };
+        if hello.attempt < session.attempt || session.expelled {
+            return self.close(conn);
+        }
+        if let Some(old) = session.conn {
+            mark!("rank: a new connection replaces a session's old one");
+            self.close(old);
+        }
+        // The welcome will grant a lease that counts from before now.
+        self.extend_lease(no);
+        self.takeover.reconnected(no);
+        self.links.insert(conn, Link::Client(no));
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        session.conn = Some(conn);
+        session.stage = Stage::Rejoining(VecDeque::new());
+        (session.attempt, session.identity, session.heard) =
+            (hello.attempt, Arc::new(identity), self.now.instant);
+        let unanswered: Vec<_> = session.revokes.messages().collect();
+        unanswered.into_iter().for_each(|revoke| self.send(conn, revoke));
+    }
+
+    /// The session lives on: only silence ends it.
+    pub(crate) fn detach(&mut self, no: SessionNo) {
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        (session.conn, session.stage) = (None, Stage::Away);
+        if std::mem::take(&mut session.open_queries) > 0 {
+            self.tasks.discard(|goal| matches!(goal, Goal::Query(query) if query.session == no));
+        }
+    }
+
+    pub(super) fn queue_replay(
+        &mut self,
+        no: SessionNo,
+        request: Request,
+        time: Timestamp,
+    ) -> Result<(), Violation> {
+        match self.sessions.get_mut(&no).map(|session| &mut session.stage) {
+            Some(Stage::Rejoining(replays))
+                if (replays.len() as u64) < WINDOW && time.nanos < 1_000_000_000 =>
+            {
+                replays.push_back((request, time));
+                Ok(())
+            }
+            _ => Err(Violation("a replay out of turn")),
+        }
+    }
+
+    pub(super) fn reclaim_capabilities(&mut self, no: SessionNo, topics: &[Topic]) -> Result<(), Violation> {
+        let Some(Session { stage: Stage::Rejoining(_), cache, .. }) = self.sessions.get(&no) else {
+            return Err(Violation("a rejoin out of turn"));
+        };
+        if !self.capabilities.add(*cache, topics) {
+            self.empty_cache(no);
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_replays(&mut self, no: SessionNo) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        let Stage::Rejoining(replays) = &mut session.stage else {
+            return Err(Violation("ready out of turn"));
+        };
+        session.stage = Stage::Replaying(std::mem::take(replays));
+        self.replay_next(no);
+        Ok(())
+    }
+
+    /// Replays run one at a time, in the order of their early replies. One stays at the front of the queue
+    /// until it has a result, which is then sent as to any retry.
+    pub(crate) fn replay_next(&mut self, no: SessionNo) {
+        while let Some(session) = self.sessions.get_mut(&no)
+            && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
+        {
+            let Some((request, time)) = replays.front().cloned() else {
+                session.stage = Stage::Settling;
+                return self.spawn(Goal::Welcome(no, conn));
+            };
+            let record = self.db.ledger().sessions.get(&no);
+            let done = record
+                .is_none_or(|record| request.id < record.acked || record.results.contains_key(&request.id));
+            if done {
+                replays.pop_front();
+            } else {
+                mark!("rank: replays an early change that the journal lost");
+            }
+            // Only a predecessor's early replies can be missing from the results.
+            let replay = self.inherited.contains(no).then_some(time);
+            if let Err(violation) = self.accept_change((no, conn), request, replay) {
+                return self.reject(conn, violation);
+            }
+            if !done {
+                return;
+            }
+        }
+    }
+
+    /// Lifts the session's locks. Whatever they held back now follows its replays in the journal.
+    pub(crate) fn settle_session(&mut self, no: SessionNo, conn: Conn) {
+        if self.sessions.get(&no).is_some_and(|session| session.conn == Some(conn)) {
+            self.inherited.remove(no);
+            self.tasks.wake(Wait::Session(no));
+            if self.db.submitted() <= self.db.durable() {
+                self.welcome(no, conn);
+            } else {
+                self.hold(self.db.submitted(), Held::Welcome(no, conn));
+            }
+        }
+    }
+
+    pub(crate) fn welcome(&mut self, no: SessionNo, conn: Conn) {
+        self.flush_revokes(no);
+        let Some(session) = self.sessions.get_mut(&no).filter(|session| session.conn == Some(conn)) else {
+            return;
+        };
+        session.stage = Stage::Welcomed;
+        self.send(conn, ToClient::Welcome);
+        if let Some(census) = self.chores.purge.awaits(no) {
+            self.send(conn, ToClient::Census(census));
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! A client's session with this rank: joining, staying alive and leaving.
+//! `rankfs_proto::session` describes the conversation.
+
+pub mod authority;
+mod join;
+mod leave;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use rankfs_database::Seq;
+use rankfs_proto::{
+    Identity, Instant, Role, Timestamp,
+    machine::Conn,
+    session::{Request, RequestId, ToClient, ToRank},
+    time::{CACHE_LEASE, outwait},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Rank,
+    coherence::{CacheId, Revokes},
+    ledger::Note,
+    rows::SessionNo,
+};
+
+/// A message that no correct client sends. Its connection is closed, and nothing else happens.
+pub struct Violation(pub &'static str);
+
+/// What is known of a session beyond its record in the ledger. A successor starts this afresh.
+pub struct Session {
+    pub conn: Option<Conn>,
+    pub stage: Stage,
+    attempt: u64,
+    pub identity: Arc<Identity>,
+    pub heard: Instant,
+    /// By now its cache lease has surely ended.
+    pub lease_end: Instant,
+    pub cache: CacheId,
+    pub revokes: Revokes,
+    /// Changes that have no result yet, and where to send it.
+    pub running: FxHashMap<RequestId, Conn>,
+    pub open_queries: u64,
+    /// The record that gave it its newest range of inode numbers.
+    pub range_journaled: Seq,
+    /// It is to be evicted as soon as its lease has ended.
+    pub expelled: bool,
+}
+
+pub enum Stage {
+    Away,
+    /// Its replays and capabilities are coming in.
+    Rejoining(VecDeque<(Request, Timestamp)>),
+    Replaying(VecDeque<(Request, Timestamp)>),
+    /// Waiting for its replays to be durable.
+    Settling,
+    Welcomed,
+}
+
+impl Session {
+    pub fn new(cache: CacheId, now: Instant, lease_end: Instant) -> Session {
+        Session {
+            conn: None,
+            stage: Stage::Away,
+            attempt: 0,
+            identity: Arc::new(Identity::unrestricted(Role::Client, "")),
+            heard: now,
+            lease_end,
+            cache,
+            revokes: Revokes::default(),
+            running: FxHashMap::default(),
+            open_queries: 0,
+            range_journaled: 0,
+            expelled: false,
+        }
+    }
+
+    pub fn is_welcomed_on(&self, conn: Conn) -> bool {
+        self.conn == Some(conn) && matches!(self.stage, Stage::Welcomed)
+    }
+}
+
+impl Rank {
+    pub(crate) fn client_message(
+        &mut self,
+        no: SessionNo,
+        conn: Conn,
+        message: ToRank,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        session.heard = self.now.instant;
+        match (message, &session.stage) {
+            (ToRank::Query { id, caller, query }, Stage::Welcomed) => {
+                self.accept_query((no, conn), id, caller, query)?
+            }
+            (ToRank::Change(request), Stage::Welcomed) => self.accept_change((no, conn), request, None)?,
+            (ToRank::Replay { request, time }, _) => self.queue_replay(no, request, time)?,
+            (ToRank::Rejoin(topics), _) => self.reclaim_capabilities(no, &topics)?,
+            (ToRank::Ready, _) => self.start_replays(no)?,
+            (ToRank::Renew { sent, acked }, _) => self.renew(no, conn, sent, acked),
+            (ToRank::Revoked { serial }, _) => self.revokes_answered(no, serial),
+            (ToRank::Release(topics), _) => self.capabilities.release(session.cache, &topics),
+            (ToRank::Holding { census, open }, _) => self.chores.purge.counted(no, census, open),
+            (ToRank::Goodbye, _) => self.goodbye(no, conn),
+            (ToRank::Hello(_), _) => return Err(Violation("a second hello")),
+            (ToRank::Query { .. } | ToRank::Change(_), _) => {
+                return Err(Violation("a request before the welcome"));
+            }
+        }
+        Ok(())
+    }
+
+    fn renew(&mut self, no: SessionNo, conn: Conn, sent: Instant, acked: RequestId) {
+        let lease =
+            self.is_serving() && self.sessions.get(&no).is_some_and(|session| session.is_welcomed_on(conn));
+        if lease {
+            self.extend_lease(no);
+            let record = self.db.ledger().sessions.get(&no);
+            if record
+                .and_then(|record| record.results.first_key_value())
+                .is_some_and(|(&first, _)| first < acked)
+            {
+                self.note(Note::Ack { session: no, below: acked });
+            }
+        }
+        self.send(conn, ToClient::Renewed { sent, lease });
+    }
+
+    fn extend_lease(&mut self, no: SessionNo) {
+        self.flush_revokes(no);
+        let now = self.now.instant;
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        let lapsed = session.lease_end <= now;
+        session.lease_end = session.lease_end.max(now + outwait(CACHE_LEASE));
+        if lapsed {
+            self.forget_capabilities(no);
+        }
+    }
+}

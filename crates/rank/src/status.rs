@@ -1,0 +1,66 @@
+//! What a rank says of itself.
+
+use std::collections::BTreeMap;
+
+use rankfs_proto::control::{Phase, RankCounters, RankStatus};
+
+use crate::{Rank, tasks::Wait};
+
+impl Rank {
+    pub fn status(&self) -> RankStatus {
+        let (ledger, sizes) = (self.db.ledger(), self.db.sizes());
+        let counters = RankCounters {
+            inodes: ledger.inodes,
+            sessions: self.sessions.len() as u64,
+            absent_sessions: self.inherited.sessions().len() as u64,
+            capabilities: self.capabilities.total(),
+            prepared_transactions: ledger.prepared.len() as u64,
+            blocked_requests: self.tasks.parked().count() as u64,
+            journal_bytes: sizes.journal_bytes,
+            table_bytes: sizes.table_bytes,
+            cache_bytes: sizes.cache_bytes,
+            ..self.counters
+        };
+        let phase_micros = self.takeover.durations(self.now.instant);
+        RankStatus { phase: self.takeover.phase, phase_micros, waiting_for: self.waiting_for(), counters }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.takeover.phase
+    }
+
+    /// What is wrong with the store, as this holder sees it.
+    pub fn trouble(&self) -> Option<String> {
+        self.db.trouble()
+    }
+
+    pub fn prepared_transactions(&self) -> usize {
+        self.db.ledger().prepared.len()
+    }
+
+    fn waiting_for(&self) -> Vec<String> {
+        let mut waits: Vec<_> = self.phase_waits_for().map(|waiting| waiting.what).into_iter().collect();
+        waits.extend(self.trouble());
+        let absent = self.inherited.sessions().len();
+        if absent > 0 && waits.is_empty() {
+            waits.push(format!(
+                "{absent} absent clients, whose grants stay locked until they return or are evicted"
+            ));
+        }
+        let mut in_doubt = BTreeMap::<_, usize>::new();
+        let coordinators = self.db.ledger().prepared.keys().map(|txn| txn.coordinator);
+        let awaited = self
+            .tasks
+            .parked()
+            .filter_map(|(wait, _)| if let Wait::Peer(rank) = wait { Some(rank) } else { None });
+        for rank in coordinators.chain(awaited).filter(|&rank| !self.peers.is_up(rank)) {
+            *in_doubt.entry(rank).or_default() += 1;
+        }
+        waits.extend(
+            in_doubt
+                .into_iter()
+                .map(|(rank, count)| format!("rank {rank}, for {count} cross-rank operations")),
+        );
+        waits
+    }
+}

@@ -1,0 +1,42 @@
+//! Reconnect: take sessions back, and make sure that no predecessor still answers anyone.
+//!
+//! Fencing stops a predecessor's writes, not its reads. So this phase lasts until its lease has run out, or
+//! until every session has moved here and ignores it. It leaves behind the grants of absent sessions.
+
+use rankfs_proto::{
+    Instant, mark,
+    probe::Breach,
+    time::{HOLDER_LEASE, outwait},
+};
+use rustc_hash::FxHashSet;
+
+use super::Waiting;
+use crate::rows::SessionNo;
+
+pub struct Reconnect {
+    missing: FxHashSet<SessionNo>,
+    /// None after a handover.
+    lease_ends: Option<Instant>,
+}
+
+impl Reconnect {
+    pub fn new(sealed_at: Option<Instant>, sessions: impl Iterator<Item = SessionNo>) -> Reconnect {
+        let lease_ends =
+            sealed_at.filter(|_| !Breach::NoLease.planted()).map(|at| at + outwait(HOLDER_LEASE));
+        Reconnect { missing: sessions.collect(), lease_ends }
+    }
+
+    pub fn arrived(&mut self, session: SessionNo) {
+        if self.missing.remove(&session) && self.missing.is_empty() {
+            mark!("rank: every session has come back");
+        }
+    }
+
+    pub fn waiting(&self) -> Option<Waiting> {
+        let (missing, until) = (self.missing.len(), self.lease_ends?);
+        (missing > 0).then(|| Waiting {
+            what: format!("{missing} clients, or the end of the last holder's lease"),
+            until,
+        })
+    }
+}

@@ -1,0 +1,12 @@
+//! Rejoin: rebuild the table of capabilities from what the clients say they hold. File locks are rows, and
+//! need nothing. It leaves behind the grants of sessions whose lists are still arriving.
+
+use rankfs_proto::Instant;
+
+use super::Waiting;
+use crate::{Rank, sessions::Stage};
+
+pub fn waiting(rank: &Rank, until: Instant) -> Option<Waiting> {
+    let session = rank.first_absent(|stage| matches!(stage, Stage::Rejoining(_)))?;
+    Some(Waiting { what: format!("the capabilities of session {session}, and of any after it"), until })
+}

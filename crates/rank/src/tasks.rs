@@ -1,0 +1,201 @@
+//! Everything that a rank does on request or by itself is a task: it runs to its end at once, or says
+//! what it waits for and is run again from the start when that has changed.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use rankfs_database::Cold;
+use rankfs_proto::{Instant, RankId, Timestamp, Topic, machine::Conn, probe::Breach};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Rank,
+    changes::ChangeTask,
+    chores::Chore,
+    namespace::{Plan, RemoteRows, Step, Stop, View},
+    queries::QueryTask,
+    rows::SessionNo,
+    txn::{PeerRead, TxnId},
+};
+
+/// How many tasks run before the driver gets its turn again.
+const BATCH: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Wait {
+    Block(Cold),
+    Unlock(Topic),
+    /// For every client that was told to drop this topic.
+    Revoked(Topic),
+    /// For a session to come back, to empty its cache, or to end.
+    Session(SessionNo),
+    Peer(RankId),
+    Throttle,
+    Until(Instant),
+}
+
+pub enum Goal {
+    Query(QueryTask),
+    Change(ChangeTask),
+    Welcome(SessionNo, Conn),
+    Chore(Chore),
+    PeerRead(PeerRead),
+    Prepare(TxnId),
+    Commit(TxnId),
+    Finish { txn: TxnId, commit: bool },
+}
+
+pub struct Task {
+    pub goal: Goal,
+    pub remote: RemoteRows,
+    /// Kept across retries. Of two transactions in each other's way, the older waits and the younger gives up.
+    pub born: Timestamp,
+    pub retries: u32,
+}
+
+#[derive(Default)]
+pub struct Tasks {
+    /// These reveal nothing until they are durable, so they need no lease.
+    settling: VecDeque<Task>,
+    ready: VecDeque<Task>,
+    parked: FxHashMap<Wait, Vec<Task>>,
+    alarms: BTreeSet<(Instant, Wait)>,
+}
+
+impl Tasks {
+    pub fn push(&mut self, task: Task) {
+        match task.goal {
+            Goal::Commit(_) | Goal::Finish { .. } => self.settling.push_back(task),
+            _ => self.ready.push_back(task),
+        }
+    }
+
+    pub fn park(&mut self, wait: Wait, task: Task) {
+        if let Wait::Until(time) = wait {
+            self.alarms.insert((time, wait));
+        }
+        self.parked.entry(wait).or_default().push(task);
+    }
+
+    pub fn wake(&mut self, wait: Wait) {
+        if !self.parked.is_empty() {
+            self.parked.remove(&wait).into_iter().flatten().for_each(|task| self.push(task));
+        }
+    }
+
+    pub fn wake_at(&mut self, time: Instant, wait: Wait) {
+        self.alarms.insert((time, wait));
+    }
+
+    pub fn ring_alarms(&mut self, now: Instant) {
+        while let Some(&(_, wait)) = self.alarms.first().filter(|(time, _)| *time <= now) {
+            self.alarms.pop_first();
+            self.wake(wait);
+        }
+    }
+
+    pub fn next_alarm(&self) -> Instant {
+        self.alarms.first().map_or(Instant::NEVER, |&(time, _)| time)
+    }
+
+    pub fn has_work(&self, serving: bool) -> bool {
+        !self.settling.is_empty() || (serving && !self.ready.is_empty())
+    }
+
+    pub fn discard(&mut self, unwanted: impl Fn(&Goal) -> bool) {
+        self.ready.retain(|task| !unwanted(&task.goal));
+        self.parked.retain(|_, tasks| {
+            tasks.retain(|task| !unwanted(&task.goal));
+            !tasks.is_empty()
+        });
+    }
+
+    pub fn parked(&self) -> impl Iterator<Item = (Wait, &Task)> {
+        self.parked.iter().flat_map(|(&wait, tasks)| tasks.iter().map(move |task| (wait, task)))
+    }
+}
+
+impl Rank {
+    pub(crate) fn spawn(&mut self, goal: Goal) {
+        self.tasks.push(Task { goal, remote: RemoteRows::default(), born: self.now.wall, retries: 0 });
+    }
+
+    pub(crate) fn run_tasks(&mut self) {
+        let serving = self.is_serving() && !(Breach::StallWithPeer.planted() && self.lacks_a_peer());
+        for _ in 0..BATCH {
+            let next = self.tasks.settling.pop_front();
+            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop_front())?) else { return };
+            self.run(task);
+        }
+    }
+
+    fn run(&mut self, mut task: Task) {
+        let remote = &mut task.remote;
+        let proposal = match &mut task.goal {
+            Goal::Change(change) => self.attempt_change(change, remote),
+            Goal::Chore(chore) => self.attempt_chore(chore, remote),
+            Goal::Query(query) => self.answer(query, remote).map(|()| None),
+            Goal::Welcome(session, conn) => return self.settle_session(*session, *conn),
+            Goal::PeerRead(read) => self.serve_rows(read, remote).map(|()| None),
+            Goal::Prepare(txn) => self.prepare(*txn, remote).map(|()| None),
+            Goal::Commit(txn) => self.commit_transaction(*txn).map(|()| None),
+            Goal::Finish { txn, commit } => self.finish(*txn, *commit).map(|()| None),
+        };
+        match proposal {
+            Ok(Some(proposal)) => self.propose(task, proposal),
+            Ok(None) => {}
+            Err(stop) => self.suspend(task, stop),
+        }
+    }
+
+    pub(crate) fn suspend(&mut self, task: Task, stop: Stop) {
+        match stop {
+            Stop::Wait(wait) => {
+                if let Wait::Unlock(topic) = wait
+                    && let Some(reopens) = self.locks.close_gate(topic, self.now.instant)
+                {
+                    self.tasks.wake_at(reopens, wait);
+                }
+                self.tasks.park(wait, task);
+            }
+            Stop::Fetch(rank) => self.fetch(rank, task),
+            // Requests turn a failure into their result. For anything else it came from stale rows.
+            Stop::Retry | Stop::Fail(_) | Stop::Moved(_) => self.retry(task),
+        }
+    }
+
+    /// Runs the task afresh after a pause that doubles each time, up to a quarter of a second.
+    pub(crate) fn retry(&mut self, mut task: Task) {
+        let pause = 250 << task.retries.min(10);
+        let jitter = (u64::from(task.born.nanos) ^ self.now.instant.0) % pause;
+        task.remote = RemoteRows::default();
+        task.retries = task.retries.saturating_add(1);
+        self.tasks.park(Wait::Until(self.now.instant + Duration::from_micros((pause + jitter) / 2)), task);
+    }
+
+    pub(crate) fn view<'a>(&'a mut self, actor: Option<SessionNo>, remote: &'a mut RemoteRows) -> View<'a> {
+        View {
+            rank: self.id,
+            time: self.now.wall,
+            now: self.now.instant,
+            map: &self.map,
+            actor,
+            closed: self.chores.is_closed(),
+            db: &mut self.db,
+            locks: &self.locks,
+            undurable: &self.undurable,
+            inherited: &self.inherited,
+            capabilities: &mut self.capabilities,
+            remote,
+            plan: Plan::default(),
+            recent: Default::default(),
+        }
+    }
+
+    /// Holds back new changes while the journal or the tables are behind.
+    pub(crate) fn admit(&self) -> Step<()> {
+        if self.db.throttled() { Err(Wait::Throttle.into()) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,133 @@
+//! The rank that accepted the request.
+
+use rankfs_proto::{RankId, Topic, machine::Conn, mark};
+
+use super::{PeerMessage, TxnId};
+use crate::{
+    Rank,
+    commit::Proposal,
+    ledger::Note,
+    namespace::{Mode, Step},
+    outbox::Held,
+    tasks::{Goal, Task, Wait},
+};
+
+pub struct Undecided {
+    task: Task,
+    proposal: Proposal,
+    /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
+    locks: Vec<(Topic, Mode)>,
+    awaited: Vec<RankId>,
+}
+
+impl Rank {
+    pub(crate) fn begin_transaction(&mut self, mut task: Task, mut proposal: Proposal) {
+        let awaited: Vec<_> = proposal.plan.remote.keys().copied().collect();
+        let down: Vec<_> = awaited.iter().copied().filter(|&rank| !self.reach(rank)).collect();
+        if let Some(&rank) = down.first() {
+            task.remote = Default::default();
+            return self.tasks.park(Wait::Peer(rank), task);
+        }
+        let locks = proposal.plan.locks();
+        if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
+            return self.tasks.park(Wait::Unlock(topic), task);
+        }
+
+        let txn = TxnId { coordinator: self.id, epoch: self.epoch, serial: self.txns.next_serial() };
+        self.locks.take((task.born, txn), &locks);
+        for (&rank, part) in &mut proposal.plan.remote {
+            self.send_to_peer(
+                rank,
+                PeerMessage::Prepare { txn, born: task.born, part: Box::new(std::mem::take(part)) },
+            );
+        }
+        self.counters.transactions_total += 1;
+        self.txns.undecided.insert(txn, Undecided { task, proposal, locks, awaited });
+    }
+
+    pub(super) fn vote(&mut self, from: RankId, txn: TxnId, yes: bool) {
+        let Some(undecided) = self.txns.undecided.get_mut(&txn).filter(|txn| txn.awaited.contains(&from))
+        else {
+            return;
+        };
+        if !yes {
+            return self.abort(txn);
+        }
+        undecided.awaited.retain(|&rank| rank != from);
+        if undecided.awaited.is_empty() {
+            self.spawn(Goal::Commit(txn));
+        }
+    }
+
+    pub(crate) fn commit_transaction(&mut self, txn: TxnId) -> Step<()> {
+        let Some(undecided) = self.txns.undecided.get(&txn) else { return Ok(()) };
+        if matches!(&undecided.task.goal, Goal::Change(change) if !self.sessions.contains_key(&change.session))
+        {
+            // Its tombstone already says that this request never committed.
+            self.abort(txn);
+            return Ok(());
+        }
+        let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
+        let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(txn) else { return Ok(()) };
+        let participants = proposal.plan.remote.keys().copied().collect();
+        proposal.plan.notes.push(Note::Decide { txn, participants });
+        let seq = self.conclude(task.goal, proposal, rows);
+        self.hold(seq, Held::Decided(txn));
+        Ok(())
+    }
+
+    fn abort(&mut self, txn: TxnId) {
+        let Some(Undecided { task, proposal, .. }) = self.close_transaction(txn) else { return };
+        mark!("rank: aborts a transaction, to try it again");
+        for &rank in proposal.plan.remote.keys() {
+            self.send_to_peer(rank, PeerMessage::Decide { txn, commit: false });
+        }
+        self.retry(task);
+    }
+
+    fn close_transaction(&mut self, txn: TxnId) -> Option<Undecided> {
+        let undecided = self.txns.undecided.remove(&txn)?;
+        self.locks.release(txn, &undecided.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
+        Some(undecided)
+    }
+
+    /// Its vote may have been lost with the connection.
+    pub(super) fn abort_awaiting(&mut self, rank: RankId) {
+        let stuck = self.txns.undecided.iter().filter(|(_, undecided)| undecided.awaited.contains(&rank));
+        for txn in stuck.map(|(&txn, _)| txn).collect::<Vec<_>>() {
+            mark!("rank: loses a participant before its vote");
+            self.abort(txn);
+        }
+    }
+
+    /// The decision is durable, in this epoch or an earlier one.
+    pub(crate) fn announce_commit(&mut self, txn: TxnId) {
+        let Some(participants) = self.db.ledger().decisions.get(&txn).cloned() else { return };
+        participants
+            .iter()
+            .for_each(|&rank| self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true }));
+        self.txns.unfinished.insert(txn, participants);
+    }
+
+    pub(super) fn participant_finished(&mut self, from: RankId, txn: TxnId) {
+        let Some(unfinished) = self.txns.unfinished.get_mut(&txn) else { return };
+        unfinished.retain(|&rank| rank != from);
+        if unfinished.is_empty() {
+            self.txns.unfinished.remove(&txn);
+            self.note(Note::Forget { txn });
+        }
+    }
+
+    /// Says "abort" only of what can never commit: a transaction of this epoch or a sealed one, that is
+    /// neither open nor in the journal.
+    pub(super) fn tell_outcome(&mut self, conn: Conn, txn: TxnId) {
+        let commit = self.txns.unfinished.contains_key(&txn);
+        let open = self.txns.undecided.contains_key(&txn) || self.db.ledger().decisions.contains_key(&txn);
+        if commit || (!open && txn.coordinator == self.id && txn.epoch <= self.epoch) {
+            if txn.epoch < self.epoch {
+                mark!("rank: settles a predecessor's transaction");
+            }
+            self.send(conn, PeerMessage::Decide { txn, commit });
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Reading another rank's rows. It takes no lock, so a task that waits for a dead peer blocks nobody.
+
+use rankfs_database::Value;
+use rankfs_proto::{RankId, machine::Conn};
+
+use super::PeerMessage;
+use crate::{
+    Rank,
+    namespace::{RemoteRows, Step},
+    rows::Key,
+    tasks::{Task, Wait},
+};
+
+pub struct Fetch {
+    pub rank: RankId,
+    pub task: Task,
+    keys: Vec<Key>,
+}
+
+pub struct PeerRead {
+    pub conn: Conn,
+    pub id: u64,
+    pub keys: Vec<Key>,
+}
+
+impl Rank {
+    pub(crate) fn fetch(&mut self, rank: RankId, mut task: Task) {
+        if !self.reach(rank) {
+            task.remote = RemoteRows::default();
+            return self.tasks.park(Wait::Peer(rank), task);
+        }
+        let mut keys = Vec::new();
+        task.remote.wanted.retain(|(owner, key)| {
+            keys.extend((*owner == rank).then(|| key.clone()));
+            *owner != rank
+        });
+        let id = self.txns.next_serial();
+        self.send_to_peer(rank, PeerMessage::Read { id, keys: keys.clone() });
+        self.txns.fetches.insert(id, Fetch { rank, task, keys });
+    }
+
+    pub(super) fn fetched(&mut self, id: u64, values: Vec<Option<Value>>) {
+        let Some(Fetch { rank, mut task, keys }) = self.txns.fetches.remove(&id) else { return };
+        task.remote.fetched.extend(keys.into_iter().map(|key| (rank, key)).zip(values));
+        self.tasks.push(task);
+    }
+
+    pub(super) fn abandon_fetches(&mut self, rank: RankId) {
+        let lost = self.txns.fetches.iter().filter(|(_, fetch)| fetch.rank == rank);
+        for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.fetched(id, Vec::new());
+        }
+    }
+
+    pub(crate) fn serve_rows(&mut self, read: &PeerRead, remote: &mut RemoteRows) -> Step<()> {
+        if !self.links.contains_key(&read.conn) {
+            return Ok(());
+        }
+        let mut view = self.view(None, remote);
+        let (mut values, mut depends_on) = (Vec::new(), 0);
+        read.keys.iter().for_each(|key| view.prefetch(view.rank, key.clone()));
+        for key in &read.keys {
+            values.push(view.peek_raw(view.rank, key)?);
+            // Counts are either checked again when it prepares, or known to be rough.
+            let hidden_until = std::mem::take(&mut view.plan.depends_on);
+            depends_on =
+                if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };
+        }
+        drop(view);
+        self.send_after(depends_on, read.conn, PeerMessage::Rows { id: read.id, values });
+        Ok(())
+    }
+}

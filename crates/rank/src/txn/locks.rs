@@ -1,0 +1,103 @@
+//! The topics that open transactions hold. A change on one rank takes no lock: it is over at once.
+
+use std::time::Duration;
+
+use rankfs_proto::{Instant, Topic};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Age, TxnId};
+use crate::namespace::Mode;
+
+/// A stream of compatible transactions could keep a topic locked for ever, so a waiter shuts newcomers
+/// out for a moment. Only for a moment, because a holder may be in doubt for long.
+const GATE_CLOSED: Duration = Duration::from_millis(50);
+const GATE_PERIOD: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Locks {
+    held: FxHashMap<Topic, Lock>,
+}
+
+#[derive(Default)]
+struct Lock {
+    holders: SmallVec<[(Age, Mode); 1]>,
+    /// How many of them have each mode.
+    counts: [u32; 3],
+    gate_closed_at: Option<Instant>,
+}
+
+impl Lock {
+    fn has(&self, mode: Mode) -> bool {
+        self.counts[mode as usize] > 0
+    }
+}
+
+impl Locks {
+    pub fn is_held(&self, topic: Topic) -> bool {
+        self.held.contains_key(&topic)
+    }
+
+    pub fn is_exclusive(&self, topic: Topic) -> bool {
+        self.held.get(&topic).is_some_and(|lock| lock.has(Mode::Exclusive))
+    }
+
+    pub fn is_changing(&self, topic: Topic) -> bool {
+        self.conflicts(topic, Mode::Shared)
+    }
+
+    pub fn conflicts(&self, topic: Topic, wanted: Mode) -> bool {
+        let modes = [Mode::Shared, Mode::Intent, Mode::Exclusive];
+        self.held
+            .get(&topic)
+            .is_some_and(|lock| modes.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted)))
+    }
+
+    pub fn has_older_holder(&self, topic: Topic, than: Age) -> bool {
+        self.held.get(&topic).is_some_and(|lock| lock.holders.iter().any(|&(age, _)| age < than))
+    }
+
+    /// The first of these topics on which a waiter has closed the gate.
+    pub fn gated(&self, mut topics: impl Iterator<Item = Topic>, now: Instant) -> Option<Topic> {
+        topics.find(|topic| {
+            self.held.get(topic).and_then(|lock| lock.gate_closed_at).is_some_and(|at| now < at + GATE_CLOSED)
+        })
+    }
+
+    /// Returns when the gate opens again, if this closed it.
+    pub fn close_gate(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
+        let lock = self
+            .held
+            .get_mut(&topic)
+            .filter(|lock| lock.gate_closed_at.is_none_or(|at| at + GATE_PERIOD <= now))?;
+        lock.gate_closed_at = Some(now);
+        Some(now + GATE_CLOSED)
+    }
+
+    pub fn take(&mut self, age: Age, claims: &[(Topic, Mode)]) {
+        for &(topic, mode) in claims {
+            let lock = self.held.entry(topic).or_default();
+            lock.holders.push((age, mode));
+            lock.counts[mode as usize] += 1;
+        }
+    }
+
+    /// Calls `freed` with each topic on which a waiter might now get through.
+    pub fn release(&mut self, txn: TxnId, claims: &[(Topic, Mode)], mut freed: impl FnMut(Topic)) {
+        for &(topic, mode) in claims {
+            let Some(lock) = self.held.get_mut(&topic) else { continue };
+            let Some(at) = lock.holders.iter().position(|&((_, holder), held)| (holder, held) == (txn, mode))
+            else {
+                continue;
+            };
+            lock.holders.swap_remove(at);
+            lock.counts[mode as usize] -= 1;
+            if !lock.has(mode) {
+                freed(topic);
+            }
+            if lock.holders.is_empty() {
+                self.held.remove(&topic);
+            }
+        }
+    }
+}

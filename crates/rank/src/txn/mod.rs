@@ -1,0 +1,148 @@
+//! Cross-rank transactions: two-phase commit with presumed abort, for every operation alike.
+//!
+//! The coordinator has run the operation on fetched rows. Each participant checks that they are unchanged,
+//! locks them, journals its part and votes. The coordinator's one record is the commit point. A transaction
+//! that it does not remember, it never committed.
+
+mod coordinator;
+mod fetch;
+mod locks;
+mod participant;
+mod peers;
+
+use std::collections::BTreeMap;
+
+use rankfs_database::Value;
+use rankfs_proto::{Epoch, Message, RankId, Timestamp, machine::Conn};
+use serde::{Deserialize, Serialize};
+
+pub use fetch::PeerRead;
+pub use locks::Locks;
+pub use participant::Prepared;
+pub use peers::Peers;
+
+use crate::{Rank, namespace::Part, rows::Key, tasks::Goal};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TxnId {
+    pub coordinator: RankId,
+    pub epoch: Epoch,
+    pub serial: u64,
+}
+
+/// When the operation was first tried. Clocks that disagree cost fairness, nothing more.
+pub type Age = (Timestamp, TxnId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Ping,
+    Pong,
+    Read {
+        id: u64,
+        keys: Vec<Key>,
+    },
+    Rows {
+        id: u64,
+        values: Vec<Option<Value>>,
+    },
+    /// Sent once only. If its connection breaks, the transaction aborts and is tried under a new id.
+    Prepare {
+        txn: TxnId,
+        born: Timestamp,
+        part: Box<Part>,
+    },
+    Vote {
+        txn: TxnId,
+        yes: bool,
+    },
+    Decide {
+        txn: TxnId,
+        commit: bool,
+    },
+    /// The participant's commit is durable, so the coordinator need not remember it.
+    Finished {
+        txn: TxnId,
+    },
+    Ask {
+        txn: TxnId,
+    },
+}
+
+impl PeerMessage {
+    pub fn decode(bytes: &[u8]) -> Option<PeerMessage> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl From<PeerMessage> for Message {
+    fn from(message: PeerMessage) -> Message {
+        Message::Peer(postcard::to_stdvec(&message).expect("every message can be encoded").into())
+    }
+}
+
+#[derive(Default)]
+pub struct Transactions {
+    last_serial: u64,
+    fetches: BTreeMap<u64, fetch::Fetch>,
+    /// As coordinator, waiting for votes.
+    undecided: BTreeMap<TxnId, coordinator::Undecided>,
+    /// As coordinator, durably committed: the participants that have not finished.
+    unfinished: BTreeMap<TxnId, Vec<RankId>>,
+    /// As participant, not yet voted on.
+    incoming: BTreeMap<TxnId, participant::Incoming>,
+}
+
+impl Transactions {
+    fn next_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.undecided.is_empty() && self.incoming.is_empty()
+    }
+}
+
+impl Rank {
+    pub(crate) fn peer_message(&mut self, from: RankId, conn: Conn, message: PeerMessage) {
+        self.heard_from_peer(from, conn);
+        match message {
+            PeerMessage::Ping => self.send(conn, PeerMessage::Pong),
+            PeerMessage::Pong => {}
+            PeerMessage::Read { id, keys } => self.spawn(Goal::PeerRead(PeerRead { conn, id, keys })),
+            PeerMessage::Rows { id, values } => self.fetched(id, values),
+            PeerMessage::Prepare { txn, born, part } => self.accept_prepare(conn, txn, born, *part),
+            PeerMessage::Vote { txn, yes } => self.vote(from, txn, yes),
+            PeerMessage::Decide { txn, commit } => self.decided(txn, commit),
+            PeerMessage::Finished { txn } => self.participant_finished(from, txn),
+            PeerMessage::Ask { txn } => self.tell_outcome(conn, txn),
+        }
+    }
+
+    /// Repeats what may have been lost on the way to `peer`, or to all. Nothing else is needed to recover.
+    pub(crate) fn remind(&mut self, peer: Option<RankId>) {
+        let concerned = |rank| peer.is_none_or(|peer| peer == rank);
+        let txns = self.db.ledger().prepared.keys().copied();
+        for txn in txns.filter(|txn| concerned(txn.coordinator)).collect::<Vec<_>>() {
+            if self.has_retired(txn.coordinator) {
+                self.decided(txn, false);
+            } else {
+                self.send_to_peer(txn.coordinator, PeerMessage::Ask { txn });
+            }
+        }
+        let unfinished =
+            self.txns.unfinished.iter().flat_map(|(&txn, ranks)| ranks.iter().map(move |&rank| (txn, rank)));
+        for (txn, rank) in unfinished.filter(|&(_, rank)| concerned(rank)).collect::<Vec<_>>() {
+            if self.has_retired(rank) {
+                self.participant_finished(rank, txn);
+            } else {
+                self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true });
+            }
+        }
+    }
+
+    /// A rank retires only with no transaction prepared and no decision to remember.
+    fn has_retired(&self, rank: RankId) -> bool {
+        self.map.resolve(rank) != rank
+    }
+}
