@@ -84,7 +84,7 @@ fn a_zombie_released_at_any_step_of_a_takeover_commits_nothing() {
 
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "successor")]
+#[should_panic(expected = "acknowledged")]
 fn without_the_fence_a_zombie_is_caught() {
     Breach::plant(Some(Breach::NoFence));
     (0..50).for_each(|release| release_a_zombie(1, release));
