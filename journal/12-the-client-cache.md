@@ -38,7 +38,7 @@ The machine alone, release build, one thread, three runs each, with a load avera
 | Create: submit, early reply, three new slots, safe, eviction; cache of 4,096 | 623, 631, 642 |
 | The same with the default cache of 262,144 | 857, 889, 927 |
 
-I had guessed 60 ns for a hit. The profile is flat: four hashes, four probes and three routings. In a large
+The profile of a hit is flat: four hashes, four probes and three routings. In a large
 cache the probes miss the processor's cache. One slot for both halves of an inode would save a probe, but
 the halves are revoked apart, and a hit already costs far less than the FUSE call around it.
 

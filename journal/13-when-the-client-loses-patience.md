@@ -40,4 +40,4 @@ and TCP's own backoff is far longer by then. Within 9 s of the eviction time the
 
 ## Timers
 One deadline serves the whole machine, and only moves earlier between firings, so a call costs one comparison.
-When it fires, it looks at all that is open. A busy client wakes about three times a second, an idle one about once.
+When it fires, it looks at all that is open.
