@@ -37,6 +37,9 @@ and TCP's own backoff is far longer by then. Within 9 s of the eviction time the
   long, and only the rank knows what committed.
 - It follows `Moved` only once that reply is safe. If an early one were lost in a crash, together with the move,
   its replay could run the change at the first rank as well as the second.
+- It does not leave a draining rank while it holds a file lock through that session. The first version did, and so
+  a planned drain would have taken the locks of running jobs. Taking them again at the heir would not hold the drain
+  up, but races with the job's own unlock. So the drain waits, with the rank already empty.
 
 ## Timers
 One deadline serves the whole machine, and only moves earlier between firings, so a call costs one comparison.

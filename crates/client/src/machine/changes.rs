@@ -92,6 +92,9 @@ impl ClientMachine {
     /// Tells the caller the change's final fate at one rank, or sends it on to another.
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
+        if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate) {
+            self.locks.granted(file.ino, lock, session);
+        }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
             if let (Err(lost), Some(early)) = (result, sent.early) {
                 self.syncs.note_loss(session.rank, early.serial, lost);

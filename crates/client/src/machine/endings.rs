@@ -22,7 +22,7 @@ use crate::{Error, Lost};
 /// How long a goodbye may take. One that never arrives only leaves the rank to evict an idle session.
 const GOODBYE_PATIENCE: Duration = Duration::from_secs(2);
 /// How often to see whether a session that should leave has finished its work.
-const LEAVE_CHECK: Duration = Duration::from_millis(20);
+const LEAVE_CHECK: Duration = Duration::from_millis(50);
 
 /// The changes that a tombstone lists. None: nobody knows.
 type Committed = Option<Vec<(RequestId, Outcome)>>;
@@ -42,6 +42,7 @@ impl ClientMachine {
         let queries = session.take_queries();
         let Session { id, window, unsent, new, .. } = *session;
         let changes = self.settle_window(id, window, committed);
+        self.locks.session_ended(id);
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
             Ending::Closed => Some(Error::Closed),
@@ -139,12 +140,13 @@ impl ClientMachine {
         }
     }
 
-    /// Whatever we hold open must stay known to some rank throughout.
+    /// Whatever we hold open must stay known to some rank throughout. And a drain is in no hurry, so it
+    /// waits for the session's file locks rather than take them from a running job.
     fn try_to_leave(&mut self, rank: RankId) {
         let stays_known = self.sessions.values().any(|other| !other.leaving && !other.new);
         if !stays_known && !self.held.is_empty() && rank != Handle::ROOT.rank {
             self.session(Handle::ROOT.rank);
-        } else if self.sessions[&rank].is_idle() {
+        } else if self.sessions[&rank].is_idle() && !self.locks.any_through(self.sessions[&rank].id) {
             mark!("client: left a retiring rank");
             return self.end_session(rank, Ending::Retired, None);
         }

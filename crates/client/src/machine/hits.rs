@@ -100,13 +100,12 @@ impl ClientMachine {
     /// Whatever could be refused is left to the rank.
     fn cached_xattr(&mut self, caller: &Caller, node: Handle, name: &Name) -> Hit<Value> {
         let core = self.cached_core(node)?;
-        if name.check().is_err() || (name.starts_with(b"user.") && self.may(caller, READ, &core).is_err()) {
-            return None;
-        }
         if !core.has_xattrs {
             return Some(Err(Errno::NoAttribute));
         }
-        if name.starts_with(b"trusted.") {
+        if !(name.starts_with(b"security.")
+            || (name.starts_with(b"user.") && self.may(caller, READ, &core).is_ok()))
+        {
             return None;
         }
         let (_, extras) = self.table_of(node)?.core_and_extras(node.ino)?;

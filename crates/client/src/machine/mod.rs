@@ -9,7 +9,7 @@
 //! | `routes` | where an inode is now |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
-//! | `endings` | eviction, retirement and closing |
+//! | `endings`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod cache;
 mod call;
@@ -18,6 +18,7 @@ mod endings;
 mod env;
 mod hits;
 mod link;
+mod locks;
 mod monitors;
 mod reads;
 mod routes;
@@ -45,6 +46,7 @@ use rustc_hash::FxHashMap;
 use self::{
     endings::Life,
     env::{Env, Peer},
+    locks::Locks,
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
@@ -74,6 +76,7 @@ pub struct ClientMachine {
     /// Changes that have been sent on once too often, and rest until this time.
     resting: Vec<(Instant, Order)>,
     syncs: Syncs,
+    locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
     /// Connections that have said goodbye, and until when they wait for the answer.
@@ -94,6 +97,7 @@ impl ClientMachine {
             tallies: Tallies::default(),
             resting: Vec::new(),
             syncs: Syncs::default(),
+            locks: Locks::default(),
             held: BTreeMap::new(),
             parting: Vec::new(),
             life: Life::Open,

@@ -7,7 +7,8 @@ use rankfs_client::{
 use rankfs_proto::{
     Caller, Ino,
     control::Service,
-    ops::Outcome,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Change, Outcome},
     session::{ToClient, ToRank},
 };
 
@@ -112,6 +113,24 @@ fn leaving_waits_for_open_changes_and_for_another_rank_to_know_what_is_held() {
     assert_eq!(last_end(&stage).why, Ending::Retired);
     stage.tell(1, ToClient::Farewell);
     assert_eq!(stage.connection(1), None);
+}
+
+#[test]
+fn leaving_waits_for_the_last_file_lock_wherever_it_is_released() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let mut lock = |rank, mode, first, last| {
+        let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first, last };
+        stage.change(Change::Lock { file: handle(5, rank), lock });
+        let id = stage.request(rank).id;
+        stage.reply(rank, id, Outcome::Done);
+        stage.tell(1, ToClient::Leave);
+        stage.pass(100);
+        stage.sent(1) == [ToRank::Goodbye]
+    };
+    assert!(!lock(1, LockMode::Exclusive, 10, 29));
+    assert!(!lock(0, LockMode::Unlock, 15, 19));
+    assert!(!lock(0, LockMode::Shared, 20, 99));
+    assert!(lock(0, LockMode::Unlock, 0, 14));
 }
 
 #[test]
