@@ -1,0 +1,64 @@
+# Telling a dead server from a slow observer
+
+**Problem.** A takeover should start about a second after a holder falls silent. CephFS waits 15 s, and
+when we gave it 3 s it replaced a healthy successor in one run of three. At one second, most silences are
+the observer's own: a paused or restarted monitor, a storm of handshakes, a partition that heals unevenly.
+A wrong verdict cannot hurt data, since the store fences, but it costs every client of the rank a stall.
+
+## How silence is measured
+Each option was put into the monitor and run against its 43 scripted scenarios
+(`cargo test -p rankfs-monitor`). A failure in this table is a healthy holder deposed.
+
+| Rule | Fails | Where |
+|---|---|---|
+| Time since the last beacon, by a majority | 3 | whole machine paused; monitors restarted; partition heals unevenly |
+| The same, with 3 s of grace after hearing nobody for 1 s | 1 | a pause just too short to earn the grace |
+| A clock that runs only while beacons from anyone arrive | 2 | monitors restarted; partition heals unevenly |
+| **That clock, and the grace** | 0 | |
+| The same, but one monitor's word is enough | 2 | one-way partition from one monitor; suspicions at different times |
+| The same, but a closed connection counts at once, not after 25 ms | 2 | connections reset and made again |
+
+The listening clock replaces a list of special cases (was I paused? am I new? is my socket thread behind?).
+Its blind spot is a cluster with one server, where there is no standby to promote anyway.
+
+A closed connection is taken for a death, so a server must never close one lightly. When a monitor goes
+quiet, the server dials a second connection and drops the first only once the second is answered. Otherwise
+pausing all monitors for a few seconds would make every server look as if it had exited.
+
+## Who decides
+The starting design has a leader with a lease. A lease in the store would cost a write every few hundred
+milliseconds, and would end whenever the store stalls. No leader at all would be safe, as the swap
+serialises decisions, but monitors with different views would undo each other's choice of followers.
+
+So the lease is a majority of fresh votes. Each message echoes the receiver's own timestamp, which dates the
+vote without comparing clocks. Without that, five scenarios fail; in one, two suspicions that never
+overlapped add up to a majority. Monitors also gossip the beacons themselves, and every decision, down to
+who follows whom, is in the stored record. So the leader needs no link to any server, any monitor delivers
+orders and answers status, and a new leader has nothing to catch up on.
+
+On the tests' clock, at 1 ms a message, from the fault until the successor knows:
+
+| Fault | Time |
+|---|---|
+| Holder killed, alone or with any one monitor, the leader included | 29 ms |
+| Holder silent, at six points in the beacon cycle | 986 to 1,151 ms |
+| Holder killed, leader paused or cut off | 533 ms |
+| Holder killed, leader cut off from the store | 1,035 ms |
+
+## A holder without the store
+The obvious sign is a journal that makes no progress. But one silent OSD machine stalled writes for 28 s, and
+only to the objects on it, so some holders would look cut off while no successor could do better. Instead
+every server probes one and the same object. A holder goes if it has had no answer for 4 s, and only to a
+standby that has been answered without a break for 3 s.
+
+**A wrong guess:** that this was enough. The scenario with a 30 s stall deposed both holders, because the
+leader read their reports before the standbys' reports of the same moment. Real servers report trouble in
+stages, but a monitor that works through a backlog can see the same order. Now the report must stand for a
+second of listening, at a majority.
+
+**Not covered:** a holder that reaches the probe's object but not its journal's. It keeps its rank, status
+shows its trouble, and an administrator can fail it.
+
+## Damage
+A rank whose holder finds damage gets one more holder, in case the fault was in the first one's memory. If
+that finds damage too, the rank has no holder until an administrator fails it, and status says why.
