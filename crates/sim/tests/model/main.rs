@@ -1,6 +1,7 @@
 //! Small models of the two protocols that the promises rest on, checked in every reachable state.
 //! Each comes with flawed variants, to show that each rule is needed and that the check would notice.
 
+mod commit;
 mod fencing;
 
 use std::{fmt::Debug, hash::Hash};
