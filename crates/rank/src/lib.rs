@@ -14,6 +14,7 @@ mod outbox;
 mod queries;
 mod rank;
 pub mod rows;
+pub mod server;
 mod sessions;
 mod status;
 mod takeover;

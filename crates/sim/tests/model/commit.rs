@@ -167,7 +167,10 @@ impl Commit {
         let heard_from = |txn, word| (1..=self.participants).filter(|rank| heard(*rank, txn, word)).count();
         let mut steps = vec![];
         let mut offer = |step, open: bool| steps.extend(open.then_some(step));
-        offer(Step::Write, !holder.unwritten.is_empty() && (state.is_present(seat) || self.has(Flaw::NoFence)));
+        offer(
+            Step::Write,
+            !holder.unwritten.is_empty() && (state.is_present(seat) || self.has(Flaw::NoFence)),
+        );
         if seat.rank == COORDINATOR {
             let no_result = holder.memory[0] == Status::Unknown || self.has(Flaw::RetryIgnoresTheResult);
             offer(Step::Begin, !holder.tried && no_result && (seat.epoch == 0 || self.retry));
@@ -184,8 +187,10 @@ impl Commit {
             } else {
                 let told = |word| heard(COORDINATOR, txn, word);
                 let aborts = told(Word::Abort) || self.has(Flaw::ParticipantGivesUp);
-                let answering = holder.unwritten.iter().any(|it| (it.txn, it.then_say) == (txn, Some(Word::Finished)));
-                let answered = answering || state.said.contains(&Message { from: seat, txn, word: Word::Finished });
+                let answering =
+                    holder.unwritten.iter().any(|it| (it.txn, it.then_say) == (txn, Some(Word::Finished)));
+                let answered =
+                    answering || state.said.contains(&Message { from: seat, txn, word: Word::Finished });
                 offer(Step::Prepare(txn), rank.prepare_on_its_way[txn]);
                 offer(Step::Finish(txn, Word::Abort), status == Status::Prepared && aborts);
                 offer(Step::Finish(txn, Word::Commit), told(Word::Commit) && !answered);
@@ -201,7 +206,8 @@ impl Commit {
 
     fn presumes_abort(&self, holder: &Holder, seat: Seat, txn: Txn) -> bool {
         let voting = holder.undecided && txn == seat.epoch && !self.has(Flaw::PresumesAbortWhileVotesAreOut);
-        let overlooked = !holder.unwritten.is_empty() && self.has(Flaw::PresumesAbortWhileTheCommitIsInFlight);
+        let overlooked =
+            !holder.unwritten.is_empty() && self.has(Flaw::PresumesAbortWhileTheCommitIsInFlight);
         let remembered = holder.memory[txn] == Status::Decided && !overlooked;
         !voting && !remembered && (txn <= seat.epoch || self.has(Flaw::PresumesAbortForALaterEpoch))
     }
@@ -221,8 +227,11 @@ impl Commit {
             Word::Commit => (prepared.then_some(Status::Committed), Some(Word::Finished)),
             _ => (Some(Status::Aborted), None),
         };
-        let haste =
-            if prepared { Flaw::FinishesBeforeItIsDurable } else { Flaw::FinishesAnUnknownTransactionWithoutARecord };
+        let haste = if prepared {
+            Flaw::FinishesBeforeItIsDurable
+        } else {
+            Flaw::FinishesAnUnknownTransactionWithoutARecord
+        };
         state.submit(seat, Record { txn, status, then_say }, self.has(haste));
     }
 
@@ -290,18 +299,21 @@ impl Model for Commit {
         vec![
             Property::always(ALL_OR_NOTHING, |_, state: &State| {
                 (0..2).all(|txn| match state.has_committed(txn) {
-                    true => statuses(state, txn).all(|status| !matches!(status, Status::Unknown | Status::Aborted)),
+                    true => statuses(state, txn)
+                        .all(|status| !matches!(status, Status::Unknown | Status::Aborted)),
                     false => statuses(state, txn).all(|status| status != Status::Committed),
                 })
             }),
             Property::always(AT_MOST_ONCE, |_, state: &State| !(0..2).all(|txn| state.has_committed(txn))),
             Property::always(RESOLVES, |model: &Commit, state: &State| {
                 let mut all = (0..2).flat_map(|txn| statuses(state, txn));
-                all.all(|status| !matches!(status, Status::Prepared | Status::Decided)) || !model.is_at_rest(state)
+                all.all(|status| !matches!(status, Status::Prepared | Status::Decided))
+                    || !model.is_at_rest(state)
             }),
             Property::sometimes("successors finish a commit everywhere", |_, state: &State| {
                 let inherited = |rank: &Rank| rank.holders[0].memory[0] != Status::Committed;
-                statuses(state, 0).all(|status| status == Status::Committed) && state.ranks.iter().all(inherited)
+                statuses(state, 0).all(|status| status == Status::Committed)
+                    && state.ranks.iter().all(inherited)
             }),
             Property::sometimes("a deposed coordinator's commit is undone", |_, state: &State| {
                 let believed = state.ranks[COORDINATOR].holders[0].memory[0] == Status::Decided;
@@ -338,5 +350,8 @@ fn each_flaw_is_caught() {
     ] {
         breaks(Commit { participants: 1, retry: true, flaw: Some(flaw) }, invariant);
     }
-    breaks(Commit { participants: 2, retry: false, flaw: Some(Flaw::ForgetsAfterOneParticipant) }, ALL_OR_NOTHING);
+    breaks(
+        Commit { participants: 2, retry: false, flaw: Some(Flaw::ForgetsAfterOneParticipant) },
+        ALL_OR_NOTHING,
+    );
 }

@@ -1,0 +1,218 @@
+//! What a server process runs: a standby until the map gives it a rank, then that rank's holder
+//! until the map or the store takes it away.
+//!
+//! Nothing but a newer map ever moves it, so it keeps serving with no monitor up.
+
+mod lobby;
+mod monitors;
+mod post;
+mod probe;
+
+use std::time::Duration;
+
+use rankfs_database::Tuning;
+use rankfs_proto::{
+    Epoch, Instant, Message, Now, RankId,
+    control::{BEACON_EVERY, Beacon, Control, Orders, Phase, ServerId, Standing},
+    machine::{Conn, Effect, Event, Machine},
+};
+use rankfs_store::SharedStore;
+
+use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probe};
+use crate::{Ledger, Rank, RankDone};
+
+/// A holder that is asked to stop waits this long for the monitors to warm a standby.
+const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
+/// After this long it stops even if the store has not taken its handover.
+const STOP_WITHIN: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    pub id: ServerId,
+    pub pid: u32,
+    pub monitors: Vec<String>,
+    pub tuning: Tuning,
+}
+
+/// What a server's jobs return.
+pub struct ServerDone(Done);
+
+enum Done {
+    /// Whether the store answered.
+    Probe(bool),
+    Follower(rankfs_database::Done<Ledger>),
+    /// With the number of the term that started the job.
+    Rank(u64, RankDone),
+}
+
+type Out = Vec<Effect<ServerDone>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Running,
+    AskedToStop,
+    Stopping { since: Instant },
+    Stopped,
+}
+
+pub struct Server {
+    id: ServerId,
+    pid: u32,
+    life: Life,
+    orders: Option<Orders>,
+    post: Post,
+    lobby: Lobby,
+    monitors: Monitors,
+    probe: Probe,
+    /// Time that passed while the process ran. Its own pauses are not held against others.
+    awake: Instant,
+    last_poll: Instant,
+    next_beacon: Instant,
+    serial: u64,
+    announced: Option<Standing>,
+}
+
+impl Server {
+    pub fn new(config: ServerConfig, metadata: SharedStore, data: SharedStore) -> Server {
+        Server {
+            id: config.id,
+            pid: config.pid,
+            life: Life::Running,
+            orders: None,
+            post: Post::new(metadata.clone(), data, config.tuning),
+            lobby: Lobby::default(),
+            monitors: Monitors::new(config.monitors),
+            probe: Probe::new(metadata),
+            awake: Instant(0),
+            last_poll: Instant(0),
+            next_beacon: Instant(0),
+            serial: 0,
+            announced: None,
+        }
+    }
+
+    /// Starts a graceful exit. Keep driving the machine until [`Server::is_stopped`].
+    pub fn stop(&mut self) {
+        if self.life == Life::Running {
+            self.life = Life::AskedToStop;
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.life == Life::Stopped
+    }
+
+    /// What it would tell a monitor now.
+    pub fn status(&self) -> Beacon {
+        Beacon {
+            server: self.id.clone(),
+            pid: self.pid,
+            serial: self.serial,
+            standing: self.standing(),
+            status: self.post.status(self.last_poll),
+            progress: self.post.progress(),
+            trouble: self.post.trouble().or_else(|| self.probe.trouble(self.awake)),
+        }
+    }
+
+    /// The rank that it believes it holds, from the start of replay.
+    pub fn holding(&self) -> Option<(RankId, Epoch, Phase)> {
+        self.post.holding()
+    }
+
+    /// The same, once replay has ended.
+    pub fn rank(&self) -> Option<&Rank> {
+        self.post.rank()
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            duty: self.post.duty(),
+            store: self.probe.reach(self.awake),
+            hears_monitors: self.monitors.any_heard(self.awake),
+            stopping: self.life != Life::Running,
+        }
+    }
+
+    fn hear_monitor(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
+        let Message::Control(control) = message else { return };
+        let Control::Orders(orders) = *control else { return };
+        self.monitors.heard(self.awake, conn, out);
+        if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
+            self.post.obey(now.instant, &self.id, &orders, out);
+            self.lobby.review(orders.map.clone(), self.post.seat(), out);
+            self.orders = Some(orders);
+        }
+    }
+
+    fn wind_down(&mut self, now: Instant, out: &mut Out) {
+        let since = match self.life {
+            Life::Running | Life::Stopped => return,
+            Life::AskedToStop => now,
+            Life::Stopping { since } => since,
+        };
+        let waiting =
+            self.rank().is_some() && self.monitors.any_connected() && now - since < WAIT_FOR_STANDBY;
+        if !waiting {
+            self.post.hand_over(out);
+        }
+        let done = self.holding().is_none() || now - since >= STOP_WITHIN;
+        self.life = if done { Life::Stopped } else { Life::Stopping { since } };
+    }
+
+    fn send_beacons(&mut self, now: Instant, out: &mut Out) {
+        let standing = self.standing();
+        if now < self.next_beacon && self.announced.as_ref() == Some(&standing) {
+            return;
+        }
+        self.announced = Some(standing);
+        self.next_beacon = now + BEACON_EVERY;
+        self.serial += 1;
+        self.monitors.send(self.awake, &self.status(), out);
+        self.probe.poll(self.awake, out);
+        self.lobby.expire(now, out);
+    }
+}
+
+impl Machine for Server {
+    type Done = ServerDone;
+
+    fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
+        match event {
+            Event::Accepted { conn, peer } => self.lobby.enter(now.instant, conn, peer, out),
+            Event::Message { conn, message } if Monitors::owns(conn) => {
+                self.hear_monitor(now, conn, message, out)
+            }
+            Event::Message { conn, message } if self.lobby.has(conn) => self.lobby.hear(conn, message, out),
+            Event::Message { conn, message } => self.post.deliver(now, Event::Message { conn, message }, out),
+            Event::Closed { conn } if Monitors::owns(conn) => {
+                // The monitor is about to take this server for dead, unless it hears from it again.
+                if self.monitors.closed(conn) {
+                    self.next_beacon = now.instant;
+                }
+            }
+            Event::Closed { conn } => {
+                self.lobby.remove(conn);
+                self.post.deliver(now, Event::Closed { conn }, out);
+            }
+            Event::Done(ServerDone(Done::Probe(answered))) => self.probe.finish(self.awake, answered),
+            Event::Done(ServerDone(Done::Follower(done))) => self.post.finish_following(now.instant, done),
+            Event::Done(ServerDone(Done::Rank(term, done))) => self.post.finish(now, term, done, out),
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+        self.awake = self.awake + (now.instant - self.last_poll).min(BEACON_EVERY * 2);
+        self.last_poll = now.instant;
+        self.wind_down(now.instant, out);
+        if self.rank().is_some() {
+            self.lobby.feed(|event| self.post.deliver(now, event, out));
+        }
+        let wake = self.post.poll(now, out);
+        self.lobby.set_seat(self.post.seat(), out);
+        self.send_beacons(now.instant, out);
+        let feeding = self.rank().is_some() && self.lobby.has_backlog();
+        let stopped = matches!(self.life, Life::Stopping { .. }) && self.holding().is_none();
+        if feeding || stopped { now.instant } else { wake.min(self.next_beacon) }
+    }
+}

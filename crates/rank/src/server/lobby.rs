@@ -1,0 +1,193 @@
+//! Where a connection stays until the rank that its hello names is ready for it.
+//!
+//! Clients hear of a new holder as soon as it does, so their handshakes and uploads overlap its replay.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rankfs_proto::{
+    Epoch, Identity, Instant, Message, RankId, Role,
+    control::{Control, RankMap},
+    machine::{Conn, Effect, Event},
+    mark,
+    session::{ToClient, ToRank},
+};
+
+use super::Out;
+use crate::RankDone;
+
+/// Past a bound the connection is closed, and the client tries again later.
+const MAX_GUESTS: usize = 64 << 10;
+const MAX_BYTES: usize = 1 << 30;
+const MAX_GUEST_BYTES: usize = 32 << 20;
+/// The rank is given this much between two looks at the timers.
+const SLICE_BYTES: usize = 256 << 10;
+/// For a hello, and for a map that bears it out.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A rank, at one epoch.
+pub type Seat = (RankId, Epoch);
+
+struct Guest {
+    /// None once the rank has been told of the connection.
+    peer: Option<Identity>,
+    since: Instant,
+    wants: Option<Seat>,
+    messages: VecDeque<(Message, usize)>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Lobby {
+    guests: BTreeMap<Conn, Guest>,
+    bytes: usize,
+    map: Arc<RankMap>,
+    /// What this server holds or is replaying.
+    seat: Option<Seat>,
+    /// The guests that want `seat`. It may name some that have left.
+    queue: VecDeque<Conn>,
+}
+
+impl Lobby {
+    pub fn has(&self, conn: Conn) -> bool {
+        self.guests.contains_key(&conn)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn enter(&mut self, now: Instant, conn: Conn, peer: Identity, out: &mut Out) {
+        if self.guests.len() >= MAX_GUESTS {
+            return out.push(Effect::Close { conn });
+        }
+        self.guests
+            .insert(conn, Guest { peer: Some(peer), since: now, wants: None, messages: [].into(), bytes: 0 });
+    }
+
+    pub fn remove(&mut self, conn: Conn) {
+        self.bytes -= self.guests.remove(&conn).map_or(0, |guest| guest.bytes);
+    }
+
+    fn turn_away(&mut self, conn: Conn, out: &mut Out) {
+        self.remove(conn);
+        out.push(Effect::Close { conn });
+    }
+
+    pub fn hear(&mut self, conn: Conn, message: Message, out: &mut Out) {
+        let Some(guest) = self.guests.get_mut(&conn) else { return };
+        let greeting = guest.wants.is_none();
+        guest.wants = guest.wants.or_else(|| seat_named(guest.peer.as_ref()?.role, &message));
+        if let Message::ToRank(ToRank::Renew { sent, .. }) = message {
+            // A client should not give up on a long replay.
+            out.push(Effect::Send { conn, message: ToClient::Renewed { sent, lease: false }.into() });
+        }
+        let bytes = weight(&message);
+        guest.messages.push_back((message, bytes));
+        guest.bytes += bytes;
+        self.bytes += bytes;
+        if guest.wants.is_none() || guest.bytes > MAX_GUEST_BYTES || self.bytes > MAX_BYTES {
+            tracing::debug!(?conn, "closing a connection that has no hello, or has sent too much to hold");
+            self.turn_away(conn, out);
+        } else if greeting {
+            self.place(conn, out);
+        }
+    }
+
+    /// Queues a guest, turns it away, or leaves it to wait for a newer map.
+    fn place(&mut self, conn: Conn, out: &mut Out) {
+        let Some(Guest { peer, wants: Some((rank, epoch)), .. }) = self.guests.get(&conn) else { return };
+        if let Some(peer) = peer.as_ref().filter(|peer| self.map.revoked.contains(&peer.name)) {
+            let reason = format!("the credential `{}` has been revoked", peer.name);
+            out.push(Effect::Send { conn, message: ToClient::Refused { reason }.into() });
+            self.turn_away(conn, out);
+        } else if self.seat == Some((*rank, *epoch)) {
+            // Peers go first, as resolve comes before reconnect. So does one that is half fed.
+            match peer {
+                Some(peer) if peer.role != Role::Server => self.queue.push_back(conn),
+                _ => self.queue.push_front(conn),
+            }
+        } else if self.map.ranks.get(usize::from(*rank)).is_some_and(|slot| slot.epoch >= *epoch) {
+            self.turn_away(conn, out);
+        } else {
+            mark!("server: a hello came before the map that it relies on");
+        }
+    }
+
+    /// Looks at every guest again.
+    pub fn review(&mut self, map: Arc<RankMap>, seat: Option<Seat>, out: &mut Out) {
+        (self.map, self.seat) = (map, seat);
+        self.queue.clear();
+        for conn in self.guests.keys().copied().collect::<Vec<_>>() {
+            self.place(conn, out);
+        }
+    }
+
+    pub fn set_seat(&mut self, seat: Option<Seat>, out: &mut Out) {
+        if seat != self.seat {
+            self.review(self.map.clone(), seat, out);
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant, out: &mut Out) {
+        let expected = |guest: &Guest| guest.wants.is_some() && guest.wants == self.seat;
+        let late = self.guests.iter().filter(|(_, guest)| now - guest.since > PATIENCE && !expected(guest));
+        for conn in late.map(|(conn, _)| *conn).collect::<Vec<_>>() {
+            self.turn_away(conn, out);
+        }
+        // Clients that keep redialing through a long replay must not grow the queue.
+        if self.queue.len() > 2 * self.guests.len() {
+            self.queue.retain(|conn| self.guests.contains_key(conn));
+        }
+    }
+
+    /// Gives the rank one slice. A connection leaves the lobby with the last of its messages.
+    pub fn feed(&mut self, mut deliver: impl FnMut(Event<RankDone>)) {
+        let target = self.bytes.saturating_sub(SLICE_BYTES);
+        while let Some(&conn) = self.queue.front() {
+            if let Some(guest) = self.guests.get_mut(&conn) {
+                guest.peer.take().into_iter().for_each(|peer| deliver(Event::Accepted { conn, peer }));
+                while let Some((message, bytes)) = guest.messages.pop_front() {
+                    guest.bytes -= bytes;
+                    self.bytes -= bytes;
+                    deliver(Event::Message { conn, message });
+                    if self.bytes <= target && !guest.messages.is_empty() {
+                        return;
+                    }
+                }
+            }
+            self.guests.remove(&conn);
+            self.queue.pop_front();
+            if self.bytes <= target {
+                return;
+            }
+        }
+    }
+}
+
+/// None unless it is the hello for that role.
+fn seat_named(role: Role, message: &Message) -> Option<Seat> {
+    match (role, message) {
+        (Role::Client | Role::Admin, Message::ToRank(ToRank::Hello(hello))) => {
+            Some((hello.rank, hello.epoch))
+        }
+        (Role::Server, Message::Control(control)) => match **control {
+            Control::PeerHello { to, to_epoch, .. } => Some((to, to_epoch)),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// About how much memory a message holds.
+fn weight(message: &Message) -> usize {
+    size_of::<Message>()
+        + match message {
+            Message::ToRank(ToRank::Rejoin(topics) | ToRank::Release(topics)) => size_of_val(&topics[..]),
+            Message::ToRank(ToRank::Holding { open, .. }) => size_of_val(&open[..]),
+            _ => postcard::experimental::serialized_size(message).unwrap_or(MAX_GUEST_BYTES),
+        }
+}

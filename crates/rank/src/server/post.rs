@@ -1,0 +1,293 @@
+//! The server's present job, and the moves from one to the next:
+//! standby → replaying → holding → released → standby. A newer map can cut any of them short.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use rankfs_database::{Follower, Halt, Tuning};
+use rankfs_proto::{
+    Epoch, Instant, Now, RankId,
+    control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Release, ServerId, Service},
+    machine::{Effect, Event, Machine},
+    mark,
+};
+use rankfs_store::SharedStore;
+
+use super::{Done, Out, ServerDone, lobby::Seat, monitors::DIALS_PER_TERM};
+use crate::{Ledger, Rank, RankDone, Setup};
+
+/// A standby that has found damage reports it for this long, then reads the rank afresh.
+const REREAD_AFTER: Duration = Duration::from_secs(10);
+
+struct Following {
+    rank: RankId,
+    follower: Box<Follower<Ledger>>,
+    since: Instant,
+    /// It stays so once it has caught up, or each burst of writes would be news to the monitors.
+    warm: bool,
+}
+
+enum State {
+    Idle,
+    Following(Following),
+    Replaying { seat: Seat, follower: Box<Follower<Ledger>>, since: Instant },
+    Holding { seat: Seat, rank: Box<Rank> },
+    Released { seat: Seat, why: Release },
+}
+
+pub struct Post {
+    metadata: SharedStore,
+    data: SharedStore,
+    tuning: Tuning,
+    map: Arc<RankMap>,
+    state: State,
+    /// Counts the ranks that it has built, to tell their jobs and connections apart.
+    term: u64,
+    effects: Vec<Effect<RankDone>>,
+}
+
+impl Post {
+    pub fn new(metadata: SharedStore, data: SharedStore, tuning: Tuning) -> Post {
+        Post { metadata, data, tuning, map: Arc::default(), state: State::Idle, term: 0, effects: vec![] }
+    }
+
+    pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
+        let new_map = mem::replace(&mut self.map, orders.map.clone()).version != orders.map.version;
+        match (self.map.held_by(id), &mut self.state) {
+            (Some(given), State::Holding { seat, rank, .. }) if given == *seat => {
+                if new_map {
+                    rank.set_map(orders.map.clone());
+                }
+            }
+            (Some(given), State::Replaying { seat, .. } | State::Released { seat, .. }) if given == *seat => {
+            }
+            (Some(given), _) => self.take_over(now, given, out),
+            (None, _) => self.stand_by(now, orders.follow, out),
+        }
+        if orders.hand_over {
+            self.hand_over(out);
+        }
+    }
+
+    fn new_follower(&self, rank: RankId) -> Box<Follower<Ledger>> {
+        Box::new(Follower::new(self.metadata.clone(), rank, self.tuning.clone()))
+    }
+
+    fn take_over(&mut self, now: Instant, seat @ (rank, epoch): Seat, out: &mut Out) {
+        let warm = self.leave(out).filter(|old| old.rank == rank && old.follower.halted().is_none());
+        tracing::info!(rank, epoch, warm = warm.is_some(), "taking over");
+        let mut follower = warm.map_or_else(|| self.new_follower(rank), |warm| warm.follower);
+        follower.take_over(epoch);
+        self.state = State::Replaying { seat, follower, since: now };
+    }
+
+    /// With no orders it keeps what it has read: monitors that have just started have none to give.
+    fn stand_by(&mut self, now: Instant, follow: Option<RankId>, out: &mut Out) {
+        let stands =
+            |old: &Following| follow.map_or(self.map.resolve(old.rank) == old.rank, |rank| rank == old.rank);
+        if matches!(&self.state, State::Following(old) if stands(old)) {
+            return;
+        }
+        self.leave(out);
+        if let Some(rank) = follow {
+            self.follow(now, rank);
+        }
+    }
+
+    fn follow(&mut self, now: Instant, rank: RankId) {
+        self.state =
+            State::Following(Following { rank, follower: self.new_follower(rank), since: now, warm: false });
+    }
+
+    /// Drops the present job, and returns it if it was to follow.
+    fn leave(&mut self, out: &mut Out) -> Option<Following> {
+        match mem::replace(&mut self.state, State::Idle) {
+            State::Following(following) => return Some(following),
+            State::Replaying { .. } => mark!("server: left a rank during replay"),
+            State::Holding { seat: (number, epoch), rank, .. } => {
+                tracing::info!(rank = number, epoch, "no longer the holder");
+                rank.close_all(&mut self.effects);
+                self.pass_on(out);
+            }
+            State::Idle | State::Released { .. } => {}
+        }
+        None
+    }
+
+    fn release(&mut self, seat: Seat, why: Release, out: &mut Out) {
+        match &why {
+            Release::Damaged(damage) => tracing::error!(rank = seat.0, "the rank is damaged: {damage}"),
+            _ => tracing::info!(rank = seat.0, ?why, "giving up the rank"),
+        }
+        self.leave(out);
+        self.state = State::Released { seat, why };
+    }
+
+    pub fn hand_over(&mut self, out: &mut Out) {
+        match &mut self.state {
+            State::Holding { rank, .. } => rank.hand_over(),
+            // It has promised nobody anything yet, so it can simply walk away.
+            &mut State::Replaying { seat, .. } => self.release(seat, Release::HandedOver, out),
+            _ => {}
+        }
+    }
+
+    pub fn deliver(&mut self, now: Now, event: Event<RankDone>, out: &mut Out) {
+        if let State::Holding { rank, .. } = &mut self.state {
+            rank.handle(now, event, &mut self.effects);
+            self.pass_on(out);
+        }
+    }
+
+    pub fn finish(&mut self, now: Now, term: u64, done: RankDone, out: &mut Out) {
+        if term == self.term {
+            self.deliver(now, Event::Done(done), out);
+        }
+    }
+
+    pub fn finish_following(&mut self, now: Instant, done: rankfs_database::Done<Ledger>) {
+        if let State::Following(Following { follower, .. }) | State::Replaying { follower, .. } =
+            &mut self.state
+        {
+            follower.finish(now, done);
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+        let wake = match &mut self.state {
+            State::Idle | State::Released { .. } => Instant::NEVER,
+            State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
+                let mut jobs = vec![];
+                let wake = follower.poll(now.instant, &mut jobs);
+                let wrap = |done| ServerDone(Done::Follower(done));
+                out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(wrap))));
+                wake
+            }
+            State::Holding { rank, .. } => rank.poll(now, &mut self.effects),
+        };
+        self.pass_on(out);
+        if self.move_on(now, out) { now.instant } else { wake }
+    }
+
+    /// Says whether the job has changed.
+    fn move_on(&mut self, now: Now, out: &mut Out) -> bool {
+        let (seat, halt) = match &mut self.state {
+            State::Idle | State::Released { .. } => return false,
+            State::Following(following) => {
+                let damaged = following.follower.halted().is_some();
+                following.warm = !damaged && (following.warm || following.follower.is_caught_up());
+                let (rank, reread) =
+                    (following.rank, damaged && now.instant - following.since > REREAD_AFTER);
+                if reread {
+                    self.follow(now.instant, rank);
+                }
+                return reread;
+            }
+            State::Replaying { follower, .. } if follower.is_ready() => {
+                self.build_rank(now);
+                return true;
+            }
+            State::Replaying { seat, follower, .. } => (*seat, follower.halted()),
+            State::Holding { seat, rank, .. } => (*seat, rank.halted()),
+        };
+        let why = match halt {
+            None => return false,
+            Some(Halt::Fenced) => Release::Fenced,
+            Some(Halt::HandedOver) => Release::HandedOver,
+            Some(Halt::Damaged(damage)) => Release::Damaged(damage.clone()),
+        };
+        self.release(seat, why, out);
+        true
+    }
+
+    fn build_rank(&mut self, now: Now) {
+        let State::Replaying { seat, follower, since } = mem::replace(&mut self.state, State::Idle) else {
+            unreachable!("only a replay ends in a rank");
+        };
+        self.term += 1;
+        let setup = Setup {
+            rank: seat.0,
+            epoch: seat.1,
+            database: follower.into_database(),
+            data: self.data.clone(),
+            map: self.map.clone(),
+            replay_took: now.instant - since,
+            first_dial: self.term * DIALS_PER_TERM,
+        };
+        self.state = State::Holding { seat, rank: Box::new(Rank::new(now, setup)) };
+    }
+
+    fn pass_on(&mut self, out: &mut Out) {
+        let term = self.term;
+        out.extend(
+            self.effects.drain(..).map(|effect| effect.map(move |done| ServerDone(Done::Rank(term, done)))),
+        );
+    }
+
+    pub fn holding(&self) -> Option<(RankId, Epoch, Phase)> {
+        match &self.state {
+            State::Replaying { seat, .. } => Some((seat.0, seat.1, Phase::Replay)),
+            State::Holding { seat, rank, .. } => Some((seat.0, seat.1, rank.phase())),
+            _ => None,
+        }
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.holding().map(|(rank, epoch, _)| (rank, epoch))
+    }
+
+    pub fn rank(&self) -> Option<&Rank> {
+        if let State::Holding { rank, .. } = &self.state { Some(rank) } else { None }
+    }
+
+    pub fn duty(&self) -> Duty {
+        match self.state {
+            State::Idle => Duty::Standby { following: None, warm: false },
+            State::Following(Following { rank, warm, .. }) => Duty::Standby { following: Some(rank), warm },
+            State::Replaying { seat: (rank, epoch), .. } => {
+                Duty::Holding { rank, epoch, active: false, drained: false }
+            }
+            State::Holding { seat: (number, epoch), ref rank, .. } => {
+                let draining =
+                    matches!(self.map.ranks[usize::from(number)].service, Service::Draining { .. });
+                let active = rank.phase() == Phase::Active;
+                Duty::Holding { rank: number, epoch, active, drained: draining && rank.is_drained() }
+            }
+            State::Released { seat: (rank, epoch), ref why } => {
+                Duty::Released { rank, epoch, why: why.clone() }
+            }
+        }
+    }
+
+    pub fn status(&self, now: Instant) -> Option<RankStatus> {
+        match &self.state {
+            State::Replaying { follower, since, .. } => Some(RankStatus {
+                phase: Phase::Replay,
+                phase_micros: vec![(Phase::Replay, (now - *since).as_micros() as u64)],
+                waiting_for: vec![follower.progress()],
+                counters: RankCounters::default(),
+            }),
+            _ => self.rank().map(Rank::status),
+        }
+    }
+
+    pub fn progress(&self) -> String {
+        if let State::Following(following) = &self.state {
+            following.follower.progress()
+        } else {
+            String::new()
+        }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        match &self.state {
+            State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
+                if let Some(Halt::Damaged(damage)) = follower.halted() {
+                    Some(damage.clone())
+                } else {
+                    follower.trouble()
+                }
+            }
+            _ => self.rank()?.trouble(),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! A server's life: standing by, taking over, holding connections meanwhile, and letting go.
+
+mod rig;
+
+use std::{sync::Arc, time::Duration};
+
+use rankfs_proto::{
+    Instant, Role, Topic,
+    control::{Control, Duty, Phase, Reach, Release},
+    machine::Event,
+    session::{MAX_TOPICS, ToClient, ToRank},
+};
+use rankfs_store::MemoryStore;
+use rig::Rig;
+
+fn released(why: Release) -> Duty {
+    Duty::Released { rank: 0, epoch: 1, why }
+}
+
+#[test]
+fn a_holder_serves_on_with_no_monitor() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.handle(Event::Closed { conn: rig.dialed[0] });
+    rig.run(60_000);
+    let client = rig.join(0, 1);
+    rig.run(100);
+    assert!(rig.is_welcome(client));
+}
+
+#[test]
+fn a_client_that_is_ahead_of_the_map_waits_through_the_replay() {
+    let store = MemoryStore::new();
+    Rig::holder(&store);
+    let mut rig = Rig::new("new", &store);
+    rig.order("old", 1, |_| {});
+    rig.run(500);
+    assert_eq!(rig.duty(), Duty::Standby { following: Some(0), warm: true });
+
+    let client = rig.join(0, 2);
+    rig.run(1000);
+    rig.stalled = true;
+    rig.order("new", 2, |_| {});
+    rig.run(40_000);
+    rig.say(client, ToRank::Renew { sent: Instant(5), acked: 0 });
+    assert_eq!(rig.told[&client], [ToClient::Renewed { sent: Instant(5), lease: false }]);
+    assert_eq!(rig.beacons.last().unwrap().status.as_ref().unwrap().phase, Phase::Replay);
+    rig.stalled = false;
+    rig.run(1000);
+    assert!(rig.is_welcome(client));
+}
+
+#[test]
+fn connections_that_it_will_never_serve_are_closed() {
+    let mut rig = Rig::new("new", &MemoryStore::new());
+    rig.order("new", 2, |_| {});
+    let (old_epoch, no_hello, impostor) =
+        (rig.join(0, 1), rig.accept(Role::Client), rig.accept(Role::Client));
+    rig.say(no_hello, ToRank::Ready);
+    rig.say(impostor, Control::PeerHello { from: 1, from_epoch: 1, to: 0, to_epoch: 2 });
+    assert_eq!(rig.closed, [old_epoch, no_hello, impostor]);
+
+    let (overtaken, unknown_rank, mute) = (rig.join(0, 3), rig.join(7, 1), rig.accept(Role::Client));
+    rig.run(1000);
+    rig.order("other", 3, |_| {});
+    assert_eq!(rig.closed[3..], [overtaken]);
+    rig.run(31_000);
+    assert!(rig.closed.contains(&unknown_rank) && rig.closed.contains(&mute));
+}
+
+#[test]
+fn a_revoked_client_is_told_so() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.push("client".into()));
+    let client = rig.join(0, 1);
+    assert!(matches!(rig.told[&client][..], [ToClient::Refused { .. }]) && rig.closed.contains(&client));
+}
+
+#[test]
+fn a_storm_is_fed_in_slices_and_a_flood_is_cut_off() {
+    let mut rig = Rig::new("new", &MemoryStore::new());
+    rig.stalled = true;
+    rig.order("new", 1, |_| {});
+    let rejoin = |count| ToRank::Rejoin((0..count as u64).map(Topic).collect());
+    let flood = rig.greet(0, 1);
+    (0..300).for_each(|_| rig.say(flood, rejoin(MAX_TOPICS)));
+    assert_eq!(rig.closed, [flood]);
+
+    let clients: Vec<_> = (0..6000).map(|_| rig.greet(0, 1)).collect();
+    for client in &clients {
+        rig.say(*client, rejoin(2000));
+        rig.say(*client, ToRank::Ready);
+    }
+    rig.stalled = false;
+    rig.run(200);
+    assert!(rig.is_welcome(clients[0]) && !rig.is_welcome(clients[5999]));
+    rig.run(2000);
+    assert!(clients.iter().all(|client| rig.is_welcome(*client)));
+}
+
+#[test]
+fn a_deposed_holder_drops_its_clients_and_stands_by() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let client = rig.join(0, 1);
+    rig.run(100);
+    rig.order("new", 2, |_| {});
+    // A monitor that lags cannot undo it.
+    rig.order("old", 1, |orders| orders.version = 1);
+    rig.run(500);
+    assert!(rig.closed.contains(&client));
+    assert_eq!(rig.duty(), Duty::Standby { following: Some(0), warm: true });
+}
+
+#[test]
+fn a_fenced_holder_lets_go_by_itself_and_can_hold_again() {
+    let store = MemoryStore::new();
+    let (mut old, mut new) = (Rig::holder(&store), Rig::new("new", &store));
+    new.order("new", 2, |_| {});
+    new.run(100);
+    old.run(500);
+    assert_eq!(old.duty(), released(Release::Fenced));
+    old.order("old", 3, |_| {});
+    let client = old.join(0, 3);
+    old.run(1000);
+    assert!(old.is_welcome(client));
+}
+
+#[test]
+fn a_stopping_holder_serves_until_it_is_told_to_hand_over() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.server.stop();
+    let client = rig.join(0, 1);
+    rig.run(500);
+    assert!(rig.is_welcome(client) && rig.beacons.last().unwrap().standing.stopping);
+    rig.order("old", 1, |orders| orders.hand_over = true);
+    rig.run(20);
+    assert!(rig.server.is_stopped() && rig.closed.contains(&client));
+    assert_eq!(rig.duty(), released(Release::HandedOver));
+}
+
+#[test]
+fn stopping_needs_neither_monitors_nor_the_store() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.handle(Event::Closed { conn: rig.dialed[0] });
+    rig.server.stop();
+    rig.run(20);
+    assert!(rig.server.is_stopped());
+    assert_eq!(rig.duty(), released(Release::HandedOver));
+
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.stalled = true;
+    rig.server.stop();
+    rig.run(9000);
+    assert!(rig.server.is_stopped());
+}
+
+#[test]
+fn a_quiet_connection_to_a_monitor_is_closed_only_once_another_works() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.run(10_000);
+    assert!(rig.dialed.len() > 2 && !rig.closed.contains(&rig.dialed[0]));
+    assert!(!rig.beacons.last().unwrap().standing.hears_monitors);
+    rig.order("old", 1, |_| {});
+    assert!(rig.closed.contains(&rig.dialed[0]));
+}
+
+#[test]
+fn it_reports_a_silent_store_but_not_its_own_pause() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let reports = |rig: &mut Rig, millis| {
+        rig.beacons.clear();
+        rig.run(millis);
+        let mut reports: Vec<_> = rig.beacons.iter().map(|beacon| beacon.standing.store).collect();
+        reports.dedup();
+        reports
+    };
+    assert_eq!(reports(&mut rig, 4000), [Reach::Recovering, Reach::Steady]);
+    rig.now.instant = rig.now.instant + Duration::from_secs(60);
+    assert_eq!(reports(&mut rig, 1000), [Reach::Steady]);
+    rig.stalled = true;
+    assert_eq!(reports(&mut rig, 30_000), [Reach::Steady, Reach::Faltering, Reach::Lost]);
+    rig.stalled = false;
+    assert_eq!(reports(&mut rig, 2900), [Reach::Recovering]);
+}
