@@ -9,7 +9,7 @@ use tokio::{
 };
 
 /// One lock guards a machine, so more threads than this would only wait for it.
-const USUAL_THREADS: usize = 4;
+const USUAL_THREADS: usize = 6;
 
 #[derive(clap::Args)]
 pub struct DaemonArgs {

@@ -12,7 +12,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{link::Link, shared::Shared};
+use super::{link::Link, shared::Shared, vigil};
 use crate::{
     Refusal,
     transport::{frame, handshake, socket, wire::Wire},
@@ -20,6 +20,8 @@ use crate::{
 
 /// After this many messages a connection goes to the back of the line.
 const MESSAGES_PER_TURN: usize = 128;
+/// This many answers at once show that many callers share the connection.
+const CROWD: usize = 3;
 /// A peer that takes nothing for this long is dropped. By then its session has been evicted anyway.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SLOW_PEER_PAUSE: Duration = Duration::from_millis(5);
@@ -60,7 +62,7 @@ pub async fn serve<M: Machine + Send + 'static>(
 ) -> io::Result<()> {
     select! {
         biased;
-        broken = read(shared, conn, wire) => broken,
+        broken = read(shared, conn, link, wire) => broken,
         closed = write(link, wire) => closed,
     }?;
     Box::pin(socket::linger(&wire.socket)).await;
@@ -70,13 +72,14 @@ pub async fn serve<M: Machine + Send + 'static>(
 async fn read<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
+    link: &Link,
     wire: &Wire,
 ) -> io::Result<()> {
     let mut plain = Vec::new();
     wire.decrypt(&[], &mut plain)?;
     loop {
         let mut rest = &plain[..];
-        while deliver(shared, conn, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
+        while deliver(shared, conn, link, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
             yield_now().await;
             wait_for_slow_peer(conn, wire).await;
         }
@@ -86,6 +89,7 @@ async fn read<M: Machine + Send + 'static>(
         }
         wait_for_slow_peer(conn, wire).await;
         poll_fn(|context| wire.socket.poll_read_ready(context)).await?;
+        vigil::note_arrival();
         wire.receive(&mut plain)?;
     }
 }
@@ -105,10 +109,12 @@ fn decode_some(bytes: &mut &[u8]) -> Result<Vec<Message>, Refusal> {
 fn deliver<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
+    link: &Link,
     messages: Vec<Message>,
 ) -> usize {
     let count = messages.len();
     if count > 0 {
+        link.set_crowded(matches!(conn, Conn::Dialed(_)) && count >= CROWD);
         shared.turn(|core, now| {
             if core.is_open(conn) {
                 messages.into_iter().for_each(|message| core.deliver(now, Event::Message { conn, message }));

@@ -11,6 +11,8 @@ use std::{
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::vigil;
+
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
 const HEAVY_NICENESS: i32 = 5;
@@ -32,9 +34,7 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let thread =
-            |_| Box::leak(Box::new(start(&mut Builder::new_multi_thread(), "clients", 1))).handle().clone();
-        Threads::of((0..count.max(1)).map(thread).collect())
+        Threads::of((0..count.max(1)).map(|_| start_thread("clients")).collect())
     }
 
     /// The runtime that the caller is in.
@@ -55,9 +55,8 @@ impl Threads {
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> =
-        LazyLock::new(|| start(&mut Builder::new_multi_thread(), "urgent", 1));
-    RUNTIME.handle()
+    static RUNTIME: LazyLock<Handle> = LazyLock::new(|| start_thread("urgent"));
+    &RUNTIME
 }
 
 pub fn heavy() -> &'static Handle {
@@ -65,11 +64,25 @@ pub fn heavy() -> &'static Handle {
         let threads = available_parallelism().map_or(2, usize::from).clamp(2, 8);
         // On Linux this affects the calling thread alone.
         let lower = || _ = rustix::process::nice(HEAVY_NICENESS);
-        start(Builder::new_multi_thread().on_thread_start(lower), "heavy", threads)
+        build(Builder::new_multi_thread().worker_threads(threads).on_thread_start(lower), "heavy")
     });
     RUNTIME.handle()
 }
 
-fn start(builder: &mut Builder, name: &str, threads: usize) -> Runtime {
-    builder.worker_threads(threads).thread_name(name).enable_all().build().expect("threads can be started")
+/// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
+/// 256, which under overload makes some connections wait ten times as long as the rest.
+fn start_thread(name: &str) -> Handle {
+    let mut builder = Builder::new_current_thread();
+    let vigil = vigil::keep(&mut builder);
+    // What other threads send, such as a finished commit's replies, gets every other turn.
+    let runtime = build(builder.global_queue_interval(2), name);
+    let handle = runtime.handle().clone();
+    handle.spawn(vigil);
+    let thread = std::thread::Builder::new().name(name.to_owned());
+    thread.spawn(move || runtime.block_on(std::future::pending::<()>())).expect("a thread can be started");
+    handle
+}
+
+fn build(builder: &mut Builder, name: &str) -> Runtime {
+    builder.thread_name(name).enable_all().build().expect("a runtime can be started")
 }

@@ -2,7 +2,10 @@
 
 use std::{
     io, mem,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -19,6 +22,7 @@ pub struct Link {
     pub urgent: bool,
     /// Tells the connection's task of unsent bytes or of an ending.
     pub changed: Notify,
+    crowded: AtomicBool,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
 }
@@ -34,7 +38,13 @@ struct Queue {
 
 impl Link {
     pub fn new(urgent: bool) -> Arc<Link> {
-        Arc::new(Link { urgent, changed: Notify::new(), wire: OnceLock::new(), queue: Mutex::default() })
+        Arc::new(Link {
+            urgent,
+            changed: Notify::new(),
+            crowded: AtomicBool::new(false),
+            wire: OnceLock::new(),
+            queue: Mutex::default(),
+        })
     }
 
     /// Sends what was waiting for the handshake.
@@ -42,6 +52,15 @@ impl Link {
         let wire = self.wire.get_or_init(|| wire);
         self.flush();
         wire
+    }
+
+    /// Whether more messages are likely to follow the next, so that they had better share a write.
+    pub fn is_crowded(&self) -> bool {
+        self.crowded.load(Relaxed)
+    }
+
+    pub fn set_crowded(&self, crowded: bool) {
+        self.crowded.store(crowded, Relaxed);
     }
 
     /// Returns whether the caller must [`flush`](Link::flush).

@@ -11,6 +11,7 @@ mod lanes;
 mod link;
 mod shared;
 mod timer;
+mod vigil;
 
 use std::{net::TcpListener, sync::Arc};
 
@@ -58,7 +59,7 @@ impl<M: Machine + Send + 'static> Driver<M> {
 
     /// Like [`with`](Driver::with), for what has no effects and sets no timer, such as a cache hit.
     pub fn read<R>(&self, look: impl FnOnce(&mut M, Now) -> R) -> R {
-        let mut core = self.shared.core.lock();
+        let mut core = self.shared.lock();
         look(&mut core.machine, clock::now())
     }
 

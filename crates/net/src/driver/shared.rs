@@ -3,13 +3,13 @@
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{
     Identity, Instant, Now, Role,
     machine::{Conn, Effect, Event, Job, Machine},
 };
 use rustc_hash::FxHashMap;
-use tokio::{runtime::Handle, sync::Notify};
+use tokio::{runtime::Handle, sync::Notify, task::yield_now};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -21,9 +21,11 @@ use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
 /// A turn writes to this many connections itself, and shares out the rest in lots of the same size.
 const FLUSH_LOT: usize = 16;
+/// Tens of microseconds. A turn takes about one, and a thread that sleeps for the lock loses about thirty.
+const LOCK_SPINS: u32 = 1000;
 
 pub struct Shared<M: Machine> {
-    pub core: Mutex<Core<M>>,
+    core: Mutex<Core<M>>,
     pub credential: Credential,
     /// For all that is not urgent.
     pub threads: Threads,
@@ -95,8 +97,13 @@ impl<M: Machine + Send + 'static> Shared<M> {
         }
     }
 
+    pub fn lock(&self) -> MutexGuard<'_, Core<M>> {
+        (0..LOCK_SPINS).take_while(|_| self.core.is_locked()).for_each(|_| std::hint::spin_loop());
+        self.core.lock()
+    }
+
     pub fn turn<R>(self: &Arc<Self>, act: impl FnOnce(&mut Core<M>, Now) -> R) -> R {
-        let mut core = self.core.lock();
+        let mut core = self.lock();
         let abort_on_panic = AbortOnPanic { unwinding: std::thread::panicking() };
         // Leases are checked against this, so it is read after any wait for the lock.
         let now = clock::now();
@@ -148,6 +155,9 @@ impl<M: Machine + Send + 'static> Shared<M> {
         for chore in chores {
             match chore {
                 Chore::Flush(link) if link.urgent => link.flush(),
+                Chore::Flush(link) if link.is_crowded() => {
+                    self.threads.next().spawn(yield_now().map(move |()| link.flush()));
+                }
                 Chore::Flush(link) => links.push(link),
                 Chore::Dial { conn, link, address, role } => {
                     self.lane(link.urgent).spawn(connection::dial(self.clone(), conn, link, address, role));

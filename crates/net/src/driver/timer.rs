@@ -13,7 +13,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(5);
 
 pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>) {
     loop {
-        let left = shared.core.lock().alarm - clock::instant();
+        let left = shared.lock().alarm - clock::instant();
         if left.is_zero() {
             shared.turn(|core, _| core.alarm = Instant::NEVER);
             yield_now().await;
