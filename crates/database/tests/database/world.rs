@@ -38,7 +38,9 @@ pub struct Node {
     role: Role,
     epoch: Epoch,
     jobs: Vec<Job<Done<History>>>,
-    pub model: Model,
+    /// It is polled no sooner than a real driver would, so that a forgotten timer shows as a hang.
+wake: Instant,
+pub model: Model,
     /// It does nothing, and its operations stay in the network.
     pub frozen: bool,
 }
@@ -93,7 +95,7 @@ impl World {
         let store =
             SteppedStore { node: self.nodes.len(), inner: self.store.clone(), queue: self.queue.clone() };
         let role = Role::Follower(Box::new(Follower::new(Arc::new(store), 3, self.tuning.clone())));
-        self.nodes.push(Node { role, epoch: 0, jobs: Vec::new(), model: Model::new(), frozen: false });
+        self.nodes.push(Node { role, epoch: 0, jobs: Vec::new(), wake: self.now, model: Model::new(), frozen: false });
         self.nodes.len() - 1
     }
 
@@ -102,7 +104,7 @@ impl World {
         if let Role::Follower(follower) = &mut self.nodes[node].role {
             self.epoch += 1;
             follower.take_over(self.epoch);
-            self.nodes[node].epoch = self.epoch;
+            (self.nodes[node].epoch, self.nodes[node].wake) = (self.epoch, self.now);
         }
     }
 
@@ -158,6 +160,7 @@ impl World {
         let id = self.records.len();
         apply(&mut self.nodes[node].model, &record);
         self.records.push(record.clone());
+self.nodes[node].wake = self.now;
         let database = self.database(node);
         assert_eq!(database.commit(record, [id]), database.ledger().0.len() as u64);
     }
@@ -235,7 +238,9 @@ impl World {
         let (node, now) = (&mut self.nodes[index], self.now);
         for mut job in std::mem::take(&mut node.jobs) {
             let eager = self.rng.random_bool(if job.heavy { 0.5 } else { 0.9 });
-            match (eager.then(|| job.future.as_mut().now_or_never()).flatten(), &mut node.role) {
+            let done = eager.then(|| job.future.as_mut().now_or_never()).flatten();
+node.wake = if done.is_some() { now } else { node.wake };
+match (done, &mut node.role) {
                 (None, _) => node.jobs.push(job),
                 (Some(done), Role::Follower(follower)) => follower.finish(now, done),
                 (Some(done), Role::Holder(database)) => database.finish(now, done),
@@ -244,9 +249,9 @@ impl World {
         }
         match &mut node.role {
             Role::Follower(follower) if follower.is_ready() => self.promote(index),
-            Role::Follower(follower) => drop(follower.poll(now, &mut node.jobs)),
-            Role::Holder(database) => drop(database.poll(now, &mut node.jobs)),
-            Role::Dead => {}
+            Role::Follower(follower) if now >= node.wake => node.wake = follower.poll(now, &mut node.jobs),
+Role::Holder(database) if now >= node.wake => node.wake = database.poll(now, &mut node.jobs),
+_ => {}
         }
     }
 
@@ -283,7 +288,8 @@ impl World {
         mut read: impl FnMut(&mut Database<History>) -> Result<T, Cold>,
     ) -> Option<T> {
         for _ in 0..10_000 {
-            match read(self.database(node)) {
+            self.nodes[node].wake = self.now;
+match read(self.database(node)) {
                 Ok(answer) => return Some(answer),
                 Err(cold) => self.run_until(|world| {
                     world.halted(node).is_some() || world.database(node).take_warmed().contains(&cold)
