@@ -211,8 +211,8 @@ impl<L: Ledger> Follower<L> {
             }
             (Finished::Ledger(result), Some(replay)) => replay.ledger_returned(result)?,
             (Finished::Stretch(ticket, result), Some(replay)) => {
-                replay.chain.deliver(now, ticket, result);
-                self.apply_stretches()?;
+                replay.chain.deliver(ticket, result);
+                self.apply_stretches(now)?;
             }
             (Finished::Packed(packed), _) => self.rows.recent.packed(packed, &mut self.rows.trash),
             (Finished::Fetched(fetched), _) => {
@@ -227,9 +227,9 @@ impl<L: Ledger> Follower<L> {
         Ok(())
     }
 
-    fn apply_stretches(&mut self) -> Fallible<()> {
+    fn apply_stretches(&mut self, now: Instant) -> Fallible<()> {
         while let Some(replay) = &mut self.replay
-            && let Some(stretch) = replay.chain.pop(&self.objects, &self.tuning, self.claim.is_some())
+            && let Some(stretch) = replay.chain.pop(now, &self.objects, &self.tuning, self.claim.is_some())
         {
             let stretch = stretch?;
             self.backoff.succeed();

@@ -51,7 +51,7 @@ struct Read<N> {
     ticket: Ticket,
     request: Request,
     guessed: bool,
-    result: Option<(Instant, Fallible<Stretch<N>>)>,
+    result: Option<Fallible<Stretch<N>>>,
 }
 
 pub type ReadJob<N> = (Ticket, Job<Fallible<Stretch<N>>>);
@@ -110,16 +110,22 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         Some((ticket, Job::heavy(stretch::read(objects.clone(), request))))
     }
 
-    pub fn deliver(&mut self, now: Instant, ticket: Ticket, result: Fallible<Stretch<N>>) {
+    pub fn deliver(&mut self, ticket: Ticket, result: Fallible<Stretch<N>>) {
         if let Some(read) = self.reads.iter_mut().find(|read| read.ticket == ticket) {
-            read.result = Some((now, result));
+            read.result = Some(result);
         }
     }
 
     /// The next stretch in the journal's order, if it has come. `at` is then just after it.
-    pub fn pop(&mut self, objects: &Objects, tuning: &Tuning, claimed: bool) -> Option<Fallible<Stretch<N>>> {
+    pub fn pop(
+        &mut self,
+        now: Instant,
+        objects: &Objects,
+        tuning: &Tuning,
+        claimed: bool,
+    ) -> Option<Fallible<Stretch<N>>> {
         let front = self.reads.front_mut().filter(|read| read.request.segment == self.at.segment)?;
-        let ((arrived, result), request, guessed) = (front.result.take()?, front.request, front.guessed);
+        let (result, request, guessed) = (front.result.take()?, front.request, front.guessed);
         self.reads.pop_front();
         let result = result.and_then(|stretch| self.step_over(stretch, objects));
         let complete = self.at.segment != request.segment;
@@ -133,9 +139,10 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
                 return None;
             }
             Ok(stretch) if !complete && request.seal.is_some() => {
-                self.end = Some(End { offset: stretch.position, sealed_at: arrived });
+                // Not when this read came back: a guess can be sealed before the append that names it.
+                self.end = Some(End { offset: stretch.position, sealed_at: now });
             }
-            Ok(_) if !complete && !claimed => self.rest_until = arrived + tuning.tail_every,
+            Ok(_) if !complete && !claimed => self.rest_until = now + tuning.tail_every,
             _ => {}
         }
         Some(result)

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use rankfs_database::{Key, Tuning};
 
-use crate::world::{World, key};
+use crate::{
+    stepped::Operation,
+    world::{World, key},
+};
 
 fn numbered(number: u32) -> Key {
     Key::from_slice(&[&[1][..], &number.to_be_bytes()].concat())
@@ -59,23 +62,42 @@ fn a_follower_survives_being_trimmed_past() {
     world.check_everything(standby);
 }
 
-#[test]
-fn writers_are_throttled_while_checkpoints_cannot_be_written() {
-    let mut world = World::new(1, Tuning::tiny());
-    let holder = world.cold_takeover();
+/// Writes for as long as it may, while the store answers no operation on objects of one kind.
+fn write_while_stuck(world: &mut World, holder: usize, kind: &str) -> Vec<Operation> {
     let mut stuck = Vec::new();
     for _ in 0..3000 {
         if !world.database(holder).throttled() {
             world.commit_random(holder);
         }
-        world.drive(holder);
-        stuck.extend(world.queue.lock().extract_if(.., |operation| operation.name.contains("ledger")));
-        world.step();
+        world.work();
+        stuck.extend(world.queue.lock().extract_if(.., |operation| operation.name.contains(kind)));
+        world.perform_one();
     }
-    assert!(world.database(holder).throttled());
-    assert!(world.database(holder).sizes().journal_bytes < 5 * world.tuning.checkpoint_bytes as u64);
-    world.queue.lock().extend(stuck);
-    world.write(holder, 50);
+    stuck
+}
+
+#[test]
+fn writers_are_throttled_while_checkpoints_cannot_be_written() {
+    for kind in ["ledger", "table", "manifest"] {
+        let mut world = World::new(1, Tuning::tiny());
+        let holder = world.cold_takeover();
+        let stuck = write_while_stuck(&mut world, holder, kind);
+        assert!(world.database(holder).throttled());
+        assert!(world.database(holder).sizes().journal_bytes < 5 * world.tuning.checkpoint_bytes as u64);
+        world.queue.lock().extend(stuck);
+        world.write(holder, 50);
+    }
+}
+
+#[test]
+fn nothing_that_the_stored_manifest_names_is_taken_for_a_leak() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.write(holder, 60);
+    let _never_answered = write_while_stuck(&mut world, holder, "manifest");
+    assert!(world.log.iter().any(|(_, verb, ..)| *verb == "list"));
+    let successor = world.cold_takeover();
+    world.check_everything(successor);
 }
 
 #[test]

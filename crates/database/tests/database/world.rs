@@ -39,8 +39,8 @@ pub struct Node {
     epoch: Epoch,
     jobs: Vec<Job<Done<History>>>,
     /// It is polled no sooner than a real driver would, so that a forgotten timer shows as a hang.
-wake: Instant,
-pub model: Model,
+    wake: Instant,
+    pub model: Model,
     /// It does nothing, and its operations stay in the network.
     pub frozen: bool,
 }
@@ -95,7 +95,14 @@ impl World {
         let store =
             SteppedStore { node: self.nodes.len(), inner: self.store.clone(), queue: self.queue.clone() };
         let role = Role::Follower(Box::new(Follower::new(Arc::new(store), 3, self.tuning.clone())));
-        self.nodes.push(Node { role, epoch: 0, jobs: Vec::new(), wake: self.now, model: Model::new(), frozen: false });
+        self.nodes.push(Node {
+            role,
+            epoch: 0,
+            jobs: Vec::new(),
+            wake: self.now,
+            model: Model::new(),
+            frozen: false,
+        });
         self.nodes.len() - 1
     }
 
@@ -160,7 +167,7 @@ impl World {
         let id = self.records.len();
         apply(&mut self.nodes[node].model, &record);
         self.records.push(record.clone());
-self.nodes[node].wake = self.now;
+        self.nodes[node].wake = self.now;
         let database = self.database(node);
         assert_eq!(database.commit(record, [id]), database.ledger().0.len() as u64);
     }
@@ -205,6 +212,11 @@ self.nodes[node].wake = self.now;
 
     /// Lets every node work, and then performs at most one store operation.
     pub fn step(&mut self) {
+        self.work();
+        self.perform_one();
+    }
+
+    pub fn work(&mut self) {
         self.now = self.now + Duration::from_millis(1);
         for node in 0..self.nodes.len() {
             if !self.nodes[node].frozen {
@@ -212,13 +224,12 @@ self.nodes[node].wake = self.now;
                 self.check_promises(node);
             }
         }
-        self.perform_one();
         if self.faults > 0 && !self.stragglers.is_empty() && self.rng.random_ratio(1, 40) {
             self.stragglers.swap_remove(self.rng.random_range(0..self.stragglers.len()))();
         }
     }
 
-    fn perform_one(&mut self) {
+    pub fn perform_one(&mut self) {
         let mut queue = self.queue.lock();
         let ready: Vec<usize> = (0..queue.len()).filter(|i| !self.nodes[queue[*i].node].frozen).collect();
         if ready.is_empty() {
@@ -239,8 +250,8 @@ self.nodes[node].wake = self.now;
         for mut job in std::mem::take(&mut node.jobs) {
             let eager = self.rng.random_bool(if job.heavy { 0.5 } else { 0.9 });
             let done = eager.then(|| job.future.as_mut().now_or_never()).flatten();
-node.wake = if done.is_some() { now } else { node.wake };
-match (done, &mut node.role) {
+            node.wake = if done.is_some() { now } else { node.wake };
+            match (done, &mut node.role) {
                 (None, _) => node.jobs.push(job),
                 (Some(done), Role::Follower(follower)) => follower.finish(now, done),
                 (Some(done), Role::Holder(database)) => database.finish(now, done),
@@ -250,8 +261,8 @@ match (done, &mut node.role) {
         match &mut node.role {
             Role::Follower(follower) if follower.is_ready() => self.promote(index),
             Role::Follower(follower) if now >= node.wake => node.wake = follower.poll(now, &mut node.jobs),
-Role::Holder(database) if now >= node.wake => node.wake = database.poll(now, &mut node.jobs),
-_ => {}
+            Role::Holder(database) if now >= node.wake => node.wake = database.poll(now, &mut node.jobs),
+            _ => {}
         }
     }
 
@@ -289,7 +300,7 @@ _ => {}
     ) -> Option<T> {
         for _ in 0..10_000 {
             self.nodes[node].wake = self.now;
-match read(self.database(node)) {
+            match read(self.database(node)) {
                 Ok(answer) => return Some(answer),
                 Err(cold) => self.run_until(|world| {
                     world.halted(node).is_some() || world.database(node).take_warmed().contains(&cold)
