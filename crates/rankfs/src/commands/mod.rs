@@ -6,6 +6,7 @@ mod mon;
 mod mount;
 mod pin;
 mod rank;
+mod server;
 mod session;
 mod spread;
 mod status;
@@ -57,6 +58,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Run one monitor in the foreground
     Mon(mon::Args),
+    /// Run one server in the foreground; on SIGTERM it hands its rank over and exits
+    Server(server::Args),
 }
 
 impl Cli {
@@ -66,7 +69,11 @@ impl Cli {
     }
 
     pub fn run(self) -> Result<()> {
-        start_logging(if matches!(self.command, Command::Mon(_)) { "info" } else { "warn" });
+        start_logging(if matches!(self.command, Command::Mon(_) | Command::Server(_)) {
+            "info"
+        } else {
+            "warn"
+        });
         let dir = self.cluster.as_deref().unwrap_or(Path::new(".rankfs"));
         match self.command {
             Command::Up(args) => block_on(up::run(dir, args)),
@@ -79,6 +86,7 @@ impl Cli {
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),
+            Command::Server(args) => server::run(dir, args),
         }
     }
 }

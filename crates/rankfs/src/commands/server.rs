@@ -1,0 +1,80 @@
+use std::{path::Path, time::Duration};
+
+use anyhow::{Result, ensure};
+use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
+use rankfs_proto::control::ServerId;
+use rankfs_rank::server::{Server, ServerConfig};
+use tokio::{select, time::sleep};
+
+use crate::daemon::{self, DaemonArgs, StopRequests};
+
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Unique in the cluster [default: this machine's host name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where clients and other servers connect
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The address by which they reach it, if that is not the one that it listens on
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    #[command(flatten)]
+    daemon: DaemonArgs,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    let ClusterConfig { monitors, store, tuning, .. } = ClusterConfig::load(dir)?;
+    let credential = Credential::load(dir, "server")?;
+    args.daemon.prepare_process();
+    let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
+    let listener = daemon::listen(&args.listen)?;
+    let bound = listener.local_addr()?;
+    ensure!(
+        args.advertise.is_some() || !bound.ip().is_unspecified(),
+        "nobody can dial {bound}: add --advertise"
+    );
+    let id = ServerId {
+        name: args.name.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned()),
+        incarnation: rand::random(),
+        address: args.advertise.unwrap_or(bound.to_string()),
+    };
+    let (metadata, data) = (store.open_metadata()?, store.open_data()?);
+    tracing::info!("server {} listens on {bound}", id.name);
+
+    let config = ServerConfig { id, pid: std::process::id(), monitors, tuning: database_tuning(&tuning) };
+    super::block_on(async {
+        let mut stop = StopRequests::new()?;
+        let driver =
+            Driver::start_on(threads, Server::new(config, metadata, data), credential, Some(listener));
+        stop.next().await;
+        select! {
+            () = hand_over(&driver) => {}
+            () = sleep(HANDOVER_PATIENCE) => tracing::warn!("the rank could not be handed over in time"),
+            () = stop.next() => {}
+        }
+        daemon::exit()
+    })
+}
+
+async fn hand_over(driver: &Driver<Server>) {
+    tracing::info!("asked to stop; a rank is handed over first, unless asked again");
+    driver.with(|server, _, _| server.stop());
+    while !driver.read(|server, _| server.is_stopped()) {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn database_tuning(wishes: &rankfs_net::Tuning) -> rankfs_database::Tuning {
+    let usual = rankfs_database::Tuning::default();
+    rankfs_database::Tuning {
+        cache_bytes: wishes.cache_bytes.unwrap_or(usual.cache_bytes),
+        memtable_bytes: wishes.memtable_bytes.unwrap_or(usual.memtable_bytes),
+        checkpoint_bytes: wishes.checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+        segment_bytes: wishes.segment_bytes.unwrap_or(usual.segment_bytes),
+        hold_checkpoints: wishes.hold_checkpoints.unwrap_or(usual.hold_checkpoints),
+        ..usual
+    }
+}
