@@ -36,6 +36,13 @@ pub struct Core {
     pub has_xattrs: bool,
 }
 
+impl Core {
+    /// Empty, and owned by root.
+    pub fn new(kind: Kind, mode: u16) -> Core {
+        Core { kind, mode, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false }
+    }
+}
+
 /// The half whose changes commute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counts {

@@ -4,6 +4,7 @@
 //! [`namespace`]. A change's plan waits for caches ([`coherence`]), and is then one journal record
 //! ([`commit`]) or, if it reaches other ranks, a transaction ([`txn`]).
 
+pub mod audit;
 mod changes;
 mod chores;
 mod coherence;

@@ -145,16 +145,7 @@ impl Rank {
     /// Like `/tmp`, so that whoever started the cluster can use it at once.
     fn make_root(&mut self) {
         let time = self.now.wall;
-        let core = Core {
-            kind: Kind::Directory,
-            mode: 0o1777,
-            uid: 0,
-            gid: 0,
-            rdev: 0,
-            size: 0,
-            version: 0,
-            has_xattrs: false,
-        };
+        let core = Core::new(Kind::Directory, 0o1777);
         let inode =
             Inode { core, parent: Ino::ROOT, came_from: Default::default(), directory: Some(Box::default()) };
         let counts =

@@ -5,6 +5,8 @@ use rankfs_proto::{BlockId, Core, Counts, Handle, Ino, Name, RankId, Timestamp, 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
+use crate::TxnId;
+
 /// Numbers a rank's sessions. It is never reused.
 pub type SessionNo = u64;
 
@@ -37,6 +39,8 @@ pub enum Key {
     Session(RankId, SessionNo),
     /// A [`Purge`], queued by this record at this position.
     Purge(Seq, u64),
+    /// Never stored. A dump of the rows ends with one for each transaction that the ledger has open.
+    Transaction(TxnId),
 }
 
 /// A key's first byte.
@@ -49,6 +53,7 @@ pub enum Table {
     Exports,
     Sessions,
     Purges,
+    Transactions,
 }
 
 impl Table {
@@ -90,6 +95,7 @@ impl Key {
             Key::Sweep(dir) => Table::Exports.key(dir.0, &[1], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
+            Key::Transaction(txn) => Table::Transactions.key(0, &[], &encode(txn)),
         }
     }
 
@@ -113,6 +119,7 @@ impl Key {
             (5, [1]) => Key::Sweep(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
+            (8, txn) => Key::Transaction(decode(txn)?),
             _ => return None,
         })
     }
@@ -211,6 +218,25 @@ pub struct Shadow {
     pub core: Core,
     pub pinned: bool,
     pub spread: bool,
+}
+
+impl Shadow {
+    pub fn of(handle: Handle, inode: &Inode, directory: &Directory) -> Shadow {
+        let Directory { pinned, spread, .. } = *directory;
+        Shadow {
+            handle,
+            parent: inode.parent,
+            name: directory.name.clone(),
+            core: inode.core,
+            pinned,
+            spread,
+        }
+    }
+
+    /// The root is its own parent, but must not be found among its own children.
+    pub fn named_in(ino: Ino, inode: &Inode) -> Ino {
+        if ino == Ino::ROOT { Ino(0) } else { inode.parent }
+    }
 }
 
 /// A directory that is to move to another rank.

@@ -63,7 +63,7 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
         _ => {}
     }
     let rdev = if is_device { new.rdev } else { 0 };
-    Ok(Core { kind: new.kind, mode, uid: caller.uid, gid, rdev, size, version: 0, has_xattrs: false })
+    Ok(Core { uid: caller.uid, gid, rdev, size, ..Core::new(new.kind, mode) })
 }
 
 fn scatter(view: &mut View, dir: &Node, name: &Name) -> RankId {

@@ -15,23 +15,11 @@ fn ranks(node: &Node) -> &[RankId] {
 }
 
 fn name_key(dir: &Node) -> Step<Key> {
-    Ok(Key::ShadowName(
-        if dir.ino == Ino::ROOT { Ino(0) } else { dir.inode.parent },
-        dir.directory()?.name.clone(),
-    ))
+    Ok(Key::ShadowName(Shadow::named_in(dir.ino, &dir.inode), dir.directory()?.name.clone()))
 }
 
 fn put(view: &mut View, dir: &Node, rank: RankId) -> Step<()> {
-    let directory = dir.directory()?;
-    let shadow = Shadow {
-        handle: dir.handle(),
-        parent: dir.inode.parent,
-        name: directory.name.clone(),
-        core: *dir.core(),
-        pinned: directory.pinned,
-        spread: directory.spread,
-    };
-    view.put(rank, Key::Shadow(dir.ino), &shadow)?;
+    view.put(rank, Key::Shadow(dir.ino), &Shadow::of(dir.handle(), &dir.inode, dir.directory()?))?;
     view.put(rank, name_key(dir)?, &dir.ino)
 }
 

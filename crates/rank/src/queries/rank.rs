@@ -5,7 +5,7 @@ use rankfs_proto::ops::Answer;
 
 use crate::{
     namespace::{Step, View},
-    rows::Table,
+    rows::{Key, Table},
 };
 
 const PAGE_BYTES: usize = 256 << 10;
@@ -24,5 +24,10 @@ pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {
         bytes += key.len() + value.len();
         bytes < PAGE_BYTES
     })?;
+    if next.is_none() {
+        let ledger = view.db.ledger();
+        let open = ledger.prepared.keys().chain(ledger.decisions.keys());
+        rows.extend(open.map(|&txn| (Bytes::copy_from_slice(&Key::Transaction(txn).encode()), Bytes::new())));
+    }
     Ok(Answer::Rows { rows, next: next.map(|key| Bytes::copy_from_slice(&key)) })
 }

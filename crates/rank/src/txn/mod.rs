@@ -10,7 +10,7 @@ mod locks;
 mod participant;
 mod peers;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use rankfs_database::Value;
 use rankfs_proto::{Epoch, Message, RankId, Timestamp, machine::Conn};
@@ -28,6 +28,12 @@ pub struct TxnId {
     pub coordinator: RankId,
     pub epoch: Epoch,
     pub serial: u64,
+}
+
+impl fmt::Display for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.coordinator, self.epoch, self.serial)
+    }
 }
 
 /// When the operation was first tried. Clocks that disagree cost fairness, nothing more.

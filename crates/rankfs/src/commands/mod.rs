@@ -1,5 +1,6 @@
 //! The command line: one module for each command, each with its `Args` and its `run`.
 
+mod check;
 mod down;
 mod fs;
 mod mon;
@@ -51,6 +52,8 @@ enum Command {
     Pin(pin::Args),
     /// Place each new child of a directory on a rank chosen by its name
     Spread(spread::Args),
+    /// Verify the whole namespace; the exit status is not 0 on any damage
+    Check(check::Args),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
@@ -83,6 +86,7 @@ impl Cli {
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
+            Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),

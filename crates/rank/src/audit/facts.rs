@@ -1,0 +1,94 @@
+//! What one row says, and of which inodes.
+
+use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId, content::Extent};
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{
+    changes::Xattrs,
+    rows::{HeldLock, Key, Place, Purge, Shadow, StoredCounts, decode},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fact {
+    /// The rank that holds the row.
+    pub(super) rank: RankId,
+    pub(super) says: Says,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Says {
+    Place(Place),
+    Counts {
+        links: u32,
+        entries: u64,
+    },
+    /// Another of the inode's own rows.
+    Part,
+    Chunk {
+        end: u64,
+    },
+    /// It is a directory with an entry.
+    Holds {
+        subdirectory: bool,
+    },
+    /// The name is kept only for a directory.
+    Named {
+        dir: Ino,
+        name: Name,
+        kind: Kind,
+        at: RankId,
+    },
+    Shadow(Shadow),
+    ShadowName {
+        dir: Ino,
+        name: Name,
+    },
+    Orphaned,
+    /// Wrong whatever else is so.
+    Wrong(String),
+}
+
+type Facts = SmallVec<[(Ino, Says); 2]>;
+
+pub fn facts_of(rank: RankId, key: &[u8], value: &[u8]) -> impl Iterator<Item = (Ino, Fact)> + use<> {
+    let facts = Key::decode(key).and_then(|key| read(rank, key, value)).unwrap_or_else(|| {
+        smallvec![(Ino(0), Says::Wrong(format!("rank {rank} has an unreadable row, {}", key.escape_ascii())))]
+    });
+    facts.into_iter().map(move |(ino, says)| (ino, Fact { rank, says }))
+}
+
+fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
+    let fact = match key {
+        Key::Entry(dir, name) => {
+            let Entry { handle, kind } = decode(value).filter(|_| name.check().is_ok())?;
+            let subdirectory = kind == Kind::Directory;
+            let name = if subdirectory { name } else { Name::default() };
+            let named = Says::Named { dir, name, kind, at: handle.rank };
+            return Some(smallvec![(dir, Says::Holds { subdirectory }), (handle.ino, named)]);
+        }
+        Key::Inode(ino) => (ino, Says::Place(decode(value)?)),
+        Key::Counts(ino) => {
+            let Counts { links, entries, .. } = decode::<StoredCounts>(value)?.into();
+            (ino, Says::Counts { links, entries })
+        }
+        Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
+        Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
+        Key::Locks(ino) => (ino, decode::<Vec<HeldLock>>(value).map(|_| Says::Part)?),
+        Key::Chunk(ino, _) => (ino, Says::Chunk { end: decode::<Vec<Extent>>(value)?.last()?.end() }),
+        Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
+        Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),
+        Key::Export(dir) | Key::Sweep(dir) => {
+            (dir, Says::Wrong(format!("has not finished leaving rank {rank}")))
+        }
+        Key::Purge(..) => match decode(value)? {
+            Purge::Orphan(ino) => (ino, Says::Orphaned),
+            Purge::Stub(_) | Purge::Block(_) => return Some(Facts::new()),
+        },
+        Key::Session(..) => return Some(Facts::new()),
+        Key::Transaction(txn) => {
+            (Ino(0), Says::Wrong(format!("rank {rank} has a leftover transaction, {txn}")))
+        }
+    };
+    Some(smallvec![fact])
+}

@@ -1,0 +1,98 @@
+//! Checks the stored namespace against itself, for `rankfs check` and the simulator.
+//!
+//! Each row yields [`Fact`]s about one or two inodes. Once all the facts about an inode are together it can be
+//! judged alone, so a caller may spread them over files and hold only one file in memory at a time.
+//! If every inode has the names that it counts and no directory is its own ancestor, all are reachable.
+
+mod facts;
+mod judge;
+
+use std::{collections::BTreeMap, fmt};
+
+use rankfs_proto::{Ino, RankId, control::RankMap};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub use facts::{Fact, facts_of};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Damage {
+    /// Zero if it concerns no inode.
+    pub ino: Ino,
+    pub what: String,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.ino {
+            Ino(0) => f.write_str(&self.what),
+            ino => write!(f, "inode {ino} {}", self.what),
+        }
+    }
+}
+
+pub struct Audit<'a> {
+    map: &'a RankMap,
+    /// Only of directories that have subdirectories, since a cycle consists of nothing else.
+    parents: FxHashMap<Ino, Ino>,
+    pub inodes: u64,
+    damage: Vec<Damage>,
+    has_root: bool,
+}
+
+/// Enough to show what is wrong, however much is.
+const MAX_DAMAGE: usize = 100_000;
+
+impl<'a> Audit<'a> {
+    pub fn new(map: &'a RankMap) -> Audit<'a> {
+        Audit { map, parents: FxHashMap::default(), inodes: 0, damage: Vec::new(), has_root: false }
+    }
+
+    /// Takes all the facts about some of the inodes.
+    pub fn judge(&mut self, facts: impl IntoIterator<Item = (Ino, Fact)>) {
+        let mut by_inode = BTreeMap::<_, judge::Dossier>::new();
+        facts.into_iter().for_each(|(ino, fact)| by_inode.entry(ino).or_default().add(fact));
+        for (ino, dossier) in by_inode {
+            self.inodes += u64::from(dossier.exists());
+            self.has_root |= ino == Ino::ROOT && dossier.exists();
+            self.parents.extend(dossier.parent_if_interior().map(|parent| (ino, parent)));
+            dossier.judge(ino, self.map).into_iter().for_each(|what| self.report(ino, what));
+        }
+    }
+
+    pub fn finish(mut self) -> Vec<Damage> {
+        if !self.has_root {
+            self.report(Ino::ROOT, "is the root, and is missing".into());
+        }
+        // Each directory is climbed from once: a later climb stops where an earlier one passed.
+        let mut parents = std::mem::take(&mut self.parents);
+        parents.remove(&Ino::ROOT);
+        for start in parents.keys().copied().collect::<Vec<_>>() {
+            let (mut at, mut passed) = (start, FxHashSet::default());
+            while let Some(parent) = parents.remove(&at) {
+                passed.insert(at);
+                at = parent;
+            }
+            if passed.contains(&at) {
+                self.report(at, "is its own ancestor, so the root does not lead to it".into());
+            }
+        }
+        self.damage.sort();
+        self.damage
+    }
+
+    fn report(&mut self, ino: Ino, what: String) {
+        if self.damage.len() < MAX_DAMAGE {
+            self.damage.push(Damage { ino, what });
+        }
+    }
+}
+
+/// The whole audit, for rows that fit in memory.
+pub fn check<'a>(rows: impl IntoIterator<Item = (RankId, &'a [u8], &'a [u8])>, map: &RankMap) -> Vec<Damage> {
+    let mut audit = Audit::new(map);
+    audit.judge(rows.into_iter().flat_map(|(rank, key, value)| facts_of(rank, key, value)));
+    audit.finish()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,136 @@
+//! Verifies the whole namespace. The rules are in `rankfs_rank::audit`.
+//!
+//! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a file at a time.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{BufWriter, Read, Seek},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use rankfs_client::Client;
+use rankfs_proto::{
+    Caller, Ino, RankId,
+    control::RankMap,
+    ops::{Answer, Query},
+};
+use rankfs_rank::{
+    audit::{Audit, Damage, Fact, facts_of},
+    rows::Key,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// About 400 MB of memory to judge.
+const INODES_PER_FILE: u64 = 1 << 20;
+/// A change between two pages of rows looks like damage, but not the same damage every time.
+const PASSES: usize = 4;
+const BETWEEN_PASSES: Duration = Duration::from_secs(1);
+
+pub struct Verdict {
+    pub inodes: u64,
+    /// What every pass found.
+    pub damage: Vec<Damage>,
+    /// Inodes that looked wrong in every pass, each time differently, because they kept changing.
+    pub unverified: usize,
+}
+
+/// Needs an administrator's client.
+pub async fn check(client: &Client) -> Result<Verdict> {
+    let (mut inodes, mut lasting) = pass(client).await?;
+    let mut suspects: BTreeSet<Ino> = lasting.iter().map(|damage| damage.ino).collect();
+    for _ in 1..PASSES {
+        if suspects.is_empty() {
+            break;
+        }
+        tokio::time::sleep(BETWEEN_PASSES).await;
+        let again;
+        (inodes, again) = pass(client).await?;
+        lasting.retain(|damage| again.binary_search(damage).is_ok());
+        suspects.retain(|&ino| again.binary_search_by_key(&ino, |damage| damage.ino).is_ok());
+    }
+    lasting.iter().for_each(|damage| _ = suspects.remove(&damage.ino));
+    suspects.remove(&Ino(0));
+    Ok(Verdict { inodes, damage: lasting, unverified: suspects.len() })
+}
+
+async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
+    let expected = client.usage(&Caller::root()).await?.inodes;
+    let template = "{msg:8} {wide_bar} {human_pos}/{human_len} inodes, {eta} left";
+    let progress = ProgressBar::new(expected)
+        .with_style(ProgressStyle::with_template(template)?)
+        .with_message("reading");
+    let spill = Spill::new(expected / INODES_PER_FILE + 1)?;
+    let map = client.map();
+    let ranks = (0..map.ranks.len() as RankId).filter(|&rank| map.resolve(rank) == rank);
+    try_join_all(ranks.map(|rank| read_rank(client, rank, &spill, &progress))).await?;
+
+    progress.reset();
+    progress.set_message("checking");
+    // Off the runtime's thread, which must go on renewing the sessions.
+    tokio::task::spawn_blocking(move || spill.judge(&map, &progress)).await?
+}
+
+async fn read_rank(client: &Client, rank: RankId, spill: &Spill, progress: &ProgressBar) -> Result<()> {
+    let mut cursor = Some(Bytes::new());
+    while let Some(from) = cursor {
+        let (rows, next) = match client.query(rank, Query::Rows { from }).await? {
+            Answer::Rows { rows, next } => (rows, next),
+            Answer::Error(errno) => bail!("rank {rank} does not show its rows: {errno}"),
+            other => bail!("rank {rank} answered {other:?}"),
+        };
+        for (key, value) in &rows {
+            facts_of(rank, key, value).try_for_each(|fact| spill.add(&fact)).context(NO_ROOM)?;
+        }
+        progress
+            .inc(rows.iter().filter(|(key, _)| matches!(Key::decode(key), Some(Key::Counts(_)))).count()
+                as u64);
+        cursor = next;
+    }
+    Ok(())
+}
+
+const NO_ROOM: &str =
+    "cannot write temporary files: point TMPDIR at a folder with 100 bytes free for each inode";
+
+struct Spill {
+    files: Vec<Mutex<BufWriter<File>>>,
+}
+
+impl Spill {
+    fn new(files: u64) -> Result<Spill> {
+        let files =
+            (0..files).map(|_| Ok(Mutex::new(BufWriter::new(tempfile::tempfile().context(NO_ROOM)?))));
+        Ok(Spill { files: files.collect::<Result<_>>()? })
+    }
+
+    fn add(&self, fact: &(Ino, Fact)) -> Result<()> {
+        let file = xxh3_64(&fact.0.0.to_le_bytes()) % self.files.len() as u64;
+        postcard::to_io(fact, &mut *self.files[file as usize].lock())?;
+        Ok(())
+    }
+
+    fn judge(self, map: &RankMap, progress: &ProgressBar) -> Result<(u64, Vec<Damage>)> {
+        let mut audit = Audit::new(map);
+        for file in self.files {
+            let (mut file, mut bytes) = (file.into_inner().into_inner().context(NO_ROOM)?, Vec::new());
+            file.rewind()?;
+            file.read_to_end(&mut bytes)?;
+            let mut rest = &bytes[..];
+            audit.judge(std::iter::from_fn(|| {
+                let fact;
+                (fact, rest) = postcard::take_from_bytes(rest).ok()?;
+                Some(fact)
+            }));
+            anyhow::ensure!(rest.is_empty(), "a temporary file was damaged: run the check again");
+            progress.set_position(audit.inodes);
+        }
+        progress.finish_and_clear();
+        Ok((audit.inodes, audit.finish()))
+    }
+}

@@ -1,0 +1,33 @@
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rankfs_proto::Caller;
+
+use super::{say, session};
+use crate::check::{Verdict, check};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(dir: &Path, Args { json }: Args) -> Result<()> {
+    session::run(dir, "admin", Caller::root(), async |paths| {
+        let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
+        let damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
+        if json {
+            say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
+        } else {
+            damage.iter().try_for_each(say)?;
+            say(format_args!("{inodes} inodes checked, {} problems found", damage.len()))?;
+        }
+        if unverified > 0 {
+            eprintln!("rankfs: {unverified} inodes kept changing and were not verified: check again when they are quiet");
+        }
+        ensure!(damage.is_empty(), "the namespace is damaged");
+        Ok(())
+    })
+    .await
+}
