@@ -45,6 +45,11 @@ On the tests' clock, at 1 ms a message, from the fault until the successor knows
 | Holder killed, leader paused or cut off | 533 ms |
 | Holder killed, leader cut off from the store | 1,035 ms |
 
+On real processes (local store, no clients, a busy machine with a load of about 80 on 32 cores), from the
+signal until the leader's decision, three runs each: `kill -9` 27 to 28 ms; with the leader killed too 29 to
+34 ms; `SIGSTOP` 1,096 to 1,165 ms; `SIGTERM`, which hands over, 7, 10 and 105 ms. Stopping all monitors, and
+then every process, for 6 s moved no rank.
+
 ## A holder without the store
 The obvious sign is a journal that makes no progress. But one silent OSD machine stalled writes for 28 s, and
 only to the objects on it, so some holders would look cut off while no successor could do better. Instead
