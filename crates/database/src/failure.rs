@@ -73,6 +73,11 @@ impl Backoff {
         self.0.as_ref().map(|(until, _)| *until).filter(|until| *until > now)
     }
 
+    /// The error, unless the pause ended over `age` ago: then nothing needed to try again.
+    pub fn fresh_error(&self, now: Instant, age: Duration) -> Option<&StoreError> {
+        self.0.as_ref().filter(|(until, _)| now - *until <= age).map(|(_, error)| error)
+    }
+
     pub fn error(&self) -> Option<&StoreError> {
         self.0.as_ref().map(|(_, error)| error)
     }

@@ -213,7 +213,8 @@ impl<L: Ledger> Database<L> {
         let slow = waited.filter(|waited| *waited >= SLOW_APPEND).map(|waited| {
             format!("the object store has not answered a journal append for {} s", waited.as_secs())
         });
-        self.backoffs.iter().find_map(Backoff::error).map(ToString::to_string).or(slow)
+        let error = self.backoffs.iter().find_map(|backoff| backoff.fresh_error(self.last_poll, SLOW_APPEND));
+        error.map(ToString::to_string).or(slow)
     }
 
     /// Ends the lease now, journals all that was committed and a handover, and then halts.

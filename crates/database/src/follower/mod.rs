@@ -233,7 +233,7 @@ impl<L: Ledger> Follower<L> {
         {
             let stretch = stretch?;
             self.backoff.succeed();
-            if self.claim.zip(stretch.labels).is_some_and(|(claim, (_, last))| last.epoch >= claim.epoch) {
+            if self.claim.zip(replay.chain.label).is_some_and(|(claim, last)| last.epoch >= claim.epoch) {
                 // It sealed after we did, and wrote before we read.
                 return Err(Failure::Fenced);
             }
