@@ -203,3 +203,14 @@ fn a_record_of_several_megabytes_survives_the_journal_and_a_checkpoint() {
     let last = world.cold_takeover();
     world.check_everything(last);
 }
+
+#[test]
+fn a_scan_over_deleted_rows_comes_back_in_bounded_steps() {
+    let mut world = World::new(1, Tuning { scan_rows: 100, ..Tuning::default() });
+    let holder = world.cold_takeover();
+    fill(&mut world, holder, 0..3000, Some(b"entry"));
+    fill(&mut world, holder, 0..2999, None);
+    let resume = world.database(holder).scan(&[1], &[2], |_, _| panic!("these are all deleted"));
+    assert_eq!(resume, Ok(Some(numbered(100))));
+    world.check_scan(holder, &[1], &[2], 10);
+}
