@@ -7,9 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rankfs_client::{Client, Options};
 use rankfs_net::{ClusterConfig, Tuning};
 use rankfs_proto::{
-    RankId,
+    Caller, RankId,
     control::{Action, ClusterStatus, Phase, RankInfo},
 };
 use rankfs_store::StoreConfig;
@@ -20,6 +21,7 @@ use crate::{
     admin::Admin,
     bench::{layout::Layout, session::Access},
     cluster::{Launch, LocalCluster, Plan, StoreChoice},
+    subtree,
 };
 
 pub struct Rankfs {
@@ -52,7 +54,12 @@ impl Rankfs {
 
     fn new(dir: PathBuf, local: Option<LocalCluster>, scratch: &Path, mounts: u16) -> Result<Rankfs> {
         let admin = Admin::open(&dir)?;
-        Ok(Rankfs { mounts: Mounts::make(scratch, mounts, || command(&dir, "mount"))?, dir, admin, local })
+        let mounts = Mounts::make(scratch, mounts, || {
+            let mut command = Command::new(env::current_exe()?);
+            command.arg("--cluster").arg(&dir).arg("mount");
+            Ok(command)
+        })?;
+        Ok(Rankfs { mounts, dir, admin, local })
     }
 
     fn status(&self) -> Result<ClusterStatus> {
@@ -92,12 +99,15 @@ impl Testbed for Rankfs {
     }
 
     fn pin(&mut self, layout: Layout) -> Result<()> {
-        for rank in 0..layout.ranks {
-            let dir = layout.subtree(rank);
-            let output = command(&self.dir, "pin")?.args([&dir.path, &rank.to_string()]).output()?;
-            ensure!(output.status.success(), "cannot pin {dir}: {}", String::from_utf8_lossy(&output.stderr));
-        }
-        Ok(())
+        wait(async {
+            let client =
+                Client::connect(&self.dir, Options { credential: "admin".to_owned(), ..Options::default() })
+                    .await?;
+            for rank in 0..layout.ranks {
+                subtree::pin(&client.paths(Caller::root()), layout.subtree(rank).path, rank).await?;
+            }
+            Ok(client.close().await?)
+        })
     }
 
     fn ranks(&mut self) -> Result<Vec<RankState>> {
@@ -154,12 +164,6 @@ impl Testbed for Rankfs {
         config.save(&self.dir)?;
         (0..count).try_for_each(|_| local.add_server().map(drop))
     }
-}
-
-fn command(cluster: &Path, verb: &str) -> Result<Command> {
-    let mut command = Command::new(env::current_exe()?);
-    command.arg("--cluster").arg(cluster).arg(verb);
-    Ok(command)
 }
 
 fn wait<T>(work: impl Future<Output = T>) -> T {
