@@ -38,8 +38,8 @@ use super::{
 /// How often workers report.
 const REPORT_EVERY: Micros = 200_000;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// A call or a takeover that has taken this long is taken to be stuck.
-const PATIENCE_S: f64 = 300.0;
+/// A call or a takeover that has taken this long is stuck. CephFS closes a dead session after 300 s.
+const PATIENCE_S: f64 = 420.0;
 
 /// The clients of one workload.
 #[derive(Clone, Copy)]
