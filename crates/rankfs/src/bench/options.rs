@@ -34,7 +34,7 @@ pub struct Options {
     /// How long each measured stage lasts
     #[arg(long, help_heading = "Sizes", value_parser = positive)]
     pub seconds: Option<f64>,
-    /// Calls a second from all clients together, cache hits apart. 0 is a closed loop
+    /// Requests a second from all clients together (calls, if not the library). 0 is a closed loop
     #[arg(long, help_heading = "Sizes")]
     pub rate: Option<u32>,
     /// How many times a server fails

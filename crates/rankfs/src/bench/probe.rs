@@ -3,7 +3,7 @@
 
 use std::{
     future::poll_fn,
-    io,
+    io, mem,
     pin::pin,
     sync::{
         Arc,
@@ -70,6 +70,8 @@ pub struct Probe {
     slot: usize,
     rate: Option<f64>,
     next_due: Micros,
+    /// How many of the session's requests have had their turn.
+    requests: u64,
     last_change: Start,
     last_change_needs: Needs,
 }
@@ -78,13 +80,24 @@ impl Probe {
     pub fn new(session: Arc<Session>, board: Arc<Board>, slot: usize, client: usize) -> Probe {
         let rng = SmallRng::seed_from_u64(board.layout.seed.rotate_left(32) ^ client as u64);
         let (last_change, last_change_needs) = Default::default();
-        Probe { session, rng, board, slot, rate: None, next_due: 0, last_change, last_change_needs }
+        Probe {
+            session,
+            rng,
+            board,
+            slot,
+            rate: None,
+            next_due: 0,
+            requests: 0,
+            last_change,
+            last_change_needs,
+        }
     }
 
     pub fn begin_stage(&mut self, rate: Option<f64>) {
         let now = clock::now();
-        (self.rate, self.next_due, self.last_change) = (rate, now, Start { intended: now, actual: now });
-        self.schedule_next();
+        (self.rate, self.last_change) = (rate, Start { intended: now, actual: now });
+        self.requests = self.session.counters().map_or(0, |counters| counters.requests);
+        self.next_due = now + rate.map_or(0, |rate| self.interval(rate));
     }
 
     pub fn stopping(&self) -> bool {
@@ -229,11 +242,18 @@ impl Probe {
         Start { intended: self.next_due.min(actual), actual }
     }
 
-    /// Arrivals are a Poisson process, and do not depend on when answers come.
+    /// Arrivals are a Poisson process, and do not depend on when answers come. A call that took several
+    /// requests to walk its path uses up as many turns, so that the servers get the rate that was asked for.
     fn schedule_next(&mut self) {
-        if let Some(rate) = self.rate {
-            self.next_due += clock::micros(self.rng.sample::<f64, _>(Exp1) / rate);
+        let Some(rate) = self.rate else { return };
+        let requests = self.session.counters().map_or(self.requests + 1, |counters| counters.requests);
+        for _ in mem::replace(&mut self.requests, requests)..requests {
+            self.next_due += self.interval(rate);
         }
+    }
+
+    fn interval(&mut self, rate: f64) -> Micros {
+        clock::micros(self.rng.sample::<f64, _>(Exp1) / rate)
     }
 }
 

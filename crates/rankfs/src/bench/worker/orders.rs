@@ -23,7 +23,7 @@ pub struct Plan {
 /// Each is answered with a [`Report`]. At the end of its input the worker closes its sessions and exits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// `rate` is each client's calls a second, not counting cache hits. None is a closed loop.
+    /// `rate` is each client's requests a second. None is a closed loop.
     Begin {
         stage: Stage,
         rate: Option<f64>,
