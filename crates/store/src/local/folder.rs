@@ -62,6 +62,12 @@ impl Folder {
         Ok(())
     }
 
+    /// Fails while the folder is moved away, or its disk unmounted.
+    pub fn check_reachable(&self) -> Result<(), StoreError> {
+        let unreachable = |error| StoreError::Unknown(format!("cannot reach {}: {error}", self.root.display()));
+        fs::metadata(&self.drafts).map(drop).map_err(unreachable)
+    }
+
     fn shard(&self, number: u32) -> PathBuf {
         self.root.join(format!("{number:02x}"))
     }

@@ -54,7 +54,11 @@ impl LocalStore {
         operation: impl FnOnce(&Shared, &str) -> Result<T, StoreError> + Send + 'static,
     ) -> Pending<T> {
         let (shared, name) = (self.0.clone(), name.to_owned());
-        off_thread(move || operation(&shared, &name))
+        off_thread(move || {
+            shared.folder.check_reachable()?;
+            // Objects that went away with their whole folder are not missing, nor have they changed.
+            operation(&shared, &name).or_else(|error| shared.folder.check_reachable().and(Err(error)))
+        })
     }
 }
 

@@ -156,12 +156,15 @@ impl Object {
             return Ok(false);
         }
         sync_dir(&self.changes).map_err(unknown)?;
-        if self.check_exists().is_err() {
-            // We may have renamed a head that `prepare_changes` brought back after the delete.
-            self.remove_changes();
-            return Err(StoreError::Unknown("the object was deleted during the write".into()));
+        match self.check_exists() {
+            Ok(()) => Ok(true),
+            Err(StoreError::Missing) => {
+                // We may have renamed a head that `prepare_changes` brought back after the delete.
+                self.remove_changes();
+                Err(StoreError::Unknown("the object was deleted during the write".into()))
+            }
+            Err(error) => Err(StoreError::Unknown(error.to_string())),
         }
-        Ok(true)
     }
 
     fn overtaken(&self) -> StoreError {
