@@ -77,6 +77,7 @@ impl Post {
         tracing::info!(rank, epoch, warm = warm.is_some(), "taking over");
         let mut follower = warm.map_or_else(|| self.new_follower(rank), |warm| warm.follower);
         follower.take_over(epoch);
+        mark!("rank: enters replay");
         self.state = State::Replaying { seat, follower, since: now };
     }
 

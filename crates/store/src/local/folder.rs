@@ -64,7 +64,8 @@ impl Folder {
 
     /// Fails while the folder is moved away, or its disk unmounted.
     pub fn check_reachable(&self) -> Result<(), StoreError> {
-        let unreachable = |error| StoreError::Unknown(format!("cannot reach {}: {error}", self.root.display()));
+        let unreachable =
+            |error| StoreError::Unknown(format!("cannot reach {}: {error}", self.root.display()));
         fs::metadata(&self.drafts).map(drop).map_err(unreachable)
     }
 

@@ -1,0 +1,117 @@
+//! A store that is full, out of reach or damaged.
+
+use std::{fs, io, path::PathBuf, process::Command};
+
+use rankfs::cluster::{Plan, StoreChoice};
+use rankfs_store::{Guard, SharedStore, StoreConfig};
+
+use crate::harness::{Harness, Load, small_plan};
+
+on_the_local_store!(
+    a_torn_tail_is_cut,
+    damage_before_the_tail_stops_the_rank_and_says_where,
+    an_unreachable_store_is_waited_for
+);
+
+pub async fn a_torn_tail_is_cut(cluster: &mut Harness) {
+    let remains = Load::start(cluster.dir(), "/torn").await.finish().await;
+    cluster.kill_all().await;
+    let (store, journal) = cluster.journal().await;
+    let last = journal.last().unwrap();
+    let (bytes, guard) = store.load(last).await.unwrap();
+    store.append(last, guard, bytes.slice(..11)).await.unwrap();
+    cluster.heal().await;
+    remains.audit().await;
+
+    let later = Load::start(cluster.dir(), "/after-torn").await.finish().await;
+    cluster.kill_all().await;
+    cluster.heal().await;
+    later.audit().await;
+}
+
+pub async fn damage_before_the_tail_stops_the_rank_and_says_where(cluster: &mut Harness) {
+    let usual = cluster.config().unwrap();
+    let mut held = usual.clone();
+    held.tuning.hold_checkpoints = Some(true);
+    held.save(cluster.dir()).unwrap();
+    cluster.kill_all().await;
+    cluster.heal().await;
+    let mut load = Load::start(cluster.dir(), "/damaged").await;
+    load.advance(20).await;
+    let remains = load.finish().await;
+    cluster.kill_all().await;
+    usual.save(cluster.dir()).unwrap();
+
+    let (store, journal) = cluster.journal().await;
+    let victim = &journal[journal.len() - 4];
+    let (sound, _) = store.load(victim).await.unwrap();
+    let mut damaged = sound.to_vec();
+    damaged[sound.len() / 2] ^= 1;
+    overwrite(&store, victim, damaged).await;
+    cluster.nodes().iter().for_each(|name| cluster.start_node(name).unwrap());
+    let damage = cluster.wait_for(|status| status.ranks.first()?.damage.clone()).await.unwrap();
+    assert!(damage.contains(&format!("{victim} at offset")), "{damage}");
+    assert!(cluster.run("status").contains(&damage));
+
+    overwrite(&store, victim, sound.into()).await;
+    cluster.run("rank fail 0");
+    remains.audit().await;
+}
+
+async fn an_unreachable_store_is_waited_for(cluster: &mut Harness) {
+    let (store, away) = (cluster.dir().join("store"), cluster.dir().join("away"));
+    let mut load = Load::start(cluster.dir(), "/unreachable").await;
+    fs::rename(&store, &away).unwrap();
+    cluster.wait_for(|status| status.ranks[0].trouble.clone()).await.unwrap();
+    fs::rename(&away, &store).unwrap();
+    load.progress().await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_store_is_reported_and_waited_for() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(scratch.path().into()) else {
+        return eprintln!("skipped: only root can mount a tmpfs");
+    };
+    let store = StoreChoice::Given(StoreConfig::Local { dir: disk.0.join("store") });
+    let cluster = Harness::start(Plan { store, ..small_plan() }).await;
+    let mut load = Load::start(cluster.dir(), "/full").await;
+
+    // Trimming frees a little, so keep taking it.
+    let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
+    let full = cluster.wait_for(|status| {
+        let _ = io::copy(&mut io::repeat(1), &mut filler);
+        status.ranks[0].trouble.clone().filter(|trouble| trouble.contains("full"))
+    });
+    full.await.unwrap();
+    filler.set_len(0).unwrap();
+    load.progress().await;
+    let remains = load.finish().await;
+    cluster.kill_all().await;
+    cluster.heal().await;
+    remains.audit().await;
+}
+
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(path: PathBuf) -> Option<SmallDisk> {
+        let mounted =
+            Command::new("mount").args(["-t", "tmpfs", "-o", "size=32m", "tmpfs"]).arg(&path).output();
+        mounted.unwrap().status.success().then(|| SmallDisk(path))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+async fn overwrite(store: &SharedStore, name: &str, bytes: Vec<u8>) {
+    let epoch = store.guard(name).await.unwrap().epoch;
+    store.delete(name).await.unwrap();
+    store.create(name, epoch, Default::default()).await.unwrap();
+    store.append(name, Guard { epoch, position: 0 }, bytes.into()).await.unwrap();
+}

@@ -1,0 +1,14 @@
+//! Tests on real processes, sockets and stores.
+
+#[macro_use]
+mod harness;
+
+mod bad_input;
+mod bad_store;
+mod commands;
+mod exactly_once;
+mod fencing;
+mod monitors;
+mod rados;
+mod ranks;
+mod takeover;

@@ -1,0 +1,36 @@
+//! The same scenarios on RADOS. They share one cluster, because Ceph is slow to start.
+
+use rankfs::cluster::{Plan, StoreChoice};
+
+use crate::{
+    bad_input, bad_store, exactly_once, fencing,
+    harness::{Harness, small_plan},
+    monitors, ranks, takeover,
+};
+
+macro_rules! one_after_another {
+    ($cluster:ident: $($scenario:path),+ $(,)?) => {$(
+        println!("{}", stringify!($scenario));
+        $scenario(&mut $cluster).await;
+        $cluster.heal().await;
+    )+};
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_scenario() {
+    let mut cluster = Harness::start(Plan { store: StoreChoice::OwnCeph, ..small_plan() }).await;
+    one_after_another!(cluster:
+        takeover::twenty_kills_in_a_row,
+        takeover::killing_the_successor_in_each_phase,
+        takeover::killing_every_process_at_once,
+        takeover::a_rolling_restart,
+        exactly_once::a_retry_gets_the_original_result_after_takeovers_and_a_checkpoint,
+        monitors::a_takeover_works_with_any_one_monitor_dead,
+        monitors::the_rank_serves_with_every_monitor_dead,
+        bad_input::bad_peers_and_bad_names_harm_nobody,
+        bad_store::a_torn_tail_is_cut,
+        bad_store::damage_before_the_tail_stops_the_rank_and_says_where,
+        ranks::a_rank_is_added_used_and_drained_under_load,
+        fencing::a_resumed_holder_commits_nothing_and_serves_no_stale_read,
+    );
+}
