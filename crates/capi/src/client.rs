@@ -55,7 +55,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;
         let groups = getgroups().unwrap_or_default().into_iter().map(|group| group.as_raw()).collect();
-        let caller = Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
+        let caller = Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups, via: None };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors: Descriptors::default(), paths })))
     })

@@ -1,9 +1,11 @@
 //! Who is asking: the machine's credential, and the user on that machine.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Kind};
+use crate::{Core, Errno, Handle, Kind, Name};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -42,6 +44,15 @@ pub struct Caller {
     pub uid: u32,
     pub gid: u32,
     pub groups: SmallVec<[u32; 4]>,
+    /// The client library fills this in, for a credential that is confined to a path.
+    pub via: Option<Arc<Via>>,
+}
+
+/// A name of the file that a request is about.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Via {
+    pub dir: Handle,
+    pub name: Name,
 }
 
 impl Caller {

@@ -100,6 +100,14 @@ pub struct RankStatus {
     /// In words: what the phase, or the locks that it left behind, are waiting for.
     pub waiting_for: Vec<String>,
     pub counters: RankCounters,
+    /// Where most of the last few seconds' requests went, the busiest first.
+    pub hot_subtrees: Vec<HotSubtree>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotSubtree {
+    pub path: String,
+    pub requests_per_s: u64,
 }
 
 /// Totals count from the start of this epoch; the rest are levels.
@@ -111,6 +119,7 @@ pub struct RankCounters {
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,
+    pub directories_exported_total: u64,
     pub inodes: u64,
     pub sessions: u64,
     pub absent_sessions: u64,

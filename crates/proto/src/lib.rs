@@ -9,6 +9,7 @@ pub mod errno;
 pub mod ids;
 pub mod lock;
 pub mod machine;
+pub mod manage;
 pub mod message;
 pub mod name;
 pub mod ops;

@@ -4,8 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp, content::Extent,
+    Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
+    content::Extent,
     lock::FileLock,
+    manage::{Manage, Report},
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
@@ -69,6 +71,8 @@ pub enum Query {
     Rows {
         from: Bytes,
     },
+    /// For administrators. The answer is a `Report`.
+    Manage(Manage),
 }
 
 /// A value, and whether a capability comes with it.
@@ -133,6 +137,7 @@ pub enum Answer {
         rows: Vec<(Bytes, Bytes)>,
         next: Option<Bytes>,
     },
+    Report(Report),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.

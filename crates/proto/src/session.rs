@@ -44,6 +44,8 @@ pub struct Hello {
     pub token: SessionToken,
     /// The same in all of one client's sessions. File locks belong to it.
     pub client: u64,
+    /// For administrators to know the client by.
+    pub label: String,
     /// Rises with each connection, so that a delayed one cannot displace a newer.
     pub attempt: u64,
     /// The session has never been welcomed, so the rank may have to create it.

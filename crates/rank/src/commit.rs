@@ -34,6 +34,7 @@ impl Rank {
             Goal::Change(change) => self.conclude_change(change, proposal, rows),
             Goal::Chore(chore) => {
                 self.chores.finished(&chore);
+                self.counters.directories_exported_total += u64::from(proposal.plan.vacates.is_some());
                 self.record(proposal.plan, rows, None)
             }
             _ => unreachable!("only changes and chores make proposals"),

@@ -45,6 +45,7 @@ pub struct Ledger {
 pub(crate) struct SessionRecord {
     pub token: SessionToken,
     pub client: u64,
+    pub label: String,
     pub credential: String,
     pub acked: RequestId,
     pub results: BTreeMap<RequestId, Outcome>,
@@ -57,7 +58,7 @@ pub(crate) struct SessionRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
-    Open { token: SessionToken, client: u64, credential: String },
+    Open { token: SessionToken, client: u64, label: String, credential: String },
     End { session: SessionNo, tombstone: bool },
     Range { session: SessionNo, request: RequestId },
     Result { session: SessionNo, request: RequestId, outcome: Outcome },
@@ -100,11 +101,12 @@ impl Ledger {
         }
     }
 
-    fn open(&mut self, token: SessionToken, client: u64, credential: String) {
+    fn open(&mut self, token: SessionToken, client: u64, label: String, credential: String) {
         self.last_range += 1;
         let record = SessionRecord {
             token,
             client,
+            label,
             credential,
             acked: 0,
             results: BTreeMap::new(),
@@ -166,7 +168,7 @@ impl rankfs_database::Ledger for Ledger {
 
     fn apply(&mut self, note: Note) {
         match note {
-            Note::Open { token, client, credential } => self.open(token, client, credential),
+            Note::Open { token, client, label, credential } => self.open(token, client, label, credential),
             Note::End { session, tombstone } => self.end(session, tombstone),
             Note::Range { session, request } => {
                 self.last_range += 1;

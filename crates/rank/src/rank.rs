@@ -146,8 +146,13 @@ impl Rank {
     fn make_root(&mut self) {
         let time = self.now.wall;
         let core = Core::new(Kind::Directory, 0o1777);
-        let inode =
-            Inode { core, parent: Ino::ROOT, came_from: Default::default(), directory: Some(Box::default()) };
+        let inode = Inode {
+            core,
+            parent: Ino::ROOT,
+            parent_rank: 0,
+            came_from: Default::default(),
+            directory: Some(Box::default()),
+        };
         let counts =
             StoredCounts::from(Counts { links: 2, entries: 0, atime: time, mtime: time, ctime: time });
         let rows = [
@@ -271,7 +276,7 @@ impl Rank {
     fn work(&mut self) -> Instant {
         if std::mem::take(&mut self.map_changed) {
             self.follow_map();
-            self.expel_revoked();
+            self.expel_where(|map, record| map.revoked.contains(&record.credential));
         }
         if self.next_tick <= self.now.instant {
             self.tick();

@@ -160,6 +160,8 @@ pub struct Inode {
     pub core: Core,
     /// For a file, the directory where it was made or last renamed to.
     pub parent: Ino,
+    /// Where the parent was last seen.
+    pub parent_rank: RankId,
     /// Ranks that may still forward an open handle here.
     pub came_from: SmallVec<[RankId; 2]>,
     pub directory: Option<Box<Directory>>,
@@ -175,8 +177,6 @@ impl Inode {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub name: Name,
-    /// Where the parent was last seen.
-    pub parent_rank: RankId,
     pub removed: bool,
     pub pinned: bool,
     pub spread: bool,

@@ -22,7 +22,13 @@ impl Rank {
             ..self.counters
         };
         let phase_micros = self.takeover.durations(self.now.instant);
-        RankStatus { phase: self.takeover.phase, phase_micros, waiting_for: self.waiting_for(), counters }
+        RankStatus {
+            phase: self.takeover.phase,
+            phase_micros,
+            waiting_for: self.waiting_for(),
+            counters,
+            hot_subtrees: self.chores.balancer.hottest.clone(),
+        }
     }
 
     pub fn phase(&self) -> Phase {

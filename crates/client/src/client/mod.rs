@@ -82,6 +82,8 @@ impl Connector {
         let config = Config {
             cache_entries: cluster.options.cache_entries,
             root_squash: cluster.credential.identity().root_squash,
+            confined: cluster.credential.identity().path.is_some(),
+            label: label(),
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
@@ -94,6 +96,11 @@ impl Connector {
         }
         Ok(Client(Arc::new(Inner { driver, cluster, room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) })))
     }
+}
+
+fn label() -> String {
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    format!("{}, pid {}", host.trim(), std::process::id())
 }
 
 /// Waiting longer does not help a client whose credential or version is wrong.

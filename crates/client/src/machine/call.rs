@@ -31,13 +31,24 @@ pub struct Config {
     pub cache_entries: usize,
     /// The credential squashes root, so the cache must not answer as if for root.
     pub root_squash: bool,
+    /// The credential is confined to a path.
+    pub confined: bool,
+    /// What administrators see this client as.
+    pub label: String,
 }
 
 impl Config {
     pub const DEFAULT_CACHE_ENTRIES: usize = 256 << 10;
 
     pub fn new(monitors: Vec<String>, seed: u64) -> Config {
-        Config { monitors, seed, cache_entries: Config::DEFAULT_CACHE_ENTRIES, root_squash: false }
+        Config {
+            monitors,
+            seed,
+            cache_entries: Config::DEFAULT_CACHE_ENTRIES,
+            root_squash: false,
+            confined: false,
+            label: String::new(),
+        }
     }
 }
 

@@ -20,6 +20,8 @@ impl ClientMachine {
     /// Gives a change that is open at no rank to the right session.
     pub(super) fn place(&mut self, mut order: Order) {
         update_handles(&mut order.change, &self.routes);
+        let file = if let Change::Link { file, .. } = order.change { file } else { order.change.home() };
+        self.vias.vouch(&mut order.caller, file.ino);
         let rank = match order.through {
             Some(session) if self.is_live(session) => session.rank,
             Some(_) => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
@@ -43,6 +45,7 @@ impl ClientMachine {
         let first = sent.early.is_none();
         if first {
             session.served_at = env.now;
+            self.vias.learn_outcome(&sent.order.change, &outcome);
             let released = mem::take(&mut sent.released);
             session.cache.learn_reply(
                 env.now,

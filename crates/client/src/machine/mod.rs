@@ -6,7 +6,7 @@
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
 //! | `session`, `window` | one rank's requests: joining, sending, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
-//! | `routes` | where an inode is now |
+//! | `routes`, `vias` | where an inode is now, and by which name a confined client found it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `endings`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
@@ -26,6 +26,7 @@ mod session;
 mod shadows;
 mod syncs;
 mod usage;
+mod vias;
 mod window;
 
 use std::{
@@ -53,6 +54,7 @@ use self::{
     session::Session,
     syncs::Syncs,
     usage::Tallies,
+    vias::Vias,
     window::Order,
 };
 use crate::Error;
@@ -68,6 +70,7 @@ pub struct ClientMachine {
     env: Env,
     monitors: Monitors,
     routes: Routes,
+    vias: Vias,
     sessions: BTreeMap<RankId, Box<Session>>,
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
@@ -89,6 +92,7 @@ impl ClientMachine {
         let mut env = Env::new(config);
         ClientMachine {
             monitors: Monitors::new(&mut env),
+            vias: Vias::new(&env.config),
             env,
             routes: Routes::default(),
             sessions: BTreeMap::new(),

@@ -90,6 +90,7 @@ impl ClientMachine {
         let (handle, query) = open.query();
         open.rank = self.routes.rank_of(handle);
         open.round += 1;
+        self.vias.vouch(&mut open.caller, handle.ino);
         open.resume_at = None;
         let asked = Asked {
             ticket,
@@ -152,6 +153,7 @@ impl ClientMachine {
 
     fn advance(&mut self, ticket: Ticket, mut open: OpenRead, answer: Answer) {
         let rank = open.rank;
+        self.vias.learn_answer(&open.read, &answer);
         let result = match answer {
             _ if matches!(open.read, Read::Raw { .. }) => Ok(Value::Raw(answer)),
             _ if open.found.is_some() && is_dead(&answer) && open.round < MAX_FRESH_STARTS => {

@@ -133,6 +133,7 @@ impl Session {
             epoch,
             token: self.token,
             client: env.client,
+            label: env.config.label.clone(),
             attempt,
             new: self.new,
             sent: env.now,

@@ -65,6 +65,7 @@ impl Puppet {
         (self.next_beacon, self.announced) = (now + BEACON_EVERY, Some(self.standing.clone()));
         self.serial += 1;
         let status = |phase| RankStatus {
+            hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, 7)],
             waiting_for: vec![],

@@ -77,6 +77,7 @@ fn inode(kind: Kind, parent: Ino, directory: Option<Directory>) -> Inode {
     Inode {
         core: Core::new(kind, 0o755),
         parent,
+        parent_rank: 0,
         came_from: Default::default(),
         directory: directory.map(Box::new),
     }

@@ -21,7 +21,7 @@ use crate::{
     namespace::{RemoteRows, Rows, Step, Stop},
     outbox::Held,
     rows::SessionNo,
-    sessions::{Violation, authority},
+    sessions::{Violation, authority, confine},
     tasks::Goal,
 };
 
@@ -97,7 +97,12 @@ impl Rank {
 
         let mut view = self.view(Some(no), remote);
         view.time = task.replay.unwrap_or(view.time);
-        let allowed = authority::check_change(&task.identity, &request.change);
+        let allowed =
+            authority::check_change(&task.identity, &request.change).and_then(|()| match task.replay {
+                // It must lie within the session's grants, each of which was earned inside its path.
+                Some(_) => Ok(()),
+                None => confine::check_change(&mut view, &task.identity, &request.caller, &request.change),
+            });
         let ran = allowed.and_then(|()| super::run(&mut view, &author, &request.change));
         let mut plan = view.plan;
         let outcome = match ran {
@@ -142,6 +147,7 @@ impl Rank {
             plan.notes.push(Note::Ack { session: no, below: request.acked });
         }
         let scope = plan.claims.first().and_then(|claim| claim.scope);
+        self.chores.balancer.count(scope);
         let seq = self.record(plan, rows, early.then_some(no));
 
         let safe_reply = ToClient::Reply { id, outcome, early: None, cacheable: false };

@@ -22,6 +22,7 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
     let inode = Inode {
         core: core(author.caller, dir.core(), new)?,
         parent: dir.ino,
+        parent_rank: dir.rank,
         came_from: Default::default(),
         directory: is_directory.then(|| Box::new(Directory { name: name.clone(), ..Directory::default() })),
     };

@@ -16,7 +16,7 @@ pub fn start_move(view: &mut View, dir: Ino, to: RankId, pinned: bool) -> Step<O
     }
     require(!dir.directory()?.leaving, Errno::Busy)?;
     dir.directory_mut()?.pinned = pinned;
-    let parent = view.node(dir.parent()?)?.handle();
+    let parent = view.node(dir.parent())?.handle();
     shadows::settle(view, &mut dir, parent)?;
     view.put(dir.rank, Key::Export(dir.ino), &Export { to, forced: true, copied_through: Name::default() })?;
     Ok(Outcome::Done)

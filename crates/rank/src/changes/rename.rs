@@ -122,7 +122,7 @@ fn arrive(view: &mut View, mut node: Node, dir: &Node, name: &Name) -> Step<()> 
         shadows::settle(view, &mut node, dir.handle())?;
     } else {
         if node.inode.parent != dir.ino {
-            node.inode.parent = dir.ino;
+            node.set_parent(dir.handle());
             view.save(&node)?;
         }
         view.move_with_name(&mut node, dir.rank)?;

@@ -67,6 +67,7 @@ fn copy_entry(view: &mut View, dir: &Node, name: &Name, mut entry: Entry, to: Ra
     if entry.kind != Kind::Directory
         && let Some(mut file) = view.local(entry.handle.ino)?
     {
+        file.inode.parent_rank = if file.inode.parent == dir.ino { to } else { file.inode.parent_rank };
         view.move_with_name(&mut file, to)?;
         entry = file.entry();
         view.put(dir.rank, key.clone(), &entry)?;
@@ -84,7 +85,7 @@ fn hand_over(view: &mut View, mut dir: Node, to: RankId, last_names: Vec<Name>) 
     view.delete(here, Key::Export(dir.ino))?;
     view.plan.vacates = Some(dir.ino);
 
-    let parent = view.node(dir.parent()?)?;
+    let parent = view.node(dir.parent())?;
     view.relocate(&mut dir, to, true)?;
     shadows::settle(view, &mut dir, parent.handle())?;
     view.set_entry(&parent, &dir.directory()?.name, Some(dir.entry()))

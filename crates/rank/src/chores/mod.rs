@@ -1,6 +1,7 @@
 //! Work that a rank finds for itself in its own rows. Nothing about it is kept only in memory, so a
 //! successor carries on simply by looking.
 
+mod balance;
 mod drain;
 mod export;
 mod patrol;
@@ -13,7 +14,12 @@ use rankfs_proto::{Ino, Instant, ops::Outcome};
 
 pub use purge::BlocksDeleted;
 
-use self::{drain::Drain, patrol::Patrol, purge::Purger};
+use self::{
+    balance::{Balancer, Survey},
+    drain::Drain,
+    patrol::Patrol,
+    purge::Purger,
+};
 use crate::{
     Rank,
     commit::Proposal,
@@ -32,6 +38,7 @@ pub enum Chore {
     Sweep(Ino),
     Unshadow(Ino),
     Evacuate(Vec<Ino>),
+    Survey(Survey),
     /// Queued items, and whether a client has each open.
     Purge(Vec<(Key, Purge, bool)>),
 }
@@ -41,6 +48,7 @@ pub struct Chores {
     shadows: Patrol,
     drain: Drain,
     pub purge: Purger,
+    pub balancer: Balancer,
 }
 
 impl Chores {
@@ -50,6 +58,7 @@ impl Chores {
             shadows: Patrol::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
+            balancer: Balancer::new(now),
         }
     }
 
@@ -63,6 +72,7 @@ impl Chores {
             Chore::Unshadow(_) => &mut self.shadows,
             Chore::Evacuate(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
+            Chore::Survey(_) => return self.balancer.surveying = false,
         };
         patrol.running -= 1;
     }
@@ -75,7 +85,8 @@ impl Rank {
         self.look_for_stale_shadows();
         self.drain();
         self.purge();
-        let Chores { exports, shadows, drain, purge } = &self.chores;
+        self.balance();
+        let Chores { exports, shadows, drain, purge, .. } = &self.chores;
         let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
         if busy { self.now.instant } else { Instant::NEVER }
     }
@@ -119,7 +130,9 @@ impl Rank {
         self.admit()?;
         let heir = self.heir();
         let mut view = self.view(None, remote);
+        let mut hottest = None;
         match chore {
+            Chore::Survey(survey) => hottest = Some(balance::survey(&mut view, survey)?),
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
             Chore::Unshadow(dir) => unshadow::unshadow(&mut view, *dir, heir.is_some())?,
@@ -129,6 +142,9 @@ impl Rank {
             Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
         }
         let plan = view.plan;
+        if let Some(hottest) = hottest {
+            self.chores.balancer.hottest = hottest;
+        }
         if plan.local.changes_nothing() && plan.remote.values().all(|part| part.changes_nothing()) {
             self.chores.finished(chore);
             return Ok(None);

@@ -73,6 +73,10 @@ impl Capabilities {
         }
     }
 
+    pub fn held_by(&self, cache: CacheId) -> usize {
+        self.caches.get(&cache).map_or(0, |cache| cache.held)
+    }
+
     pub fn total(&self) -> u64 {
         self.caches.values().map(|cache| cache.held as u64).sum()
     }

@@ -82,6 +82,7 @@ impl Rank {
         for dir in dirs {
             let alone = self.writers.saw(dir, author, self.now.instant);
             let earned = alone
+                && !plan.earns_no_grant
                 && plan.remote.is_empty()
                 && (named().next().is_none() || named().any(|other| other == dir));
             match (self.db.ledger().write_grants.get(&dir).copied(), author) {

@@ -39,6 +39,10 @@ impl Revokes {
         self.emptying
     }
 
+    pub fn owes(&self, topic: Topic) -> bool {
+        self.unanswered.iter().any(|revoke| revoke.topics.contains(&topic))
+    }
+
     pub fn messages(&self) -> impl Iterator<Item = ToClient> {
         self.unanswered
             .iter()

@@ -55,8 +55,12 @@ impl Node {
         self.inode.directory.as_deref_mut().ok_or(Errno::NotDirectory.into())
     }
 
-    pub fn parent(&self) -> Step<Handle> {
-        Ok(Handle { ino: self.inode.parent, rank: self.directory()?.parent_rank })
+    pub fn parent(&self) -> Handle {
+        Handle { ino: self.inode.parent, rank: self.inode.parent_rank }
+    }
+
+    pub fn set_parent(&mut self, parent: Handle) {
+        (self.inode.parent, self.inode.parent_rank) = (parent.ino, parent.rank);
     }
 
     /// Whether the caller may look `name` up in this directory.

@@ -23,6 +23,8 @@ pub struct Plan {
     pub depends_on: Seq,
     /// A replay might not reproduce it, or an absent session's grants would not protect it.
     pub safe_only: bool,
+    /// Its author has no business in one of the directories whose grants cover it.
+    pub earns_no_grant: bool,
     /// A directory that is leaving the rank, in which no client may keep anything cached.
     pub vacates: Option<Ino>,
 }

@@ -23,6 +23,10 @@ fn put(view: &mut View, dir: &Node, rank: RankId) -> Step<()> {
     view.put(rank, name_key(dir)?, &dir.ino)
 }
 
+pub fn has(view: &mut View, dir: Ino) -> Step<bool> {
+    Ok(view.peek_raw(view.rank, &Key::Shadow(dir))?.is_some())
+}
+
 pub fn refresh(view: &mut View, node: &Node) -> Step<()> {
     ranks(node).iter().try_for_each(|&rank| put(view, node, rank))
 }
@@ -55,7 +59,7 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
         node.directory_mut()?.shadows.extend(missing);
         // Not `save`: the shadows that exist already do not change, and their ranks may be down.
         view.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))?;
-        dir = node.parent()?;
+        dir = node.parent();
     }
     Err(Errno::Loop.into())
 }
@@ -63,9 +67,8 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
 /// Stores a directory that has a new parent or a new rank, with all the shadows that this calls for.
 pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
     let rank = dir.rank;
-    dir.inode.parent = parent.ino;
+    dir.set_parent(parent);
     let directory = dir.directory_mut()?;
-    directory.parent_rank = parent.rank;
     if (parent.rank != rank || directory.pinned) && !directory.shadows.contains(&rank) {
         directory.shadows.push(rank);
     }
@@ -89,7 +92,7 @@ pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name) -> 
                 let here = matches!(view.peek(near, &Key::Inode(at.ino))?, Some(Place::Here(_)));
                 let node = view.node(Handle { rank: if here { near } else { at.rank }, ..at })?;
                 near = node.rank;
-                (node.directory()?.name.clone(), node.parent()?)
+                (node.directory()?.name.clone(), node.parent())
             }
         };
         if !visit(at.ino, &name) || at.ino == Ino::ROOT {

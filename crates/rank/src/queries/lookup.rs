@@ -57,5 +57,5 @@ pub fn shadow(view: &mut View, lessor: &mut Lessor, caller: &Caller, dir: Ino, n
 pub fn parent(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?;
     require(!dir.directory()?.removed, Errno::NotFound)?;
-    Ok(Answer::Entry(Entry { handle: dir.parent()?, kind: Kind::Directory }))
+    Ok(Answer::Entry(Entry { handle: dir.parent(), kind: Kind::Directory }))
 }

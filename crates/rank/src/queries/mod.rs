@@ -4,6 +4,7 @@ mod attributes;
 mod contents;
 mod list;
 mod lookup;
+mod manage;
 mod rank;
 
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::{
     coherence::Lessor,
     namespace::{RemoteRows, Step, Stop, View},
     rows::SessionNo,
-    sessions::{Violation, authority},
+    sessions::{Violation, authority, confine},
     tasks::Goal,
 };
 
@@ -58,24 +59,31 @@ impl Rank {
         if !self.sessions.get(&task.session).is_some_and(|session| session.is_welcomed_on(task.conn)) {
             return Ok(());
         }
+        let allowed = authority::check_query(&task.identity, &task.query);
+        let report = match (&allowed, &task.query) {
+            (Ok(()), Query::Manage(request)) => Some(Answer::Report(self.manage(*request))),
+            _ => None,
+        };
         let mut lessor = self.lessor(task.session);
         let mut view = self.view(Some(task.session), remote);
-        let allowed = authority::check_query(&task.identity, &task.query);
-        let answer = match allowed.and_then(|()| run(&mut view, &mut lessor, task)) {
+        let answer = match allowed.and_then(|()| report.map_or_else(|| run(&mut view, &mut lessor, task), Ok))
+        {
             Ok(answer) => answer,
             Err(Stop::Fail(errno)) => Answer::Error(errno),
             Err(Stop::Moved(rank)) => Answer::Moved(rank),
             Err(stop) => return Err(stop),
         };
-        let depends_on = view.plan.depends_on;
+        let (depends_on, scope) =
+            (view.plan.depends_on, view.plan.claims.first().and_then(|claim| claim.scope));
         drop(view);
+        self.chores.balancer.count(scope);
         if depends_on > self.db.durable() {
             mark!("rank: holds an answer that saw an unsafe change");
         }
         self.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.grant_reads(lessor);
         if let Some(session) = self.sessions.get_mut(&task.session) {
-            session.open_queries -= 1;
+            session.open_queries = session.open_queries.saturating_sub(1);
         }
         Ok(())
     }
@@ -84,6 +92,7 @@ impl Rank {
 /// Each of these reads everything first and leases last, when it is sure to answer.
 fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
     let caller = &task.caller;
+    confine::check_query(view, &task.identity, caller, &task.query)?;
     match &task.query {
         Query::Lookup { dir, name, counts } => lookup::lookup(view, lessor, caller, *dir, name, *counts),
         Query::Shadow { dir, name } => lookup::shadow(view, lessor, caller, *dir, name),
@@ -99,5 +108,6 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
         Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),
         Query::Usage => rank::usage(view),
         Query::Rows { from } => rank::rows(view, from),
+        Query::Manage(_) => unreachable!("it needs no rows, and is answered without them"),
     }
 }

@@ -262,6 +262,7 @@ impl Post {
     pub fn status(&self, now: Instant) -> Option<RankStatus> {
         match &self.state {
             State::Replaying { follower, since, .. } => Some(RankStatus {
+                hot_subtrees: Vec::new(),
                 phase: Phase::Replay,
                 phase_micros: vec![(Phase::Replay, (now - *since).as_micros() as u64)],
                 waiting_for: vec![follower.progress()],

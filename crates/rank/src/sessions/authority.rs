@@ -16,8 +16,6 @@ pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
         Some("only a client's or an administrator's credential can open a session")
     } else if map.revoked.contains(&identity.name) {
         Some("this credential has been revoked: ask the administrator for a new one")
-    } else if identity.path.is_some() {
-        Some("this server cannot confine a credential to a path: use one without")
     } else {
         None
     }
@@ -34,7 +32,10 @@ pub fn squash(identity: &Identity, caller: &mut Caller) {
 }
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
-    require(identity.role == Role::Admin || !matches!(query, Query::Rows { .. }), Errno::NotPermitted)
+    require(
+        identity.role == Role::Admin || !matches!(query, Query::Rows { .. } | Query::Manage(_)),
+        Errno::NotPermitted,
+    )
 }
 
 pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {

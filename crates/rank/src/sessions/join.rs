@@ -7,6 +7,7 @@ use rankfs_database::Value;
 use rankfs_proto::{
     Identity, Timestamp, Topic,
     machine::Conn,
+    manage::MAX_LABEL_BYTES,
     mark,
     session::{Hello, Request, ToClient, WINDOW},
 };
@@ -54,7 +55,9 @@ impl Rank {
 
     fn open_session(&mut self, identity: &Identity, hello: &Hello) -> SessionNo {
         let (no, now) = (self.db.ledger().next_session(), self.now.instant);
-        let open = Note::Open { token: hello.token, client: hello.client, credential: identity.name.clone() };
+        let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
+        let open =
+            Note::Open { token: hello.token, client: hello.client, label, credential: identity.name.clone() };
         self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
         self.sessions.insert(no, Session::new(self.capabilities.open_cache(no), now, now));
         no

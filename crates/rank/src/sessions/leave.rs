@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use rankfs_database::Seq;
-use rankfs_proto::{machine::Conn, mark, session::ToClient, time::EVICT_AFTER};
+use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient, time::EVICT_AFTER};
 
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::{Note, SessionRecord},
     rank::Link,
     rows::{self, Key, Purge, SessionNo},
     tasks::Wait,
@@ -46,21 +46,16 @@ impl Rank {
             .for_each(|session| session.heard = (session.heard + pause).min(self.now.instant));
     }
 
-    /// Cuts off every session whose credential has been revoked.
-    pub(crate) fn expel_revoked(&mut self) {
-        let records = self.db.ledger().sessions.iter();
-        let revoked = records.filter(|(_, record)| self.map.revoked.contains(&record.credential));
-        for no in revoked.map(|(&no, _)| no).collect::<Vec<_>>() {
-            self.expel(no);
+    /// Cuts sessions off, to be evicted once their cache leases have ended.
+    pub(crate) fn expel_where(&mut self, unwanted: impl Fn(&RankMap, &SessionRecord) -> bool) {
+        let mut conns = Vec::new();
+        for (no, _) in self.db.ledger().sessions.iter().filter(|(_, record)| unwanted(&self.map, record)) {
+            if let Some(session) = self.sessions.get_mut(no) {
+                session.expelled = true;
+                conns.extend(session.conn);
+            }
         }
-    }
-
-    fn expel(&mut self, no: SessionNo) {
-        let Some(session) = self.sessions.get_mut(&no) else { return };
-        session.expelled = true;
-        if let Some(conn) = session.conn {
-            self.close(conn);
-        }
+        conns.into_iter().for_each(|conn| self.close(conn));
     }
 
     pub(crate) fn evict_silent(&mut self) {

@@ -2,6 +2,7 @@
 //! `rankfs_proto::session` describes the conversation.
 
 pub mod authority;
+pub mod confine;
 mod join;
 mod leave;
 

@@ -13,11 +13,11 @@ use crate::{
 };
 
 pub struct Undecided {
-    task: Task,
+    pub task: Task,
     proposal: Proposal,
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
     locks: Vec<(Topic, Mode)>,
-    awaited: Vec<RankId>,
+    pub awaited: Vec<RankId>,
 }
 
 impl Rank {

@@ -53,6 +53,10 @@ impl Locks {
             .is_some_and(|lock| modes.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted)))
     }
 
+    pub fn holder(&self, topic: Topic) -> Option<TxnId> {
+        self.held.get(&topic)?.holders.iter().map(|&(age, _)| age).min().map(|(_, txn)| txn)
+    }
+
     pub fn has_older_holder(&self, topic: Topic, than: Age) -> bool {
         self.held.get(&topic).is_some_and(|lock| lock.holders.iter().any(|&(age, _)| age < than))
     }

@@ -21,7 +21,12 @@ pub use locks::Locks;
 pub use participant::Prepared;
 pub use peers::Peers;
 
-use crate::{Rank, namespace::Part, rows::Key, tasks::Goal};
+use crate::{
+    Rank,
+    namespace::Part,
+    rows::Key,
+    tasks::{Goal, Task},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TxnId {
@@ -72,6 +77,10 @@ pub enum PeerMessage {
     Ask {
         txn: TxnId,
     },
+    /// For the balancer.
+    Load {
+        requests_per_s: u64,
+    },
 }
 
 impl PeerMessage {
@@ -104,6 +113,12 @@ impl Transactions {
         self.last_serial
     }
 
+    /// The tasks that wait for another rank's rows or vote.
+    pub fn awaiting_peers(&self) -> impl Iterator<Item = (RankId, &Task)> {
+        let voting = self.undecided.values().filter_map(|txn| Some((*txn.awaited.first()?, &txn.task)));
+        self.fetches.values().map(|fetch| (fetch.rank, &fetch.task)).chain(voting)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.undecided.is_empty() && self.incoming.is_empty()
     }
@@ -115,6 +130,9 @@ impl Rank {
         match message {
             PeerMessage::Ping => self.send(conn, PeerMessage::Pong),
             PeerMessage::Pong => {}
+            PeerMessage::Load { requests_per_s } => {
+                self.chores.balancer.peer_load(from, requests_per_s, self.now.instant)
+            }
             PeerMessage::Read { id, keys } => self.spawn(Goal::PeerRead(PeerRead { conn, id, keys })),
             PeerMessage::Rows { id, values } => self.fetched(id, values),
             PeerMessage::Prepare { txn, born, part } => self.accept_prepare(conn, txn, born, *part),

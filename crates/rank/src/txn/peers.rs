@@ -46,7 +46,7 @@ impl Rank {
     }
 
     /// A message to a peer that is down is dropped: `remind` repeats those that matter.
-    pub(super) fn send_to_peer(&mut self, rank: RankId, message: PeerMessage) {
+    pub(crate) fn send_to_peer(&mut self, rank: RankId, message: PeerMessage) {
         if let Some(conn) = self.dial_peer(rank) {
             self.send(conn, message);
         }

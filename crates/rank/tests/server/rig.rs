@@ -130,7 +130,16 @@ impl Rig {
         let (token, client) = (SessionToken(self.accepted.into()), self.accepted);
         self.say(
             conn,
-            ToRank::Hello(Hello { rank, epoch, token, client, attempt: 1, new: true, sent: Instant(0) }),
+            ToRank::Hello(Hello {
+                rank,
+                epoch,
+                token,
+                client,
+                label: String::new(),
+                attempt: 1,
+                new: true,
+                sent: Instant(0),
+            }),
         );
         conn
     }

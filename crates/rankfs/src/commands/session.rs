@@ -42,5 +42,5 @@ async fn hint_when_stuck(client: &Client) {
 /// The user who runs this process.
 pub fn current_user() -> Result<Caller> {
     let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
-    Ok(Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups })
+    Ok(Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups, via: None })
 }

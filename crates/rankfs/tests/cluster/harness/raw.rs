@@ -31,6 +31,7 @@ impl Raw {
             epoch: rank.epoch,
             token,
             client,
+            label: "raw".into(),
             attempt,
             new: attempt == 0,
             sent,

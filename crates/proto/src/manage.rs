@@ -1,0 +1,48 @@
+//! What an administrator can ask of one rank.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manage {
+    Clients,
+    Blocked,
+    /// Cuts the client's session off, and evicts it once its cache lease has ended. A takeover in between
+    /// forgets this, so repeat it until the answer, a list of clients, is empty.
+    Evict {
+        client: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    Clients(Vec<ClientInfo>),
+    /// The oldest first, and no more than [`MAX_BLOCKED`].
+    Blocked(Vec<BlockedRequest>),
+}
+
+pub const MAX_BLOCKED: usize = 1000;
+pub const MAX_LABEL_BYTES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientInfo {
+    pub client: u64,
+    /// What the client calls itself: its host and process.
+    pub label: String,
+    pub credential: String,
+    pub connected: bool,
+    /// It has not come back since the takeover, so its grants block others.
+    pub absent: bool,
+    pub silent_ms: u64,
+    pub capabilities: u64,
+    pub read_grants: u64,
+    pub write_grants: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedRequest {
+    /// The label of the client that asked.
+    pub from: String,
+    pub request: String,
+    pub waited_ms: u64,
+    pub waits_for: String,
+}

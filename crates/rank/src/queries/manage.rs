@@ -1,0 +1,107 @@
+//! An administrator's view of the sessions, and of why requests wait.
+
+use rankfs_proto::{
+    manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, Manage, Report},
+    time::EVICT_AFTER,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Rank,
+    rows::SessionNo,
+    tasks::{Goal, Task, Wait},
+};
+
+const MAX_DESCRIPTION: usize = 200;
+
+impl Rank {
+    pub(super) fn manage(&mut self, request: Manage) -> Report {
+        match request {
+            Manage::Clients => Report::Clients(self.clients()),
+            Manage::Blocked => Report::Blocked(self.blocked()),
+            Manage::Evict { client } => {
+                self.expel_where(|_, record| record.client == client);
+                Report::Clients(self.clients().into_iter().filter(|info| info.client == client).collect())
+            }
+        }
+    }
+
+    fn clients(&self) -> Vec<ClientInfo> {
+        let ledger = self.db.ledger();
+        let mut write_grants = FxHashMap::<SessionNo, u64>::default();
+        ledger.write_grants.values().for_each(|&no| *write_grants.entry(no).or_default() += 1);
+        let clients = self.sessions.iter().filter_map(|(no, session)| {
+            let record = ledger.sessions.get(no)?;
+            Some(ClientInfo {
+                client: record.client,
+                label: record.label.clone(),
+                credential: record.credential.clone(),
+                connected: session.conn.is_some(),
+                absent: self.inherited.contains(*no),
+                silent_ms: (self.now.instant - session.heard).as_millis() as u64,
+                capabilities: self.capabilities.held_by(session.cache) as u64,
+                read_grants: record.read_grants.len() as u64,
+                write_grants: write_grants.get(no).copied().unwrap_or(0),
+            })
+        });
+        clients.collect()
+    }
+
+    fn blocked(&self) -> Vec<BlockedRequest> {
+        let on_peers = self.txns.awaiting_peers().map(|(rank, task)| (Wait::Peer(rank), task));
+        let mut waiting: Vec<_> = self.tasks.parked().chain(on_peers).collect();
+        waiting.sort_by_key(|(_, task)| task.born);
+        waiting.into_iter().filter_map(|(wait, task)| self.describe(wait, task)).take(MAX_BLOCKED).collect()
+    }
+
+    fn describe(&self, wait: Wait, task: &Task) -> Option<BlockedRequest> {
+        let (session, request) = match &task.goal {
+            Goal::Query(query) => (query.session, format!("{:?}", query.query)),
+            Goal::Change(change) => (change.session, format!("{:?}", change.request.change)),
+            _ => return None,
+        };
+        let (now, born) = (self.now.wall, task.born);
+        let waited_ms =
+            (now.seconds - born.seconds) * 1000 + (i64::from(now.nanos) - i64::from(born.nanos)) / 1_000_000;
+        Some(BlockedRequest {
+            from: self.name_of(session),
+            request: request.chars().take(MAX_DESCRIPTION).collect(),
+            waited_ms: waited_ms.max(0) as u64,
+            waits_for: self.explain(wait),
+        })
+    }
+
+    fn explain(&self, wait: Wait) -> String {
+        match wait {
+            Wait::Block(_) => "a read from the object store".into(),
+            Wait::Unlock(topic) => match self.locks.holder(topic) {
+                Some(txn) => format!("transaction {txn}, which rank {} decides", txn.coordinator),
+                None => "a transaction".into(),
+            },
+            Wait::Revoked(topic) => {
+                let mut slow = self.revokes_unanswered.iter();
+                let slow =
+                    slow.find(|no| self.sessions.get(no).is_some_and(|session| session.revokes.owes(topic)));
+                format!(
+                    "{} to drop it from its cache",
+                    slow.map_or("a client".into(), |&no| self.name_of(no))
+                )
+            }
+            Wait::Session(no) if self.inherited.contains(no) => format!(
+                "{}, which has a grant there and is not back; it is evicted after {EVICT_AFTER:?} of silence",
+                self.name_of(no)
+            ),
+            Wait::Session(no) => format!("{} to empty its cache", self.name_of(no)),
+            Wait::Peer(rank) => format!("rank {rank}"),
+            Wait::Throttle => "the journal and the tables to catch up".into(),
+            Wait::Until(_) => "another try, after another rank refused the last".into(),
+        }
+    }
+
+    fn name_of(&self, session: SessionNo) -> String {
+        let record = self.db.ledger().sessions.get(&session);
+        record.map_or("an evicted client".into(), |record| {
+            format!("client {:016x} ({})", record.client, record.label)
+        })
+    }
+}

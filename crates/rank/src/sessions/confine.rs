@@ -1,0 +1,111 @@
+//! Keeps a credential inside its path. Handles are just numbers that anyone can guess, so each request is
+//! judged by where its inodes are now, which shadows let a rank see without asking the ranks above it.
+
+use rankfs_proto::{
+    Caller, Errno, Handle, Identity, Ino, Name,
+    ops::{Change, Query},
+};
+
+use crate::namespace::{Plan, Step, Stop, View, require, shadows};
+
+enum Position<'a> {
+    Inside,
+    /// Above the credential's directory. This name is the next step towards it.
+    OnTheWay(&'a [u8]),
+    Outside,
+}
+
+pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query: &Query) -> Step<()> {
+    let Some(path) = &identity.path else { return Ok(()) };
+    let here = |ino| Handle { ino, rank: view.rank };
+    match *query {
+        Query::Lookup { dir, ref name, .. } | Query::Shadow { dir, ref name } => {
+            let dir = here(dir);
+            if matches!(query, Query::Lookup { .. }) {
+                view.home(dir.ino)?;
+            } else if !shadows::has(view, dir.ino)? {
+                return Ok(());
+            }
+            match position(view, path, dir)? {
+                Position::OnTheWay(next) => require(name.is_empty() || **name == *next, Errno::Denied),
+                position => require(matches!(position, Position::Inside), Errno::Denied),
+            }
+        }
+        Query::GetAttr { node, .. } if view.home(node)?.is_directory() => {
+            let position = position(view, path, Handle { ino: node, rank: view.rank })?;
+            require(!matches!(position, Position::Outside), Errno::Denied)
+        }
+        Query::GetAttr { node, .. }
+        | Query::Parent { dir: node }
+        | Query::List { dir: node, .. }
+        | Query::ReadLink { node }
+        | Query::GetXattr { node, .. }
+        | Query::ListXattrs { node }
+        | Query::Extents { file: node, .. }
+        | Query::TestLock { file: node, .. } => {
+            let node = view.home(node)?.handle();
+            require_inside(view, path, caller, node).map(drop)
+        }
+        Query::Usage => Ok(()),
+        Query::Rows { .. } | Query::Manage(_) => Err(Errno::Denied.into()),
+    }
+}
+
+pub fn check_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<()> {
+    let by_link = judge_change(view, identity, caller, change)?;
+    // The directories above are not the change's concern: they would cost it its early reply.
+    view.plan = Plan { earns_no_grant: by_link, safe_only: by_link, ..Plan::default() };
+    Ok(())
+}
+
+/// Returns whether the change is to a file whose own directory is outside.
+fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
+    let Some(path) = &identity.path else { return Ok(false) };
+    let other = match *change {
+        Change::ReserveBlocks { .. } => return Ok(false),
+        Change::Write { file, .. } => return require_inside(view, path, caller, file),
+        Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => Some(other),
+        _ => None,
+    };
+    let home = view.home(change.home().ino)?.handle();
+    other.map(|other| require_inside(view, path, caller, other)).transpose()?;
+    require_inside(view, path, caller, home)
+}
+
+/// A file is inside if the directory where it was made, or last renamed to, is. A hard link can put it
+/// inside too, but only the client knows that name. Returns whether it took such a name.
+fn require_inside(view: &mut View, path: &str, caller: &Caller, node: Handle) -> Step<bool> {
+    let node = view.node(node)?;
+    if is_inside(view, path, if node.is_directory() { node.handle() } else { node.parent() })? {
+        return Ok(false);
+    }
+    let via = caller.via.as_ref().filter(|_| !node.is_directory()).ok_or(Errno::Denied)?;
+    require(is_inside(view, path, via.dir)? && via.name.check().is_ok(), Errno::Denied)?;
+    let dir = view.node(via.dir)?;
+    require(view.entry(&dir, &via.name)?.is_some_and(|entry| entry.handle.ino == node.ino), Errno::Denied)?;
+    Ok(true)
+}
+
+fn is_inside(view: &mut View, path: &str, dir: Handle) -> Step<bool> {
+    Ok(matches!(position(view, path, dir)?, Position::Inside))
+}
+
+fn position<'a>(view: &mut View, path: &'a str, dir: Handle) -> Step<Position<'a>> {
+    let mut names = Vec::<Name>::new();
+    let climbed = shadows::climb(view, dir, |ino, name| {
+        names.extend((ino != Ino::ROOT).then(|| name.clone()));
+        true
+    });
+    match climbed {
+        Err(Stop::Fail(_)) => return Ok(Position::Outside),
+        other => other?,
+    }
+    for wanted in path.split('/').filter(|part| !part.is_empty()) {
+        match names.pop() {
+            None => return Ok(Position::OnTheWay(wanted.as_bytes())),
+            Some(name) if *name != *wanted.as_bytes() => return Ok(Position::Outside),
+            Some(_) => {}
+        }
+    }
+    Ok(Position::Inside)
+}
