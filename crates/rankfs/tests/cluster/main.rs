@@ -5,6 +5,7 @@ mod harness;
 
 mod bad_input;
 mod bad_store;
+mod bench;
 mod commands;
 mod exactly_once;
 mod fencing;

@@ -1,0 +1,153 @@
+//! Tiny runs of the load generator. They check what it reports, never how fast anything is.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::harness::{BINARY, PATIENCE};
+
+fn rankfs(arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace()).env_remove("RANKFS_CLUSTER");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn start(arguments: &str) -> Child {
+    rankfs(&format!("bench {arguments} --json --workers 2")).spawn().unwrap()
+}
+
+/// The result of a run that must be clean.
+fn finish(run: Child) -> Value {
+    let output = run.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    for zero in ["wrong_answers", "live_clients_evicted", "healthy_servers_deposed"] {
+        assert_eq!(result[zero], 0, "{zero}");
+    }
+    result
+}
+
+fn is_positive(value: &Value) -> bool {
+    value.as_f64().is_some_and(|number| number > 0.0)
+}
+
+fn wait_until(mut done: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !done() {
+        assert!(began.elapsed() < PATIENCE);
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn is_empty(dir: &Path) -> bool {
+    fs::read_dir(dir).unwrap().next().is_none()
+}
+
+/// Eight jobs on a plain directory, returned once they are under way.
+fn start_on_directory(dir: &Path) -> Child {
+    let run = start(&format!(
+        "pipeline --target posix:{} --seed 7 --ranks 1 --clients 8 --rate 2000 --seconds 3",
+        dir.display()
+    ));
+    wait_until(|| dir.join("bench-7/r0/job7/in/sample31.fq").exists());
+    run
+}
+
+#[test]
+fn failover_reports_its_stall_and_can_be_plotted() {
+    let dir = tempfile::tempdir().unwrap();
+    let scratch = dir.path().display();
+    let result = finish(start(&format!(
+        "failover --ranks 2 --clients 8 --rate 2000 --seconds 1 --faults 1 --scratch {scratch}"
+    )));
+
+    for figure in
+        ["requests_per_s", "cache_hits_per_s", "read_p99_ms", "safe_p99_ms", "stall_s", "other_ranks_stall_s"]
+    {
+        assert!(is_positive(&result[figure]), "{figure} is {}", result[figure]);
+    }
+    assert!(result["phases_s"]["replay"].is_number());
+    assert!(is_empty(dir.path()), "the cluster's folder was left behind");
+
+    let saved = dir.path().join("result.json");
+    fs::write(&saved, result.to_string()).unwrap();
+    let plot = rankfs("bench plot").arg(saved).output().unwrap();
+    assert!(String::from_utf8_lossy(&plot.stdout).contains("jobs stall for"));
+}
+
+#[test]
+fn mdtest_has_every_stage() {
+    let result = finish(start("mdtest --clients 2 --seconds 0.2"));
+    let stages = result["stages"].as_object().unwrap();
+    assert_eq!(stages.len(), 9);
+    assert!(stages.values().all(|stage| is_positive(&stage["requests_per_s"])), "{stages:?}");
+}
+
+#[test]
+fn a_wrong_answer_is_counted_and_fails_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = start_on_directory(dir.path());
+    let most_popular = dir.path().join("bench-7/r0/job0/in/sample0.fq");
+    wait_until(|| fs::set_permissions(&most_popular, Permissions::from_mode(0o400)).is_ok());
+
+    let output = run.wait_with_output().unwrap();
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success() && is_positive(&result["wrong_answers"]));
+    assert!(
+        result["record"]["problems"]["examples"][0].as_str().unwrap().contains("sample0.fq has mode 400")
+    );
+}
+
+#[test]
+fn the_audit_finds_a_link_that_no_job_made() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = start_on_directory(dir.path());
+    fs::hard_link(dir.path().join("bench-7/r0/ref/genome0.fa"), dir.path().join("extra")).unwrap();
+
+    let result: Value = serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(result["wrong_answers"], 1);
+    assert!(result["record"]["problems"]["examples"][0].as_str().unwrap().contains("is left with 2 links"));
+}
+
+#[test]
+fn an_interrupted_run_leaves_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = start_on_directory(dir.path());
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+
+    let output = run.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("interrupted"));
+    assert!(is_empty(dir.path()));
+}
+
+#[test]
+fn the_parts_of_a_run_add_up() {
+    let (files, results) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let common = format!(
+        "pipeline --target posix:{} --seed 7 --clients 16 --rate 2000 --seconds 1",
+        files.path().display()
+    );
+    let parts = [0, 1].map(|part| start(&format!("{common} --part {part}/2"))).map(finish);
+
+    let mut merge = rankfs("bench merge --json");
+    for (number, part) in parts.iter().enumerate() {
+        let saved = results.path().join(format!("{number}.json"));
+        fs::write(&saved, part.to_string()).unwrap();
+        merge.arg(saved);
+    }
+    let operations = |result: &Value| {
+        result["timeline"]["operations"].as_array().unwrap().iter().filter_map(Value::as_u64).sum::<u64>()
+    };
+    assert!(parts.iter().all(|part| operations(part) > 0));
+    assert_eq!(operations(&finish(merge.spawn().unwrap())), parts.iter().map(operations).sum::<u64>());
+    assert!(is_empty(files.path()));
+}
