@@ -7,7 +7,7 @@ use rankfs_proto::{
     session::{ToClient, ToRank},
 };
 
-use crate::harness::{Harness, Load, Raw, make};
+use crate::harness::{Cord, Harness, Load, Raw, make};
 
 on_the_local_store!(a_resumed_holder_commits_nothing_and_serves_no_stale_read);
 
@@ -36,27 +36,31 @@ pub async fn a_resumed_holder_commits_nothing_and_serves_no_stale_read(cluster: 
 
 async fn depose(cluster: &Harness, fs: &Paths, path: &str, load: Option<&mut Load>) {
     let dir = fs.mkdir(path, 0o755).await.unwrap().into_safe().await.unwrap().handle;
-    let old = cluster.holder(0).await.unwrap();
+    // No monitor tells the old holder anything, so only its lease and the store can stop it.
+    let old = "s0";
+    let cord = Cord::make_holder(cluster, old).await;
     let mut reader = Raw::join(cluster, rand::random(), 0).await;
     let mut writer = Raw::join(cluster, rand::random(), 0).await;
 
-    cluster.pause(&old);
+    cluster.pause(old);
+    cord.cut();
     fs.create(format!("{path}/fresh"), 0o644).await.unwrap().into_safe().await.unwrap();
     if let Some(load) = load {
         load.advance(10).await;
     }
     assert_ne!(cluster.holder(0).await.unwrap(), old);
 
-    // With no monitor to tell it, only its lease and the store can stop the old holder.
-    cluster.monitors().iter().for_each(|monitor| cluster.pause(monitor));
     let query = Query::Lookup { dir: dir.ino, name: Name::new("fresh"), counts: true };
     reader.send(ToRank::Query { id: 0, caller: Caller::root(), query });
     (0..DOOMED_CHANGES).for_each(|id| writer.send_change(id, make(dir, &format!("doomed-{id:0100}"))));
-    cluster.resume(&old);
+    cluster.resume(old);
     let answered =
         |message| matches!(message, ToClient::Answer { .. } | ToClient::Reply { .. }).then_some(message);
     assert_eq!(reader.until(answered).await, None);
     assert_eq!(writer.until(answered).await, None);
-    cluster.monitors().iter().for_each(|monitor| cluster.resume(monitor));
+
+    cord.mend();
+    cluster.wait_for(|status| status.standbys.iter().any(|standby| standby.server == old).then_some(())).await.unwrap();
+    cluster.kill(old).await;
     cluster.heal().await;
 }

@@ -1,5 +1,6 @@
 //! A cluster in a temporary folder, with clients, load and the command line at hand.
 
+mod cord;
 mod load;
 mod raw;
 
@@ -19,6 +20,7 @@ use rankfs_store::SharedStore;
 use tempfile::TempDir;
 
 pub use self::{
+    cord::Cord,
     load::Load,
     raw::{Raw, make},
 };
