@@ -60,7 +60,10 @@ async fn depose(cluster: &Harness, fs: &Paths, path: &str, load: Option<&mut Loa
     assert_eq!(writer.until(answered).await, None);
 
     cord.mend();
-    cluster.wait_for(|status| status.standbys.iter().any(|standby| standby.server == old).then_some(())).await.unwrap();
+    cluster
+        .wait_for(|status| status.standbys.iter().any(|standby| standby.server == old).then_some(()))
+        .await
+        .unwrap();
     cluster.kill(old).await;
     cluster.heal().await;
 }

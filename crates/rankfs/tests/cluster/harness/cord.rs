@@ -64,7 +64,11 @@ async fn relay(listener: TcpListener, monitor: String, whole: watch::Receiver<bo
     }
 }
 
-async fn forward(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut whole: watch::Receiver<bool>) -> Option<()> {
+async fn forward(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    mut whole: watch::Receiver<bool>,
+) -> Option<()> {
     let mut buffer = [0; 4096];
     loop {
         let length = from.read(&mut buffer).await.ok().filter(|&length| length > 0);
