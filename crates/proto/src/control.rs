@@ -56,10 +56,10 @@ pub struct RankMap {
 impl RankMap {
     /// The rank that answers for `rank`: itself, unless it has retired.
     pub fn resolve(&self, mut rank: RankId) -> RankId {
-        while let Some(RankSlot { service: Service::Retired { heir }, .. }) =
-            self.ranks.get(usize::from(rank))
-        {
-            rank = *heir;
+        // Counted, so that a damaged map whose heirs form a circle cannot hang its reader.
+        for _ in &self.ranks {
+            let Some(Service::Retired { heir }) = self.service(rank) else { break };
+            rank = heir;
         }
         rank
     }
@@ -160,4 +160,18 @@ pub enum Control {
         id: u64,
         response: AdminResponse,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heirs_are_followed_to_the_end_but_not_round_a_circle() {
+        let retired = |heir| RankSlot { epoch: 1, holder: None, service: Service::Retired { heir } };
+        let mut map = RankMap { ranks: vec![retired(2), retired(0), retired(1)], ..RankMap::default() };
+        assert!(map.resolve(2) < 3);
+        map.ranks[0].service = Service::Serving;
+        assert_eq!(map.resolve(2), 0);
+    }
 }
