@@ -48,6 +48,7 @@ under a connected client, went from 60 s to 20 s.
 
 **False alarms.** We confined the whole cluster to two cores, with 32 spinning processes and 64 writes in flight,
 for eight minutes. With the grace at 5 s, no OSD reported a missed heartbeat, and the slowest write took 0.6 s.
-GRACE2
+The same held with a grace of 2 s, so there is a margin against CPU load. We ship 5 s because real disks and
+networks pause in ways that this did not try, and the fragment applies to every pool of the cluster.
 
 **Not measured:** a silent machine that also holds one of Ceph's monitors, and a real network.
