@@ -1,0 +1,92 @@
+//! A file system that only keeps names in memory, and that the kernel may not cache. No mount that
+//! answers for every name is faster on this machine, so it is the limit to measure against.
+//!
+//! `cargo run --release --example nothing PATH`, and `fusermount3 -u PATH` to end it.
+
+use std::{
+    ffi::{OsStr, OsString},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::*;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+const SHARDS: usize = 256;
+const NEVER: Duration = Duration::ZERO;
+
+/// Odd inode numbers are directories.
+struct Nothing {
+    names: [RwLock<FxHashMap<(INodeNo, OsString), INodeNo>>; SHARDS],
+    made: std::sync::atomic::AtomicU64,
+}
+
+impl Nothing {
+    fn shard(&self, dir: INodeNo) -> &RwLock<FxHashMap<(INodeNo, OsString), INodeNo>> {
+        &self.names[dir.0 as usize / 2 % SHARDS]
+    }
+
+    fn make(&self, dir: INodeNo, name: &OsStr, is_directory: bool) -> FileAttr {
+        let number = self.made.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let ino = INodeNo(2 * number + u64::from(is_directory));
+        self.shard(dir).write().insert((dir, name.to_owned()), ino);
+        attr(ino)
+    }
+}
+
+fn attr(ino: INodeNo) -> FileAttr {
+    let kind = if ino.0 % 2 == 1 { FileType::Directory } else { FileType::RegularFile };
+    let [atime, mtime, ctime, crtime] = [UNIX_EPOCH; 4];
+    let (size, blocks, uid, gid, rdev, flags) = (0, 0, 0, 0, 0, 0);
+    FileAttr { ino, size, blocks, atime, mtime, ctime, crtime, kind, perm: 0o777, nlink: 1, uid, gid, rdev, blksize: 4096, flags }
+}
+
+#[rustfmt::skip]
+impl Filesystem for Nothing {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
+        _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let found = self.shard(dir).read().get(&(dir, name.to_owned())).copied();
+        match found {
+            Some(ino) => reply.entry(&NEVER, &attr(ino), Generation(0)),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&NEVER, &attr(ino));
+    }
+
+    fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: Owner, _: &[SecurityContext],
+             reply: ReplyEntry) {
+        reply.entry(&NEVER, &self.make(dir, name, true), Generation(0));
+    }
+
+    fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
+              _: &[SecurityContext], reply: ReplyCreate) {
+        reply.created(&NEVER, &self.make(dir, name, false), Generation(0), FileHandle(0), FopenFlags::empty());
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.shard(dir).write().remove(&(dir, name.to_owned()));
+        reply.ok();
+    }
+
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.unlink(request, dir, name, reply);
+    }
+}
+
+fn main() -> std::io::Result<()> {
+    let path = std::env::args_os().nth(1).ok_or_else(|| std::io::Error::other("usage: nothing PATH"))?;
+    let mut config = Config::default();
+    (config.n_threads, config.clone_fd) = (Some(8), true);
+    mount(Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() }, path, &config)
+}
