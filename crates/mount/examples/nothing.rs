@@ -38,7 +38,23 @@ fn attr(ino: INodeNo) -> FileAttr {
     let kind = if ino.0 % 2 == 1 { FileType::Directory } else { FileType::RegularFile };
     let [atime, mtime, ctime, crtime] = [UNIX_EPOCH; 4];
     let (size, blocks, uid, gid, rdev, flags) = (0, 0, 0, 0, 0, 0);
-    FileAttr { ino, size, blocks, atime, mtime, ctime, crtime, kind, perm: 0o777, nlink: 1, uid, gid, rdev, blksize: 4096, flags }
+    FileAttr {
+        ino,
+        size,
+        blocks,
+        atime,
+        mtime,
+        ctime,
+        crtime,
+        kind,
+        perm: 0o777,
+        nlink: 1,
+        uid,
+        gid,
+        rdev,
+        blksize: 4096,
+        flags,
+    }
 }
 
 #[rustfmt::skip]

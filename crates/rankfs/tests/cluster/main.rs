@@ -10,6 +10,7 @@ mod commands;
 mod exactly_once;
 mod fencing;
 mod monitors;
+mod mount;
 mod rados;
 mod ranks;
 mod takeover;

@@ -1,0 +1,117 @@
+//! A change on one mount is seen at once on the other. Nothing here sleeps.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::ErrorKind,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use super::{Mounts, names, noise};
+
+#[test]
+fn each_kind_of_change_is_seen_at_once() {
+    let mounts = Mounts::start();
+    for round in 0..40 {
+        let (writer, reader) = if round % 2 == 0 { (&mounts.a, &mounts.b) } else { (&mounts.b, &mounts.a) };
+        let [writer, reader] =
+            [writer, reader].map(|mount| mount.join(if round % 4 < 2 { "d" } else { "one/d" }));
+        let (written, read) = (writer.join("f"), reader.join("f"));
+        assert!(!reader.exists());
+        fs::create_dir(&writer).unwrap();
+        assert!(!read.exists() && names(&reader).is_empty());
+
+        // The same length and time twice, so only the version tells the contents apart.
+        let time = UNIX_EPOCH + Duration::from_secs(round);
+        for seed in [round, round + 100] {
+            let contents = noise(seed, 1 + 500 * round as usize);
+            fs::write(&written, &contents).unwrap();
+            File::open(&written).unwrap().set_modified(time).unwrap();
+            assert_eq!(names(&reader), ["f"]);
+            assert!(fs::read(&read).unwrap() == contents && fs::read(&read).unwrap() == contents);
+            assert_eq!(read.metadata().unwrap().modified().unwrap(), time);
+        }
+
+        fs::set_permissions(&written, Permissions::from_mode(0o604)).unwrap();
+        assert_eq!(read.metadata().unwrap().mode() & 0o777, 0o604);
+        fs::hard_link(&written, writer.join("g")).unwrap();
+        assert_eq!(read.metadata().unwrap().nlink(), 2);
+        fs::remove_file(&written).unwrap();
+        assert!(!read.exists());
+
+        fs::rename(&writer, writer.with_extension("old")).unwrap();
+        assert!(!reader.join("g").exists() && reader.with_extension("old").join("g").exists());
+        fs::remove_dir_all(writer.with_extension("old")).unwrap();
+        assert!(!reader.with_extension("old").exists());
+    }
+}
+
+#[test]
+fn mounts_that_change_each_others_directories_do_not_deadlock() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir a/d a/one/d");
+    thread::scope(|scope| {
+        for (number, mount) in [&mounts.a, &mounts.b, &mounts.a, &mounts.b].into_iter().enumerate() {
+            let dirs = if number % 2 == 0 { ["d", "one/d"] } else { ["one/d", "d"] };
+            let [from, to] = dirs.map(|dir| mount.join(dir).join(number.to_string()));
+            scope.spawn(move || {
+                for round in 0..40 {
+                    if round % 2 == 0 { fs::create_dir(&from) } else { fs::write(&from, "x") }.unwrap();
+                    fs::rename(&from, &to).unwrap();
+                    for entry in fs::read_dir(to.parent().unwrap()).unwrap() {
+                        assert!(
+                            entry.unwrap().metadata().err().is_none_or(|e| e.kind() == ErrorKind::NotFound)
+                        );
+                    }
+                    if round % 2 == 0 { fs::remove_dir(&to) } else { fs::remove_file(&to) }.unwrap();
+                }
+            });
+        }
+    });
+    assert!(names(&mounts.b.join("d")).is_empty() && names(&mounts.a.join("one/d")).is_empty());
+}
+
+#[test]
+fn a_name_that_is_replaced_again_and_again_is_always_there_and_whole() {
+    let mounts = Mounts::start();
+    let (draft, result, done) = (mounts.a.join("draft"), mounts.a.join("one/result"), AtomicBool::new(false));
+    fs::write(&result, [0; 5000]).unwrap();
+    thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| {
+                let (result, mut last) = (mounts.b.join("one/result"), 0);
+                while !done.load(Ordering::Relaxed) {
+                    assert_eq!(result.metadata().unwrap().len(), 5000);
+                    let bytes = fs::read(&result).unwrap();
+                    assert!(bytes[0] >= last && bytes == [bytes[0]; 5000]);
+                    last = bytes[0];
+                }
+            });
+        }
+        let replaced = (1..150)
+            .try_for_each(|n| fs::write(&draft, [n; 5000]).and_then(|()| fs::rename(&draft, &result)));
+        done.store(true, Ordering::Relaxed);
+        replaced.unwrap();
+    });
+}
+
+#[test]
+fn a_long_listing_has_each_name_once_and_can_be_resumed_anywhere() {
+    use rustix::fs::Dir;
+    let mounts = Mounts::start();
+    let expected: Vec<_> = (0..2500).map(|number| format!("{number:04}")).collect();
+    expected.iter().for_each(|name| drop(File::create(mounts.a.join("one").join(name)).unwrap()));
+    assert_eq!(names(&mounts.b.join("one")), expected);
+
+    let mut dir = Dir::new(File::open(mounts.b.join("one")).unwrap()).unwrap();
+    let entries: Vec<_> = dir.by_ref().map(Result::unwrap).collect();
+    fs::remove_file(mounts.a.join("one/0005")).unwrap();
+    for index in [2400, 1, 1025, 1026, 700] {
+        dir.seek(entries[index].offset()).unwrap();
+        assert_eq!(dir.next().unwrap().unwrap().file_name(), entries[index + 1].file_name());
+    }
+    dir.rewind();
+    assert_eq!(dir.count(), entries.len() - 1);
+}

@@ -1,0 +1,127 @@
+//! File contents.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::FileExt,
+    thread,
+};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rankfs_proto::content::CHUNK_BYTES;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::{Mounts, eventually, noise};
+
+const CHUNK: usize = CHUNK_BYTES as usize;
+
+fn open(path: std::path::PathBuf) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+#[test]
+fn random_writes_holes_and_truncations_match_a_model() {
+    let mounts = Mounts::start();
+    let (file, mut model, mut rng) = (open(mounts.a.join("f")), Vec::new(), SmallRng::seed_from_u64(1));
+    for step in 0..1500 {
+        // Mostly around the end of the first chunk, and often enough to fragment it.
+        let offset = if rng.random_ratio(1, 10) {
+            rng.random_range(0..2 * CHUNK)
+        } else {
+            rng.random_range(CHUNK - 99_000..CHUNK + 99_000)
+        };
+        let length = 1 + (rng.random_range(0..200_000) >> rng.random_range(0..16));
+        let (start, end) = (offset.min(model.len()), (offset + length).min(model.len()));
+        match rng.random_range(0..100) {
+            0 => {
+                file.set_len(offset as u64).unwrap();
+                model.resize(offset, 0);
+            }
+            1..4 => {
+                let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                fallocate(&file, punch, offset as u64, length as u64).unwrap();
+                model[start..end].fill(0);
+            }
+            // Closing a copy of the descriptor commits.
+            4..20 => drop(file.try_clone()),
+            20 => {
+                drop(file.try_clone());
+                assert!(fs::read(mounts.b.join("f")).unwrap() == model, "step {step}");
+            }
+            21..40 => {
+                // A new opening drops the kernel's pages if there has been a commit.
+                let (reader, mut read) = (File::open(mounts.a.join("f")).unwrap(), vec![0; end - start]);
+                reader.read_exact_at(&mut read, start as u64).unwrap();
+                assert!(read == model[start..end], "step {step}");
+            }
+            _ => {
+                let bytes = noise(step, length);
+                file.write_all_at(&bytes, offset as u64).unwrap();
+                model.resize(model.len().max(offset + length), 0);
+                model[offset..][..length].copy_from_slice(&bytes);
+            }
+        }
+        assert_eq!(file.metadata().unwrap().len(), model.len() as u64, "step {step}");
+    }
+    drop(file);
+    assert!(fs::read(mounts.b.join("f")).unwrap() == model);
+}
+
+#[test]
+fn writers_on_two_mounts_keep_each_others_bytes() {
+    let mounts = Mounts::start();
+    let (expected, line) = (noise(2, 600_000), |writer, number| format!("{writer} {number:0>100}\n"));
+    thread::scope(|scope| {
+        for (writer, mount) in [&mounts.a, &mounts.b].into_iter().enumerate() {
+            let expected = &expected;
+            scope.spawn(move || {
+                let mut log = File::options().append(true).create(true).open(mount.join("one/log")).unwrap();
+                for (number, stripe) in expected.chunks(3000).enumerate().skip(writer).step_by(2) {
+                    open(mount.join("striped")).write_all_at(stripe, 3000 * number as u64).unwrap();
+                    log.write_all(line(writer, number).as_bytes()).unwrap();
+                    drop(log.try_clone());
+                }
+            });
+        }
+    });
+    assert!(fs::read(mounts.a.join("striped")).unwrap() == expected);
+    let log = fs::read_to_string(mounts.a.join("one/log")).unwrap();
+    for writer in 0..2 {
+        let own = log.split_inclusive('\n').filter(|line| line.starts_with(&writer.to_string()));
+        assert!(own.eq((writer..200).step_by(2).map(|number| line(writer, number))), "{log}");
+    }
+}
+
+#[test]
+fn a_file_that_is_open_outlives_its_name_and_then_its_blocks_go() {
+    let mounts = Mounts::start();
+    let contents = noise(3, 5 * CHUNK + 1);
+    for name in ["kept", "dropped"] {
+        fs::write(mounts.a.join(name), &contents).unwrap();
+    }
+    let (kept, before) = (File::open(mounts.b.join("kept")).unwrap(), mounts.blocks_stored());
+    mounts.sh("rm a/kept a/dropped");
+    mounts.kill_holder(0);
+    eventually("the closed file is purged", || mounts.blocks_stored() <= before / 2);
+
+    let mut read = vec![0; contents.len()];
+    kept.read_exact_at(&mut read, 0).unwrap();
+    assert!(read == contents);
+    drop(kept);
+    eventually("both are purged", || mounts.blocks_stored() == 0);
+}
+
+#[test]
+fn attributes_and_names_can_change_while_writes_are_buffered() {
+    let mounts = Mounts::start();
+    let mut file = open(mounts.a.join("draft"));
+    file.write_all(&noise(4, 10_000)).unwrap();
+    fs::rename(mounts.a.join("draft"), mounts.a.join("one/final")).unwrap();
+    assert_eq!(fs::read(mounts.b.join("one/final")).unwrap(), noise(4, 10_000));
+
+    file.write_all(&noise(5, 10_000)).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    drop(file);
+    let seen = mounts.b.join("one/final").metadata().unwrap();
+    assert_eq!((seen.len(), seen.modified().unwrap()), (20_000, std::time::UNIX_EPOCH));
+}

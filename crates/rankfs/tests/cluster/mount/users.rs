@@ -1,0 +1,53 @@
+//! Many users on one mount, and other ways to mount. These need root.
+
+use super::Mounts;
+
+fn as_root() -> Option<Mounts> {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        eprintln!("skipped: only root can act as other users");
+    }
+    is_root.then(Mounts::start)
+}
+
+#[test]
+fn each_user_has_their_own_permissions() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh(r#"
+        member() { setpriv --reuid 1001 --regid 1001 --groups 2000 "$@"; }
+        stranger() { setpriv --reuid 1002 --regid 1002 --clear-groups "$@"; }
+        denied() { { "$@" 2>&1 && exit 1; true; } | grep -q 'Permission denied'; }
+        install -d -m 2770 -g 2000 a/project
+        member sh -c 'echo secret > a/project/f'
+        [[ $(stat -c %u:%g b/project/f) == 1001:2000 ]]
+        denied stranger cat a/project/f
+        chmod 2775 b/project
+        stranger cat a/project/f
+        denied stranger sh -c 'echo >> a/project/f'
+        denied stranger rm -f a/project/f
+        chmod 640 b/project/f
+        denied stranger cat a/project/f
+
+        install -m 750 -g 2000 /bin/true a/program
+        member sh -c b/program
+        denied stranger sh -c b/program
+
+        mkfifo -m 600 a/pipe
+        stranger stat a/pipe
+        denied stranger sh -c 'exec 3<>a/pipe'
+    "#);
+}
+
+#[test]
+fn a_helper_for_fstab_mounts_a_directory_in_the_background() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh(r#"
+        echo hello > a/one/f
+        mkdir c; ln -s "$RANKFS" mount.rankfs
+        { ./mount.rankfs cluster c -o root=/none 2>&1 && exit 1; true; } | grep 'no such file'
+        ./mount.rankfs cluster c -n -o ro,_netdev,root=/one
+        trap 'fusermount3 -u c' EXIT
+        [[ $(ls c) == f && $(< c/f) == hello ]]
+        { touch c/g 2>&1 && exit 1; true; } | grep Read-only
+    "#);
+}

@@ -1,0 +1,72 @@
+//! While a rank is down.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    process::{Child, Command},
+    thread,
+    time::Duration,
+};
+
+use rankfs_proto::time::CACHE_LEASE;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Mounts, eventually, names};
+
+fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
+}
+
+#[test]
+fn calls_wait_for_their_rank_and_others_go_on() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir -p a/zero a/one/deep/job; cat b/one/deep/job/none || true");
+    mounts.take_down(0);
+    thread::scope(|scope| {
+        // Far more than the mount has threads.
+        for number in 0..50 {
+            let path = mounts.b.join(format!("zero/{number}"));
+            scope.spawn(|| fs::write(path, "x").unwrap());
+        }
+        thread::sleep(CACHE_LEASE + Duration::from_secs(1));
+        for mount in [&mounts.a, &mounts.b] {
+            let mut file =
+                File::options().append(true).create(true).open(mount.join("one/deep/job/out")).unwrap();
+            file.write_all(&[1; 10_000]).unwrap();
+            file.sync_all().unwrap();
+        }
+        assert_eq!(mounts.a.join("one/deep/job/out").metadata().unwrap().len(), 20_000);
+        mounts.start_missing();
+    });
+    assert_eq!(names(&mounts.a.join("zero")).len(), 50);
+}
+
+#[test]
+fn a_waiting_process_can_be_killed_and_a_caught_signal_repeats_nothing() {
+    let mounts = Mounts::start();
+    // It catches SIGUSR1 without SA_RESTART, so it would see any EINTR. Listing first caches the absence.
+    let source = "#include <signal.h>\n#include <sys/stat.h>\n#include <stdio.h>\nvoid ignore(int s) {}
+        int main(int c, char **v) { sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0);
+        fclose(fopen(v[2], \"w\")); return mkdir(v[1], 0755) != 0; }";
+    fs::write(mounts.scratch.path().join("mkdir.c"), source).unwrap();
+    mounts.sh("cc mkdir.c -o mkdir; mkdir a/one/{killed,caught}; sync a/one; ls a/one/{killed,caught}");
+    mounts.take_down(1);
+    let [mut killed, mut caught] = ["killed", "caught"].map(|name| {
+        let (program, started) = (mounts.scratch.path().join("mkdir"), mounts.scratch.path().join(name));
+        let child =
+            Command::new(program).arg(mounts.a.join("one").join(name).join("new")).arg(&started).spawn();
+        eventually("it has started", || started.exists());
+        child.unwrap()
+    });
+    for _ in 0..10 {
+        thread::sleep(Duration::from_millis(50));
+        signal(&caught, Signal::USR1);
+    }
+    signal(&killed, Signal::TERM);
+    eventually("it dies", || killed.try_wait().unwrap().is_some());
+    assert!(caught.try_wait().unwrap().is_none());
+
+    mounts.start_missing();
+    assert!(caught.wait().unwrap().success());
+    assert_eq!(names(&mounts.b.join("one/caught")), ["new"]);
+}
