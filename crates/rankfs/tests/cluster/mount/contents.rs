@@ -96,19 +96,19 @@ fn writers_on_two_mounts_keep_each_others_bytes() {
 fn a_file_that_is_open_outlives_its_name_and_then_its_blocks_go() {
     let mounts = Mounts::start();
     let contents = noise(3, 5 * CHUNK + 1);
-    for name in ["kept", "dropped"] {
-        fs::write(mounts.a.join(name), &contents).unwrap();
-    }
-    let (kept, before) = (File::open(mounts.b.join("kept")).unwrap(), mounts.blocks_stored());
+    fs::write(mounts.a.join("kept"), &contents).unwrap();
+    let (kept, its_blocks) = (File::open(mounts.b.join("kept")).unwrap(), mounts.blocks_stored());
+    fs::write(mounts.a.join("dropped"), &contents).unwrap();
+    assert!(its_blocks.len() >= 5 && mounts.blocks_stored().len() >= its_blocks.len() + 5);
     mounts.sh("rm a/kept a/dropped");
     mounts.kill_holder(0);
-    eventually("the closed file is purged", || mounts.blocks_stored() <= before / 2);
+    eventually("the closed file is purged", || mounts.blocks_stored() == its_blocks);
 
     let mut read = vec![0; contents.len()];
     kept.read_exact_at(&mut read, 0).unwrap();
     assert!(read == contents);
     drop(kept);
-    eventually("both are purged", || mounts.blocks_stored() == 0);
+    eventually("both are purged", || mounts.blocks_stored().is_empty());
 }
 
 #[test]

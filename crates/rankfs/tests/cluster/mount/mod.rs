@@ -91,9 +91,9 @@ impl Mounts {
         self.runtime.block_on(self.cluster.start_missing()).unwrap();
     }
 
-    fn blocks_stored(&self) -> usize {
+    fn blocks_stored(&self) -> Vec<String> {
         let store = self.cluster.config().unwrap().store.open_data().unwrap();
-        self.runtime.block_on(store.list("block.")).unwrap().len()
+        self.runtime.block_on(store.list("block.")).unwrap()
     }
 }
 
