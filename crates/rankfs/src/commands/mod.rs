@@ -105,7 +105,9 @@ pub(crate) fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> 
 
 /// `RANKFS_LOG` overrides the level, in the syntax of `RUST_LOG`.
 fn start_logging(level: &str) {
-    let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| level.into());
+    // fuser warns of each request that the kernel has a fallback for, such as every `isatty`.
+    let usual = format!("{level},fuser=error");
+    let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| usual.into());
     let colors = io::stderr().is_terminal();
     tracing_subscriber::fmt().with_env_filter(filter).with_ansi(colors).with_writer(io::stderr).init();
 }

@@ -17,34 +17,26 @@ use std::{
 };
 
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
-use rankfs::cluster::{Launch, LocalCluster, Plan};
-use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use rankfs::cluster::Plan;
+use tokio::runtime::{Builder, Runtime};
 
-const RANKFS: &str = env!("CARGO_BIN_EXE_rankfs");
-const PATIENCE: Duration = Duration::from_secs(90);
+use crate::harness::{BINARY, Harness, PATIENCE};
 
 /// A cluster of two ranks that is mounted twice, on `a` and `b`. Rank 1 has `/one`.
 struct Mounts {
-    cluster: LocalCluster,
+    cluster: Harness,
     runtime: Runtime,
     a: PathBuf,
     b: PathBuf,
-    scratch: TempDir,
 }
 
 impl Mounts {
     fn start() -> Mounts {
-        let (scratch, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
-        let [dir, a, b] = ["cluster", "a", "b"].map(|name| scratch.path().join(name));
-        let cluster = runtime.block_on(async {
-            let plan = Plan { ranks: 2, ..Plan::default() };
-            let cluster = LocalCluster::start(&dir, plan, Launch::tied(RANKFS)).await.unwrap();
-            cluster.mount(&a).await.unwrap();
-            cluster.mount(&b).await.unwrap();
-            cluster
-        });
-        let mounts = Mounts { cluster, runtime, a, b, scratch };
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let cluster = runtime.block_on(Harness::start(Plan { ranks: 2, ..Plan::default() }));
+        let [a, b] = ["a", "b"].map(|name| cluster.scratch().join(name));
+        runtime.block_on(futures::future::try_join(cluster.mount(&a), cluster.mount(&b))).unwrap();
+        let mounts = Mounts { cluster, runtime, a, b };
         mounts.sh("chmod 755 . && mkdir a/one && $RANKFS pin /one 1");
         mounts
     }
@@ -52,8 +44,8 @@ impl Mounts {
     /// A shell in the folder that has `a` and `b`.
     fn shell(&self, script: &str) -> Command {
         let mut shell = Command::new("bash");
-        shell.args(["-euo", "pipefail", "-c", script]).current_dir(self.scratch.path());
-        shell.env("RANKFS", RANKFS).env("RANKFS_CLUSTER", self.cluster.dir()).env("LC_ALL", "C");
+        shell.args(["-euo", "pipefail", "-c", script]).current_dir(self.cluster.scratch());
+        shell.env("RANKFS", BINARY).env("RANKFS_CLUSTER", self.cluster.dir()).env("LC_ALL", "C");
         shell.env("SOURCE", Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
         shell
     }

@@ -48,11 +48,12 @@ fn a_waiting_process_can_be_killed_and_a_caught_signal_repeats_nothing() {
     let source = "#include <signal.h>\n#include <sys/stat.h>\n#include <stdio.h>\nvoid ignore(int s) {}
         int main(int c, char **v) { sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0);
         fclose(fopen(v[2], \"w\")); return mkdir(v[1], 0755) != 0; }";
-    fs::write(mounts.scratch.path().join("mkdir.c"), source).unwrap();
+    fs::write(mounts.cluster.scratch().join("mkdir.c"), source).unwrap();
     mounts.sh("cc mkdir.c -o mkdir; mkdir a/one/{killed,caught}; sync a/one; ls a/one/{killed,caught}");
     mounts.take_down(1);
     let [mut killed, mut caught] = ["killed", "caught"].map(|name| {
-        let (program, started) = (mounts.scratch.path().join("mkdir"), mounts.scratch.path().join(name));
+        let (program, started) =
+            (mounts.cluster.scratch().join("mkdir"), mounts.cluster.scratch().join(name));
         let child =
             Command::new(program).arg(mounts.a.join("one").join(name).join("new")).arg(&started).spawn();
         eventually("it has started", || started.exists());
