@@ -23,7 +23,7 @@ Four changes followed from measuring that.
 | 256 clients, requests/s | 285,000 to 325,000 | 252,000 to 309,000 |
 
 Stealing wakes a sibling whenever a thread has two tasks. It wins slightly when all threads are busy anyway,
-and loses where latency counts. `--stealing` still runs it.
+and loses where latency counts. The daemons used it at be2458f, and `--stealing` still runs it.
 
 A wrong guess: that tokio's stealing runtime with one worker is the same as its single-threaded one. Its queue
 holds 256 tasks and the overflow is served only now and then. With 6,000 clients both gave 434,000 to 481,000

@@ -17,7 +17,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::probe::{Cluster, Node, Seen, send};
+use crate::probe::{Cluster, Node, PATIENCE, Seen, send};
 
 fn preamble(version: u16) -> Vec<u8> {
     [b"rankfs", &version.to_le_bytes()[..], &[0]].concat()
@@ -159,4 +159,32 @@ async fn a_peer_that_does_not_read_is_held_back_and_then_dropped() {
     assert!(server.driver.read(|probe, _| probe.answered) < REQUESTS / 2);
     (0..20).for_each(|_| server.perform([send(conn, vec![0; 8 << 20])]));
     assert_eq!(server.next().await, Seen::Closed(conn));
+}
+
+/// The server has one thread for both clients, and the flood never lets its socket run dry.
+#[tokio::test]
+async fn a_flooding_client_does_not_starve_another() {
+    let cluster = Cluster::new();
+    let (server, mut client) = cluster.server_and_client();
+    server.driver.with(|probe, _, _| probe.answer_bytes = Some(0));
+    let address = server.address.clone();
+    let flood = std::thread::spawn(move || {
+        let mut raw = raw_connection(&cluster, &address);
+        let mut answers = raw.sock.try_clone().unwrap();
+        std::thread::spawn(move || std::io::copy(&mut answers, &mut std::io::sink()));
+        let mut requests = Vec::new();
+        (0..10_000).for_each(|_| frame::encode(&Message::Peer("?".into()), &mut requests).unwrap());
+        let started = std::time::Instant::now();
+        while started.elapsed() < PATIENCE && raw.write_all(&requests).is_ok() {}
+    });
+    while server.driver.read(|probe, _| probe.answered) < 10_000 {
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    let conn = client.dial(1, &server.address);
+    for _ in 0..20 {
+        client.perform([send(conn, "?")]);
+        assert_eq!(client.next().await, Seen::Message(conn, "".into()));
+    }
+    assert!(!flood.is_finished());
 }

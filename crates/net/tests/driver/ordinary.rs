@@ -1,12 +1,14 @@
 //! The contract of `Machine`, as a well-behaved peer sees it.
 
-use std::time::Duration;
+use std::{os::unix::process::ExitStatusExt, process::Command, time::Duration};
 
 use rankfs_net::clock;
 use rankfs_proto::{
     Identity, Role,
     machine::{Effect, Job},
 };
+
+use rustix::process::Signal;
 
 use crate::probe::{Cluster, Node, PATIENCE, Seen, send};
 
@@ -124,4 +126,21 @@ async fn a_heavy_job_does_not_hold_up_a_light_one() {
     assert_eq!(node.next().await, Seen::Done(1));
     release.send(2).unwrap();
     assert_eq!(node.next().await, Seen::Done(2));
+}
+
+#[tokio::test]
+async fn a_panic_in_a_job_or_a_turn_aborts_the_process() {
+    const NAME: &str = "ordinary::a_panic_in_a_job_or_a_turn_aborts_the_process";
+    if let Ok(place) = std::env::var("PANIC_IN") {
+        let mut node = Cluster::new().node(Role::Server, "server");
+        node.driver.with(|_, _, _| assert_ne!(place, "turn"));
+        node.perform([Effect::Run(Job::heavy(async { panic!("on purpose") }))]);
+        node.next().await;
+        return;
+    }
+    for place in ["turn", "job"] {
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let status = child.args(["--exact", NAME]).env("PANIC_IN", place).output().unwrap().status;
+        assert_eq!(status.signal(), Some(Signal::ABORT.as_raw()), "in a {place}");
+    }
 }

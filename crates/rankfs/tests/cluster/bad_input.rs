@@ -2,6 +2,8 @@
 
 use std::{fs, io::Write, net::TcpStream};
 
+use futures::future::join_all;
+use rankfs::{admin::Admin, cluster::Place};
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{
     Errno, Handle, Identity, Message, Role,
@@ -10,9 +12,13 @@ use rankfs_proto::{
     session::{ToClient, ToRank},
 };
 
-use crate::harness::{Harness, Load, Raw, fails, make};
+use crate::harness::{Harness, Load, Raw, eventually, fails, make, succeeds};
 
-on_the_local_store!(bad_peers_and_bad_names_harm_nobody, a_wrong_setup_is_explained);
+on_the_local_store!(
+    bad_peers_and_bad_names_harm_nobody,
+    a_wrong_setup_is_explained,
+    running_out_of_descriptors_passes
+);
 
 pub async fn bad_peers_and_bad_names_harm_nobody(cluster: &mut Harness) {
     let mut load = Load::start(cluster.dir(), "/bad-peers").await;
@@ -57,6 +63,37 @@ pub async fn bad_peers_and_bad_names_harm_nobody(cluster: &mut Harness) {
     load.progress().await;
     load.finish().await;
     assert_eq!(cluster.status().await.unwrap().ranks[0].epoch, before.ranks[0].epoch);
+}
+
+async fn running_out_of_descriptors_passes(cluster: &mut Harness) {
+    let prefix = ["prlimit", "--nofile=64"].map(String::from).into();
+    cluster.launch.places.insert("a".into(), Place { prefix, ..Place::default() });
+    cluster.restart("a").await.unwrap();
+    cluster.heal().await;
+
+    let only_a = &cluster.scratch().join("only-a");
+    let mut config = cluster.config().unwrap();
+    config.monitors.truncate(1);
+    fs::create_dir(only_a).unwrap();
+    config.save(only_a).unwrap();
+    std::os::unix::fs::symlink(cluster.dir().join("credentials"), only_a.join("credentials")).unwrap();
+
+    // Idle sockets are pushed out by newcomers, however many there are.
+    let idle: Vec<_> = (0..200).map(|_| TcpStream::connect(&config.monitors[0]).unwrap()).collect();
+    succeeds(only_a, "status");
+    drop(idle);
+
+    // Clients with credentials are not, so the rest must wait for them to leave.
+    let crowd: Vec<_> = (0..100).map(|_| Admin::open(only_a).unwrap()).collect();
+    let log = cluster.log("a");
+    let complains = async || fs::read_to_string(&log).unwrap().contains("check `ulimit -n`");
+    tokio::select! {
+        () = eventually("the monitor complains", complains) => {}
+        () = async { loop { join_all(crowd.iter().map(Admin::status)).await; } } => {}
+    }
+    drop(crowd);
+    let admin = Admin::open(only_a).unwrap();
+    eventually("the monitor answers again", async || admin.status().await.is_ok()).await;
 }
 
 async fn a_wrong_setup_is_explained(cluster: &mut Harness) {
