@@ -44,6 +44,11 @@ impl Rank {
         self.db.ledger().prepared.len()
     }
 
+    /// Prepared, or decided and not yet forgotten.
+    pub fn open_transactions(&self) -> usize {
+        self.db.ledger().open_transactions()
+    }
+
     fn waiting_for(&self) -> Vec<String> {
         let mut waits: Vec<_> = self.phase_waits_for().map(|waiting| waiting.what).into_iter().collect();
         waits.extend(self.trouble());

@@ -1,0 +1,121 @@
+//! How every run ends: the faults heal, all must finish, and what is left is checked from outside and in.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use rankfs_client::machine::{Call, Read, Value};
+use rankfs_proto::{
+    Handle, Kind, Name, RankId,
+    content::Data,
+    control::Service,
+    ops::{Answer, Query},
+};
+use rankfs_store::Store;
+
+use super::{history::ClientId, linearize};
+use crate::{
+    cluster::{Cluster, Fault},
+    dice::{millis, seconds},
+    promise,
+    reference::FileSystem,
+};
+
+const PATIENCE: Duration = seconds(30);
+/// For what happens in the background: migrations, and the purge of inodes and blocks.
+const CHORES: Duration = seconds(120);
+
+/// `kill_all` first restarts every server, so that the audit sees only what is in the store.
+pub fn conclude(cluster: &mut Cluster, kill_all: bool) {
+    cluster.heal();
+    cluster.expect("every call finishes", PATIENCE, |cluster| cluster.history.unfinished().is_empty());
+    cluster.expect("every order is answered", PATIENCE, Cluster::orders_are_answered);
+    cluster.expect("every rank is active", PATIENCE, Cluster::is_active);
+    for client in 0..cluster.clients.len() {
+        cluster.submit(client, Call::Close { patience: PATIENCE });
+    }
+    cluster.expect("every client closes", PATIENCE, |cluster| cluster.history.unfinished().is_empty());
+    if kill_all {
+        cluster.servers.clone().into_iter().for_each(|server| _ = cluster.inflict(Fault::Kill(server)));
+        cluster.heal();
+    }
+    cluster.expect("every drain ends", CHORES, |cluster| {
+        !cluster.map().ranks.iter().any(|slot| matches!(slot.service, Service::Draining { .. }))
+    });
+    let auditor = cluster.add_client(0);
+    read_everything(cluster, auditor, Handle::ROOT, 0);
+    let expected = linearize(&cluster.history);
+
+    let (deadline, mut pause) = (cluster.now() + CHORES, millis(200));
+    while let Err(leftover) = check_stored(cluster, auditor, &expected) {
+        promise!(cluster.now() < deadline, "{leftover}\n{}", cluster.situation());
+        cluster.run_for(pause);
+        pause = seconds(2).min(pause * 2);
+    }
+}
+
+/// The reads join the history, which is how they are checked.
+fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth: usize) {
+    promise!(depth < 1000, "the directories form a cycle");
+    let mut next = Some(Name::default());
+    while let Some(after) = next {
+        let listing = cluster.by(auditor).read(Read::List { dir, after, limit: 100, attrs: false });
+        let Ok(Value::Page(page)) = listing else { return promise!(false, "listing {dir:?} gave {listing:?}") };
+        for listed in page.entries {
+            let found = cluster.by(auditor).read(Read::Lookup { dir, name: listed.name });
+            let Ok(Value::Attr(attr)) = found else { continue };
+            let node = attr.handle;
+            let xattrs = ["user.a", "user.b"].into_iter().filter(|_| attr.core.has_xattrs);
+            let details = match attr.core.kind {
+                Kind::Directory => Some(Read::Parent { dir: node }),
+                Kind::Symlink => Some(Read::ReadLink { node }),
+                Kind::File if attr.core.version > 0 => Some(Read::Extents { file: node, first_chunk: 0 }),
+                _ => None,
+            };
+            for read in xattrs.map(|name| Read::GetXattr { node, name: Name::new(name) }).chain(details) {
+                _ = cluster.by(auditor).read(read);
+            }
+            if attr.core.kind == Kind::Directory {
+                read_everything(cluster, auditor, node, depth + 1);
+            }
+        }
+        next = page.next;
+    }
+}
+
+fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem) -> Result<(), String> {
+    let named = || expected.nodes().filter(|(_, node)| node.links > 0);
+    let usage = cluster.by(auditor).read(Read::Usage);
+    if !matches!(usage, Ok(Value::Usage(usage)) if usage.inodes == named().count() as u64 && !usage.exporting && usage.silent_ranks == 0) {
+        return Err(format!("{} inodes have names, but the ranks report {usage:?}", named().count()));
+    }
+    let block = |data: &Data| if let Data::Block { id, .. } = data { Some(id.object_name()) } else { None };
+    let used: BTreeSet<_> = named().flat_map(|(_, node)| &node.extents).filter_map(|extent| block(&extent.data)).collect();
+    let stored = BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
+    promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", &used - &stored);
+    if used != stored {
+        return Err(format!("unused blocks were never deleted: {:?}", &stored - &used));
+    }
+    check_rows(cluster, auditor)
+}
+
+fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
+    let ranks = cluster.live_ranks();
+    let stored: Vec<_> = ranks.iter().map(|&rank| (rank, rows(cluster, auditor, rank))).collect();
+    let all = stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
+    let mut found: Vec<_> = rankfs_rank::audit::check(all, cluster.map()).iter().map(ToString::to_string).collect();
+    let busy = ranks.into_iter().filter(|&rank| cluster.open_transactions(rank) != Some(0));
+    found.extend(busy.map(|rank| format!("rank {rank} has transactions left")));
+    if found.is_empty() { Ok(()) } else { Err(format!("the stored rows are damaged: {}", found.join("\n"))) }
+}
+
+fn rows(cluster: &mut Cluster, auditor: ClientId, rank: RankId) -> Vec<(Bytes, Bytes)> {
+    let (mut all, mut from) = (Vec::new(), Some(Bytes::new()));
+    while let Some(query) = from.map(|from| Query::Rows { from }) {
+        let answer = cluster.by(auditor).read(Read::Raw { rank, query });
+        let Ok(Value::Raw(Answer::Rows { rows, next })) = answer else { panic!("rank {rank} gave {answer:?}") };
+        all.extend(rows);
+        from = next;
+    }
+    all
+}

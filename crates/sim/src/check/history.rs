@@ -1,0 +1,193 @@
+//! All that the clients asked and were told, and the promises that can be checked as it is recorded.
+
+use std::collections::BTreeMap;
+
+use rankfs_client::{
+    Error, Lost,
+    machine::{Call, Ending, Notice, SessionEnd, Value},
+};
+use rankfs_proto::{Ino, Instant, RankId, ops::Outcome};
+
+use crate::{promise, world::Seconds};
+
+pub type ClientId = usize;
+pub type CallId = usize;
+
+/// Ticks order what happens at the same time.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    pub tick: u64,
+    pub time: Instant,
+}
+
+pub struct Record {
+    pub client: ClientId,
+    pub call: Call,
+    pub began: Moment,
+    pub reply: Option<(Moment, Result<Value, Error>)>,
+    /// What became of an early reply.
+    pub settled: Option<(Moment, Result<Outcome, Lost>)>,
+    /// It was rightly told that its handle is too old, which says nothing about the file.
+    pub expired: bool,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub records: Vec<Record>,
+    ticks: u64,
+    /// The calls that have no reply yet, or only an early one.
+    unfinished: Vec<CallId>,
+    /// For each rank, each change in the number of its prepared transactions.
+    prepared: BTreeMap<RankId, Vec<(u64, u32)>>,
+    /// From when each client has been out of touch for long enough to be evicted.
+    evictable: BTreeMap<ClientId, Instant>,
+    pub evictions: Vec<(ClientId, RankId)>,
+    /// For each inode number, the call that made it, even if that was lost.
+    makers: BTreeMap<Ino, CallId>,
+}
+
+impl Record {
+    pub fn result(&self) -> Option<&Result<Value, Error>> {
+        self.reply.as_ref().map(|reply| &reply.1)
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match self.result()? {
+            Ok(Value::Changed { outcome, .. }) => Some(*outcome),
+            _ => None,
+        }
+    }
+
+    pub fn was_early(&self) -> bool {
+        matches!(self.result(), Some(Ok(Value::Changed { early: true, .. })))
+    }
+
+    /// Answered, and safe or lost.
+    pub fn is_finished(&self) -> bool {
+        self.reply.is_some() && (!self.was_early() || self.settled.is_some())
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.settled, Some((_, Err(_))))
+            || matches!((&self.call, self.result()), (Call::Change { .. }, Some(Err(Error::Lost(_)))))
+    }
+}
+
+impl History {
+    fn moment(&mut self, time: Instant) -> Moment {
+        self.ticks += 1;
+        Moment { tick: self.ticks, time }
+    }
+
+    pub fn begin(&mut self, time: Instant, client: ClientId, call: Call) -> CallId {
+        let began = self.moment(time);
+        self.unfinished.push(self.records.len());
+        self.records.push(Record { client, call, began, reply: None, settled: None, expired: false });
+        self.records.len() - 1
+    }
+
+    /// Returns the call that the notice is about.
+    pub fn notice(&mut self, time: Instant, client: ClientId, notice: Notice) -> Option<CallId> {
+        let moment = self.moment(time);
+        let id = match notice {
+            Notice::Done { ticket, result } => self.answer(ticket as CallId, moment, result),
+            Notice::Settled { ticket, result } => self.settle(ticket as CallId, moment, result),
+            Notice::SessionEnded(end) => {
+                self.end_session(time, client, &end);
+                return None;
+            }
+        };
+        if self.records[id].is_finished() {
+            self.unfinished.retain(|&open| open != id);
+        }
+        Some(id)
+    }
+
+    fn answer(&mut self, id: CallId, moment: Moment, result: Result<Value, Error>) -> CallId {
+        promise!(self.records[id].reply.is_none(), "answered twice: {}", self.describe(id));
+        let unexplained = matches!(result, Err(Error::Lost(Lost::Unknown) | Error::Refused(_) | Error::Store(_)));
+        self.records[id].reply = Some((moment, result));
+        promise!(!unexplained, "no definite answer: {}", self.describe(id));
+        let record = &self.records[id];
+        match (&record.call, record.outcome()) {
+            (Call::Change { change: rankfs_proto::ops::Change::Make { .. }, .. }, Some(Outcome::Node(attr))) => {
+                if let Some(other) = self.makers.insert(attr.handle.ino, id) {
+                    promise!(false, "one number for two inodes:\n{}\n{}", self.describe(other), self.describe(id));
+                }
+            }
+            (Call::Sync { rank: None }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
+            _ => {}
+        }
+        id
+    }
+
+    fn check_sync(&self, sync: CallId) {
+        let Record { client, began, .. } = self.records[sync];
+        for &id in &self.unfinished {
+            let record = &self.records[id];
+            let before = record.client == client && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick);
+            promise!(!before, "a sync returned before this was safe: {}", self.describe(id));
+        }
+    }
+
+    fn settle(&mut self, id: CallId, moment: Moment, result: Result<Outcome, Lost>) -> CallId {
+        let record = &mut self.records[id];
+        let awaited = record.was_early() && record.settled.replace((moment, result)).is_none();
+        let as_told = result.ok() == record.outcome() || result == Err(Lost::Discarded);
+        promise!(awaited && as_told, "an early reply did not come true: {}", self.describe(id));
+        id
+    }
+
+    fn end_session(&mut self, time: Instant, client: ClientId, end: &SessionEnd) {
+        if end.why == Ending::Evicted {
+            promise!(self.is_evictable(client, time), "client {client} was alive, but was evicted: {end:?}");
+            self.evictions.push((client, end.session.rank));
+        }
+        for casualty in &end.changes {
+            let id = casualty.ticket as CallId;
+            let told = self.records[id].is_lost() == casualty.fate.is_err();
+            promise!(told, "{casualty:?} contradicts {}", self.describe(id));
+            promise!(casualty.fate.is_ok() || end.why == Ending::Evicted, "lost with no eviction: {end:?}");
+        }
+    }
+
+    pub fn unfinished(&self) -> &[CallId] {
+        &self.unfinished
+    }
+
+    /// Whether other clients could have heard of this inode.
+    pub fn is_public(&self, ino: Ino) -> bool {
+        self.makers.get(&ino).map(|&id| &self.records[id]).is_none_or(|made| made.is_finished() && !made.is_lost())
+    }
+
+    pub fn allow_eviction(&mut self, client: ClientId, from: Instant) {
+        self.evictable.entry(client).or_insert(from);
+    }
+
+    pub fn is_evictable(&self, client: ClientId, time: Instant) -> bool {
+        self.evictable.get(&client).is_some_and(|&from| from <= time)
+    }
+
+    pub(super) fn evictable_mask(&self, time: Instant) -> u64 {
+        self.evictable.iter().filter(|(_, from)| **from <= time).map(|(client, _)| 1 << client).sum()
+    }
+
+    pub fn set_prepared(&mut self, rank: RankId, transactions: u32) {
+        self.prepared.entry(rank).or_default().push((self.ticks, transactions));
+    }
+
+    /// The most transactions that `rank` had prepared at once between two ticks.
+    pub(super) fn blur(&self, rank: RankId, from: u64, until: u64) -> u32 {
+        let Some(levels) = self.prepared.get(&rank) else { return 0 };
+        let first = levels.partition_point(|level| level.0 < from).saturating_sub(1);
+        levels[first..].iter().take_while(|level| level.0 < until).map(|level| level.1).max().unwrap_or(0)
+    }
+
+    pub fn describe(&self, id: CallId) -> String {
+        let Record { client, call, began, reply, settled, .. } = &self.records[id];
+        let mut text = format!("call {id} of client {client} at {}: {call:?}", Seconds(began.time));
+        text.extend(reply.iter().map(|(at, result)| format!("\n    answered at {}: {result:?}", Seconds(at.time))));
+        text.extend(settled.iter().map(|(at, result)| format!("\n    settled at {}: {result:?}", Seconds(at.time))));
+        text
+    }
+}

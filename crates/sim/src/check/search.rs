@@ -1,0 +1,120 @@
+//! Looks for an order of all steps that respects real time and that the reference file system accepts.
+//!
+//! The search is complete: it fails only if there is no such order. It is fast because every result is
+//! known. A step that changes nothing is placed as soon as it holds, which can never be a mistake, so
+//! only concurrent successful changes make it branch, and it visits no state twice.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use rankfs_proto::{
+    Errno,
+    ops::{Change, Outcome},
+};
+use rustc_hash::FxHashSet;
+
+use crate::reference::{Context, Fact, FileSystem};
+
+/// A search that needs more states than this fails, rather than pass what it has not checked.
+const MOST_STATES: usize = 3_000_000;
+
+/// Something that must happen at one instant between two ticks of the history.
+#[derive(Debug)]
+pub struct Step {
+    pub call: usize,
+    pub from: u64,
+    pub until: u64,
+    pub context: Context,
+    pub claim: Claim,
+}
+
+#[derive(Debug)]
+pub enum Claim {
+    Saw(Fact),
+    Refused(Change, Errno),
+    Did(Change, Outcome),
+}
+
+/// A prefix of an order.
+#[derive(Clone, Default)]
+pub struct Position {
+    pub state: FileSystem,
+    /// The steps before this one are placed, or `open`.
+    next: usize,
+    /// The steps that could come next.
+    pub open: Vec<usize>,
+}
+
+pub struct Stuck {
+    /// The longest order found.
+    pub best: Position,
+    pub gave_up: bool,
+}
+
+/// `steps` are sorted by `from`. Returns the final state.
+pub fn linearize(steps: &[Step]) -> Result<FileSystem, Stuck> {
+    let mut seen = FxHashSet::default();
+    let mut best = Position::default();
+    let start = Position { state: FileSystem::new(), ..Position::default() }.settle(steps);
+    // Each with the number of its open steps that have been tried.
+    let mut path = vec![(start, 0)];
+    while let Some((position, tried)) = path.last_mut().filter(|_| seen.len() < MOST_STATES) {
+        if position.open.is_empty() {
+            return Ok(position.state.clone());
+        } else if *tried == position.open.len() {
+            let (position, _) = path.pop().expect("it was just seen");
+            best = if position.placed() >= best.placed() { position } else { best };
+            continue;
+        }
+        *tried += 1;
+        if let Some(next) = position.place(steps, *tried - 1).filter(|next| seen.insert(next.key())) {
+            path.push((next, 0));
+        }
+    }
+    Err(Stuck { best, gave_up: !path.is_empty() })
+}
+
+impl Position {
+    fn placed(&self) -> usize {
+        self.next - self.open.len()
+    }
+
+    fn key(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.state.fingerprint(), self.next, &self.open))
+    }
+
+    fn place(&self, steps: &[Step], index: usize) -> Option<Position> {
+        let Step { context, claim: Claim::Did(change, outcome), .. } = &steps[self.open[index]] else {
+            return None;
+        };
+        let state = self.state.after(context, change, outcome)?;
+        let mut open = self.open.clone();
+        open.remove(index);
+        Some(Position { state, next: self.next, open }.settle(steps))
+    }
+
+    /// Places all that holds without a change. Leaves `open` with the most urgent step first.
+    fn settle(mut self, steps: &[Step]) -> Position {
+        self.open.retain(|&index| !steps[index].holds_in(&self.state));
+        while let Some(step) = steps.get(self.next) {
+            if self.open.first().is_some_and(|&urgent| steps[urgent].until < step.from) {
+                break;
+            }
+            if !step.holds_in(&self.state) {
+                let place = self.open.partition_point(|&open| steps[open].until <= step.until);
+                self.open.insert(place, self.next);
+            }
+            self.next += 1;
+        }
+        self
+    }
+}
+
+impl Step {
+    fn holds_in(&self, state: &FileSystem) -> bool {
+        match &self.claim {
+            Claim::Saw(fact) => state.holds(&self.context, fact),
+            Claim::Refused(change, errno) => state.refuses(&self.context, change, *errno),
+            Claim::Did(..) => false,
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Listens to the network and the store, for the promises that no client's caller can see, and for
+//! the moments at which a fault would hurt.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rankfs_proto::{
+    Epoch, Handle, Instant, Message, RankId,
+    control::{Control, Phase, RankMap},
+    ops::Outcome,
+    session::{RequestId, SessionToken, ToClient, ToRank},
+};
+use rankfs_rank::{
+    PeerMessage,
+    rows::{self, Key, Place},
+};
+use rankfs_store::Guard;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    promise,
+    world::{NodeId, Route, STORE, Verb, Watcher},
+};
+
+const FORWARDED_FOR: Duration = Duration::from_millis(3800);
+
+/// A step of some protocol, between two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cue {
+    pub kind: CueKind,
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CueKind {
+    ChangeArrives,
+    EarlyReply,
+    SafeReply,
+    Revoke,
+    ReplayArrives,
+    PeerSends,
+    PeerReceives,
+    Stored(Verb),
+    Enters(Phase),
+}
+
+#[derive(Default)]
+pub struct Wiretap {
+    /// Since the last step.
+    pub cues: Vec<Cue>,
+    /// The newest that any monitor has sent.
+    pub map: Arc<RankMap>,
+    /// When each object was deleted.
+    pub deleted: BTreeMap<String, Instant>,
+    /// For each rank, the newest epoch that has written its journal or manifest.
+    writers: FxHashMap<RankId, Epoch>,
+    /// Files that a rank has tried to send to another.
+    departures: Vec<(Instant, Handle)>,
+    /// By connection.
+    sessions: FxHashMap<usize, (RankId, SessionToken)>,
+    results: FxHashMap<(SessionToken, RequestId), Outcome>,
+}
+
+impl Wiretap {
+    fn cue(&mut self, kind: CueKind, (from, to, _): Route) {
+        self.cues.push(Cue { kind, from, to });
+    }
+
+    /// Whether or not the client ever hears it, a request has only one safe result.
+    fn result(&mut self, link: usize, id: RequestId, outcome: Outcome) {
+        let (rank, token) = self.sessions[&link];
+        let original = *self.results.entry((token, id)).or_insert(outcome);
+        promise!(original == outcome, "rank {rank} answered request {id} with {original:?}, then {outcome:?}");
+    }
+
+    fn see_departures(&mut self, time: Instant, message: &[u8]) {
+        let Some(PeerMessage::Prepare { txn, part, .. }) = PeerMessage::decode(message) else { return };
+        for (key, value) in &part.writes {
+            if let (&Key::Inode(ino), Some(Place::Here(inode))) = (key, value.as_deref().and_then(rows::decode))
+                && inode.directory.is_none()
+                && part.writes.contains_key(&Key::Counts(ino))
+            {
+                self.departures.push((time, Handle { ino, rank: txn.coordinator }));
+            }
+        }
+    }
+
+    /// A rank forwards the handles of a file that has left it only while some client has the file open,
+    /// and for a few seconds in any case. Whether this handle's time may be up.
+    pub fn may_have_expired(&self, handle: Handle, time: Instant) -> bool {
+        let same = |old: Handle| old.ino == handle.ino && self.map.resolve(old.rank) == self.map.resolve(handle.rank);
+        self.departures.iter().any(|&(left, old)| same(old) && left + FORWARDED_FOR < time)
+    }
+
+    fn see_map(&mut self, map: &Arc<RankMap>) {
+        if map.version > self.map.version {
+            self.map = map.clone();
+        }
+    }
+}
+
+impl Watcher for Wiretap {
+    fn sent(&mut self, time: Instant, route: Route, message: &Message) {
+        match message {
+            Message::ToRank(ToRank::Hello(hello)) => drop(self.sessions.insert(route.2, (hello.rank, hello.token))),
+            Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
+            Message::ToClient(ToClient::Reply { id, outcome, .. }) => {
+                self.result(route.2, *id, *outcome);
+                self.cue(CueKind::SafeReply, route);
+            }
+            Message::ToClient(ToClient::Evicted { committed: Some(results) }) => {
+                results.iter().for_each(|&(id, outcome)| self.result(route.2, id, outcome));
+            }
+            Message::ToClient(ToClient::Revoke { .. }) => self.cue(CueKind::Revoke, route),
+            Message::Peer(bytes) => {
+                self.see_departures(time, bytes);
+                self.cue(CueKind::PeerSends, route);
+            }
+            Message::Control(control) => match &**control {
+                Control::Map(map) => self.see_map(map),
+                Control::Orders(orders) => self.see_map(&orders.map),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn arrived(&mut self, _: Instant, route: Route, message: &Message) {
+        match message {
+            Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
+            Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),
+            Message::Peer(_) => self.cue(CueKind::PeerReceives, route),
+            _ => {}
+        }
+    }
+
+    fn describe(message: &Message) -> String {
+        match message {
+            Message::Peer(bytes) => format!("{:?}", PeerMessage::decode(bytes)),
+            Message::Control(control) => match &**control {
+                Control::Beacon(beacon) => format!("Beacon {:?}", beacon.standing),
+                Control::Gossip(_) => "Gossip".into(),
+                other => format!("{other:?}"),
+            },
+            Message::ToRank(message) => format!("{message:?}"),
+            Message::ToClient(message) => format!("{message:?}"),
+        }
+    }
+
+    fn stored(&mut self, time: Instant, by: NodeId, verb: Verb, name: &str, guard: Option<Guard>) {
+        self.cue(CueKind::Stored(verb), (by, STORE, 0));
+        if verb == Verb::Delete {
+            self.deleted.entry(name.to_owned()).or_insert(time);
+        }
+        let rank = name.strip_prefix("rank.").and_then(|rest| rest.split_once('.')?.0.parse().ok());
+        if let (Verb::Append | Verb::Swap, Some(rank), Some(Guard { epoch, .. })) = (verb, rank, guard) {
+            let newest = self.writers.entry(rank).or_default();
+            promise!(epoch >= *newest, "epoch {epoch} wrote {name} after epoch {newest} had written");
+            *newest = epoch;
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Makes calls on clients, and records them.
+
+use bytes::Bytes;
+use rankfs_client::{
+    Error,
+    machine::{Call, ClientMachine, Notice, Read, Ticket, Value},
+};
+use rankfs_proto::{
+    Attr, BlockId, Caller, Counts, Errno, Handle, Ino, Kind, Name, RankId,
+    content::{Data, Extent},
+    ops::{Change, NewNode, Outcome},
+};
+
+use super::Cluster;
+use crate::{
+    check::history::{CallId, ClientId},
+    dice::{millis, seconds},
+    promise,
+};
+
+/// Long enough to wait out a cache lease and a few takeovers.
+const PATIENCE: std::time::Duration = seconds(30);
+
+/// A change on behalf of root.
+pub fn change(change: Change) -> Call {
+    Call::Change { caller: Caller::root(), change, session: None }
+}
+
+pub fn make(dir: Handle, name: impl AsRef<[u8]>, kind: Kind) -> Change {
+    let target = if kind == Kind::Symlink { Bytes::copy_from_slice(name.as_ref()) } else { Bytes::new() };
+    Change::Make { dir, name: Name::new(name), node: NewNode { kind, mode: 0o777, rdev: 0, target } }
+}
+
+/// The handle in a call that could be a file's.
+fn file_handle(call: &Call) -> Option<Handle> {
+    Some(match call {
+        Call::Change { change: Change::Link { file, .. }, .. } => *file,
+        Call::Change { change, .. } => change.home(),
+        Call::Read { read, .. } => match *read {
+            Read::GetAttr { node } | Read::Core { node } | Read::ReadLink { node } => node,
+            Read::GetXattr { node, .. } | Read::ListXattrs { node } => node,
+            Read::Extents { file, .. } | Read::TestLock { file, .. } => file,
+            _ => return None,
+        },
+        Call::Sync { .. } | Call::Close { .. } => return None,
+    })
+}
+
+impl Cluster {
+    pub fn submit(&mut self, client: ClientId, call: Call) -> CallId {
+        let (node, id) = (self.clients[client], self.history.begin(self.now(), client, call.clone()));
+        self.world.note(node, format_args!("CALL {id}: {call:?}"));
+        self.world.with(node, |machine: &mut ClientMachine, now, out| machine.submit(now, call, id as Ticket, out));
+        self.collect_notices(client);
+        id
+    }
+
+    /// Reads from the client's cache alone, even while its network thread stands still.
+    pub fn peek(&mut self, client: ClientId, caller: &Caller, read: &Read) -> Option<CallId> {
+        let (node, now) = (self.clients[client], self.world.clock(self.clients[client]).instant);
+        let result = self.world.machine_mut::<ClientMachine>(node)?.cached(now, caller, read)?;
+        let id = self.history.begin(self.now(), client, Call::Read { caller: caller.clone(), read: read.clone() });
+        self.world.note(node, format_args!("CALL {id}, from the cache: {read:?}"));
+        self.record(client, Notice::Done { ticket: id as Ticket, result: result.map_err(Error::Errno) });
+        Some(id)
+    }
+
+    pub(super) fn collect_notices(&mut self, client: ClientId) {
+        while let Some(notice) = self.world.machine_mut(self.clients[client]).and_then(ClientMachine::next_notice) {
+            self.record(client, notice);
+        }
+    }
+
+    fn record(&mut self, client: ClientId, notice: Notice) {
+        self.world.note(self.clients[client], format_args!("NOTICE {notice:?}"));
+        self.note_long_absence(self.clients[client]);
+        if let Some(id) = self.history.notice(self.now(), client, notice) {
+            self.check_handle(client, id);
+            self.news.push(id);
+        }
+    }
+
+    /// Opens a file as a mount does: holds it, then reads its attributes. Pass the answer to `opened`.
+    pub fn begin_open(&mut self, client: ClientId, caller: Caller, node: Handle) -> CallId {
+        self.world.note(self.clients[client], format_args!("holds {:?}", node.ino));
+        self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.hold(node.ino));
+        self.submit(client, Call::Read { caller, read: Read::GetAttr { node } })
+    }
+
+    /// If the file still had a name, the handle that this returns must stay usable until `close`.
+    pub fn opened(&mut self, call: CallId) -> Option<Handle> {
+        let record = &self.history.records[call];
+        let Some(Ok(Value::Attr(attr @ Attr { counts: Counts { links: 1.., .. }, .. }))) = record.result() else {
+            return None;
+        };
+        self.open.insert((record.client, attr.handle), self.history.records.len());
+        Some(attr.handle)
+    }
+
+    pub fn close(&mut self, client: ClientId, ino: Ino) {
+        self.world.note(self.clients[client], format_args!("lets go of {ino:?}"));
+        self.open.retain(|(holder, file), _| (*holder, file.ino) != (client, ino));
+        self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.let_go(ino));
+    }
+
+    /// An open file's handle and blocks must last. Any other handle of a file that has moved may expire.
+    fn check_handle(&mut self, client: ClientId, id: CallId) {
+        let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
+        let Some(file) = file_handle(&record.call) else { return };
+        let deleted = |block: BlockId| wiretap.deleted.get(&block.object_name()).is_some_and(|&at| at < record.began.time);
+        let gone = |extent: &Extent| matches!(extent.data, Data::Block { id, .. } if deleted(id));
+        let stale = record.outcome() == Some(Outcome::Error(Errno::Stale)) || record.result() == Some(&Err(Errno::Stale.into()));
+        let purged = matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
+        // A link names a directory too, which may be what is stale.
+        let alone = !matches!(record.call, Call::Change { change: Change::Link { .. }, .. });
+        if alone && self.open.get(&(client, file)).is_some_and(|&since| since <= id) && !self.history.is_evictable(client, self.now()) {
+            promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
+        }
+        self.history.records[id].expired = stale && wiretap.may_have_expired(file, self.world.now());
+    }
+
+    /// Waits for the call's answer, early or safe.
+    pub fn answer(&mut self, id: CallId) -> Result<Value, Error> {
+        self.expect("a call is answered", PATIENCE, |cluster| cluster.history.records[id].reply.is_some());
+        self.history.records[id].result().cloned().expect("it was answered")
+    }
+
+    /// Waits until the change is safe or lost, and returns what it was answered.
+    pub fn finish(&mut self, id: CallId) -> Option<Outcome> {
+        self.expect("a call finishes", PATIENCE, |cluster| cluster.history.records[id].is_finished());
+        self.history.records[id].outcome()
+    }
+
+    /// One client's calls, as root, each waited for.
+    pub fn by(&mut self, client: ClientId) -> Session<'_> {
+        Session { cluster: self, client }
+    }
+}
+
+pub struct Session<'a> {
+    cluster: &'a mut Cluster,
+    client: ClientId,
+}
+
+impl Session<'_> {
+    pub fn read(&mut self, read: Read) -> Result<Value, Error> {
+        let id = self.cluster.submit(self.client, Call::Read { caller: Caller::root(), read });
+        self.cluster.answer(id)
+    }
+
+    pub fn lookup(&mut self, dir: Handle, name: &str) -> Option<Attr> {
+        match self.read(Read::Lookup { dir, name: Name::new(name) }) {
+            Ok(Value::Attr(attr)) => Some(attr),
+            _ => None,
+        }
+    }
+
+    /// Waits until it is safe.
+    pub fn change(&mut self, what: Change) -> Outcome {
+        let id = self.cluster.submit(self.client, change(what));
+        self.cluster.finish(id).unwrap_or_else(|| panic!("{}", self.cluster.history.describe(id)))
+    }
+
+    pub fn make(&mut self, dir: Handle, name: &str, kind: Kind) -> Handle {
+        match self.change(make(dir, name, kind)) {
+            Outcome::Node(attr) => attr.handle,
+            other => panic!("making {name} gave {other:?}"),
+        }
+    }
+
+    /// Returns a handle that lasts until the client closes.
+    pub fn open(&mut self, file: Handle) -> Handle {
+        let call = self.cluster.begin_open(self.client, Caller::root(), file);
+        self.cluster.finish(call);
+        self.cluster.opened(call).expect("the file has a name")
+    }
+
+    /// Makes a directory, and returns once `rank` owns it.
+    pub fn mkdir_on(&mut self, parent: Handle, name: &str, rank: RankId) -> Handle {
+        let dir = self.make(parent, name, Kind::Directory);
+        assert_eq!(self.change(Change::Move { dir, to: rank, pinned: true }), Outcome::Done);
+        self.await_move(dir, rank)
+    }
+
+    pub fn await_move(&mut self, dir: Handle, rank: RankId) -> Handle {
+        let deadline = self.cluster.now() + PATIENCE;
+        while !matches!(self.read(Read::GetAttr { node: dir }), Ok(Value::Attr(attr)) if attr.handle.rank == rank) {
+            promise!(self.cluster.now() < deadline, "{dir:?} never reached rank {rank}\n{}", self.cluster.situation());
+            self.cluster.run_for(millis(10));
+        }
+        Handle { rank, ..dir }
+    }
+}

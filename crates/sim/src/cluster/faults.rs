@@ -1,0 +1,221 @@
+//! Faults that can overlap and be lifted one by one, and the record of whom they have harmed. Only that
+//! record can excuse an eviction or a takeover.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_proto::Instant;
+
+use super::Cluster;
+use crate::{
+    dice::seconds,
+    world::{NodeId, STORE},
+};
+
+/// A client that has been out of touch for no longer than this, in all, must keep its sessions.
+const CLIENT_GRACE: Duration = seconds(40);
+/// After this long with no fault anywhere, a server's past troubles no longer justify replacing it.
+const FORGIVEN_AFTER: Duration = seconds(10);
+
+pub type FaultId = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ways {
+    Both,
+    /// What the first side sends is held up.
+    Out,
+    In,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// `kill -9` of a monitor or server. Lifting it starts a new process.
+    Kill(NodeId),
+    /// The same, but no connection is closed and the machine stays off the network.
+    PowerCut(NodeId),
+    Pause(NodeId),
+    /// Cuts a node off from the others. They are not harmed by that, so it excuses nothing of theirs.
+    Isolate { node: NodeId, from: Vec<NodeId>, ways: Ways },
+    /// Harms both sides.
+    Partition(Vec<NodeId>, Vec<NodeId>, Ways),
+    /// Breaks the node's connections to these.
+    Reset { node: NodeId, with: Vec<NodeId> },
+    /// A client stops dead. Lifting it lets the client ask what became of its changes.
+    Death(NodeId),
+    /// For everyone alike.
+    StorePause(Ways),
+    StoreFull,
+    /// An object's bytes rot, which any of these servers may trip over. Lifting it repairs them.
+    Rot { object: String, readers: Vec<NodeId> },
+}
+
+#[derive(Default)]
+pub struct Faults {
+    next: FaultId,
+    active: BTreeMap<FaultId, Fault>,
+    harm: BTreeMap<NodeId, Harm>,
+    last_lifted: Instant,
+    /// What each rotten object holds, and should hold.
+    rotten: BTreeMap<FaultId, (Vec<u8>, Vec<u8>)>,
+}
+
+#[derive(Default)]
+struct Harm {
+    faults: u32,
+    since: Instant,
+    before: Duration,
+}
+
+impl Fault {
+    pub fn victims(&self) -> Vec<NodeId> {
+        match self {
+            Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) | Fault::Death(node) => vec![*node],
+            Fault::Isolate { node, .. } | Fault::Reset { node, .. } => vec![*node],
+            Fault::Partition(one, other, _) => [&one[..], other].concat(),
+            Fault::StorePause(_) | Fault::StoreFull => vec![STORE],
+            Fault::Rot { readers, .. } => readers.clone(),
+        }
+    }
+
+    /// Each as sender and receiver.
+    fn cuts(&self) -> Vec<(NodeId, NodeId)> {
+        let everyone: Vec<_> = (0..STORE).collect();
+        let (one, other, ways) = match self {
+            Fault::Isolate { node, from, ways } => (std::slice::from_ref(node), &from[..], *ways),
+            Fault::Partition(one, other, ways) => (&one[..], &other[..], *ways),
+            Fault::PowerCut(node) | Fault::Death(node) => (std::slice::from_ref(node), &everyone[..], Ways::Both),
+            Fault::StorePause(ways) => (&[STORE][..], &everyone[..], *ways),
+            _ => return Vec::new(),
+        };
+        let pairs = || one.iter().flat_map(|&a| other.iter().map(move |&b| (a, b)));
+        let outward = pairs().filter(|_| ways != Ways::In);
+        outward.chain(pairs().filter(|_| ways != Ways::Out).map(|(a, b)| (b, a))).collect()
+    }
+}
+
+impl Faults {
+    pub fn has_troubled(&self, node: NodeId, now: Instant) -> bool {
+        self.harm.contains_key(&node) && (!self.active.is_empty() || now - self.last_lifted < FORGIVEN_AFTER)
+    }
+}
+
+impl Cluster {
+    /// Every node but this one, and the store if asked.
+    pub fn others(&self, node: NodeId, with_store: bool) -> Vec<NodeId> {
+        (0..STORE).chain(with_store.then_some(STORE)).filter(|&other| other != node).collect()
+    }
+
+    /// Whether the process is there to be killed or paused.
+    pub fn can_suffer(&self, fault: &Fault) -> bool {
+        match fault {
+            Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) => self.world.is_up(*node),
+            Fault::Rot { .. } => self.faults.rotten.is_empty(),
+            _ => true,
+        }
+    }
+
+    pub fn inflict(&mut self, fault: Fault) -> FaultId {
+        let (now, id) = (self.now(), self.faults.next);
+        self.faults.next += 1;
+        self.describe_fault("FAULT", id, &fault);
+        if self.faults.active.is_empty() && now - self.faults.last_lifted >= FORGIVEN_AFTER {
+            self.faults.harm.retain(|node, _| self.clients.contains(node));
+        }
+        for node in fault.victims() {
+            let harm = self.faults.harm.entry(node).or_default();
+            harm.since = if harm.faults == 0 { now } else { harm.since };
+            harm.faults += 1;
+        }
+        fault.cuts().into_iter().for_each(|(from, to)| self.world.cut(from, to));
+        match &fault {
+            &Fault::Kill(node) | &Fault::PowerCut(node) => {
+                self.faults.active.retain(|_, other| !matches!(other, Fault::Pause(paused) if *paused == node));
+                self.world.crash(node, matches!(fault, Fault::PowerCut(_)));
+                self.inspect_server(node);
+            }
+            Fault::Pause(node) => self.world.pause(*node),
+            Fault::Death(node) => {
+                self.world.pause(*node);
+                self.world.break_connections(*node, |_| true);
+            }
+            Fault::Reset { node, with } => self.world.break_connections(*node, |peer| with.contains(&peer)),
+            Fault::StoreFull => self.metadata.set_capacity(0),
+            Fault::Rot { object, .. } => {
+                _ = self.metadata.tamper(object, |bytes| {
+                    let (sound, middle) = (bytes.clone(), bytes.len() / 3);
+                    bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 0x10);
+                    self.faults.rotten.insert(id, (bytes.clone(), sound));
+                });
+            }
+            _ => {}
+        }
+        self.faults.active.insert(id, fault);
+        id
+    }
+
+    /// Does nothing if the fault has already ended.
+    pub fn lift(&mut self, id: FaultId) {
+        let Some(fault) = self.faults.active.remove(&id) else { return };
+        self.describe_fault("HEALED", id, &fault);
+        self.faults.last_lifted = self.now();
+        fault.victims().into_iter().for_each(|node| self.end_harm(node));
+        fault.cuts().into_iter().for_each(|(from, to)| self.world.mend(from, to));
+        match fault {
+            Fault::Kill(node) | Fault::PowerCut(node) => self.boot(node),
+            Fault::Pause(node) | Fault::Death(node) => {
+                self.world.resume(node);
+                self.inspect(node);
+            }
+            Fault::StoreFull if !self.faults.active.values().any(|other| matches!(other, Fault::StoreFull)) => {
+                self.metadata.set_capacity(1 << 40);
+            }
+            Fault::Rot { object, .. } => {
+                let (rotten, sound) = self.faults.rotten.remove(&id).unwrap_or_default();
+                _ = self.metadata.tamper(&object, |bytes| {
+                    if bytes.starts_with(&rotten) {
+                        bytes[..sound.len()].copy_from_slice(&sound);
+                    }
+                });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn heal(&mut self) {
+        while let Some((&id, _)) = self.faults.active.first_key_value() {
+            self.lift(id);
+        }
+    }
+
+    fn end_harm(&mut self, node: NodeId) {
+        self.note_long_absence(node);
+        let now = self.now();
+        let harm = self.faults.harm.get_mut(&node).expect("it was harmed");
+        harm.faults -= 1;
+        if harm.faults == 0 {
+            harm.before += now - harm.since;
+        }
+    }
+
+    /// Tells the history if this node is a client that the ranks have had the right to evict.
+    pub(super) fn note_long_absence(&mut self, node: NodeId) {
+        let Some(harm) = self.faults.harm.get(&node).filter(|harm| harm.faults > 0) else { return };
+        let from = harm.since + CLIENT_GRACE.saturating_sub(harm.before);
+        if let Some(client) = self.clients.iter().position(|&client| client == node).filter(|_| from < self.now()) {
+            self.history.allow_eviction(client, from);
+        }
+    }
+
+    fn describe_fault(&self, what: &str, id: FaultId, fault: &Fault) {
+        let names = |nodes: &[NodeId]| {
+            let real = nodes.iter().filter(|&node| *node == STORE || self.world.nodes().contains(node));
+            real.map(|&node| self.world.name(node)).collect::<Vec<_>>().join(",")
+        };
+        let detail = match fault {
+            Fault::Isolate { from, ways, .. } => format!("Isolate from {} {ways:?}", names(from)),
+            Fault::Partition(one, other, ways) => format!("Partition {} | {} {ways:?}", names(one), names(other)),
+            Fault::Reset { with, .. } => format!("Reset with {}", names(with)),
+            _ => format!("{fault:?}"),
+        };
+        self.world.note(fault.victims()[0], format_args!("{what} {id}: {detail}"));
+    }
+}

@@ -1,0 +1,131 @@
+//! Follows who holds each rank, and checks that no healthy holder is replaced.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rankfs_proto::{
+    Epoch, RankId,
+    control::{Phase, RankMap, Service},
+};
+use rankfs_rank::server::Server;
+
+use super::Cluster;
+use crate::{
+    check::wire::{Cue, CueKind},
+    promise,
+    world::NodeId,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Holding {
+    rank: RankId,
+    epoch: Epoch,
+    phase: Phase,
+}
+
+#[derive(Default)]
+pub struct Holders {
+    /// What each server believes, rightly or not.
+    claims: BTreeMap<NodeId, Holding>,
+    /// Prepared transactions, by rank and epoch. A dead holder's count stands until its successor's is known.
+    prepared: BTreeMap<(RankId, Epoch), u32>,
+    checked: Arc<RankMap>,
+    /// An administrator asked for these to end.
+    excused: Vec<(RankId, Epoch)>,
+}
+
+impl Holders {
+    pub fn excuse(&mut self, rank: RankId, epoch: Epoch) {
+        self.excused.push((rank, epoch));
+    }
+}
+
+impl Cluster {
+    /// The newest that any monitor has sent.
+    pub fn map(&self) -> &RankMap {
+        &self.world.watcher.map
+    }
+
+    pub fn epoch(&self, rank: RankId) -> Epoch {
+        self.map().ranks[usize::from(rank)].epoch
+    }
+
+    /// The server that the map names.
+    pub fn holder(&self, rank: RankId) -> Option<NodeId> {
+        self.server_named(&self.map().ranks.get(usize::from(rank))?.holder.as_ref()?.name)
+    }
+
+    /// How far the server that the map names has come.
+    pub fn phase(&self, rank: RankId) -> Option<Phase> {
+        let claim = self.holders.claims.get(&self.holder(rank)?)?;
+        ((claim.rank, claim.epoch) == (rank, self.epoch(rank))).then_some(claim.phase)
+    }
+
+    pub fn live_ranks(&self) -> Vec<RankId> {
+        let slots = (0..).zip(&self.map().ranks);
+        slots.filter(|(_, slot)| !matches!(slot.service, Service::Retired { .. })).map(|(rank, _)| rank).collect()
+    }
+
+    pub fn is_active(&self) -> bool {
+        let active = |(rank, slot): (RankId, &rankfs_proto::control::RankSlot)| {
+            matches!(slot.service, Service::Retired { .. }) || self.phase(rank) == Some(Phase::Active)
+        };
+        !self.map().ranks.is_empty() && (0..).zip(&self.map().ranks).all(active)
+    }
+
+    fn server_named(&self, name: &str) -> Option<NodeId> {
+        self.servers.iter().copied().find(|&node| self.world.name(node) == name)
+    }
+
+    pub(super) fn inspect_server(&mut self, node: NodeId) {
+        let server = self.world.machine::<Server>(node);
+        let prepared = server.and_then(Server::rank).map(|rank| rank.prepared_transactions() as u32);
+        let Some((rank, epoch, phase)) = server.and_then(Server::holding) else {
+            self.holders.claims.remove(&node);
+            return;
+        };
+        let claim = Holding { rank, epoch, phase };
+        if self.holders.claims.insert(node, claim) != Some(claim) {
+            self.world.note(node, format_args!("holds rank {rank} at epoch {epoch}: {phase:?}"));
+            self.world.watcher.cues.push(Cue { kind: CueKind::Enters(phase), from: node, to: node });
+        }
+        if let Some(count) = prepared {
+            self.count_prepared(rank, epoch, count);
+        }
+    }
+
+    fn count_prepared(&mut self, rank: RankId, epoch: Epoch, count: u32) {
+        let Holders { claims, prepared, .. } = &mut self.holders;
+        let changed = prepared.insert((rank, epoch), count) != Some(count);
+        let claimed = |old: Epoch| claims.values().any(|claim| (claim.rank, claim.epoch) == (rank, old));
+        let ended = prepared.range((rank, 0)..(rank, epoch)).map(|(key, _)| *key).find(|key| !claimed(key.1));
+        if ended.and_then(|key| prepared.remove(&key)).is_some() || changed {
+            self.history.set_prepared(rank, self.prepared(rank));
+        }
+    }
+
+    /// Prepared, or decided and not yet forgotten.
+    pub fn open_transactions(&self, rank: RankId) -> Option<usize> {
+        Some(self.world.machine::<Server>(self.holder(rank)?)?.rank()?.open_transactions())
+    }
+
+    /// The most transactions that any holder of the rank may be counting as prepared.
+    pub fn prepared(&self, rank: RankId) -> u32 {
+        self.holders.prepared.range((rank, 0)..=(rank, Epoch::MAX)).map(|(_, count)| *count).max().unwrap_or(0)
+    }
+
+    pub(super) fn check_map(&mut self) {
+        if self.holders.checked.version == self.map().version {
+            return;
+        }
+        let old = std::mem::replace(&mut self.holders.checked, self.world.watcher.map.clone());
+        for ((rank, before), after) in (0..).zip(&old.ranks).zip(&self.map().ranks) {
+            promise!(after.epoch >= before.epoch, "rank {rank} went back from {before:?} to {after:?}");
+            let Some(holder) = &before.holder else { continue };
+            let stays = after.holder.as_ref() == Some(holder) && after.epoch == before.epoch;
+            let planned = matches!(after.service, Service::Retired { .. })
+                || self.holders.excused.contains(&(rank, before.epoch));
+            let troubled = self.server_named(&holder.name).is_some_and(|node| self.faults.has_troubled(node, self.now()));
+            promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
+        }
+    }
+}

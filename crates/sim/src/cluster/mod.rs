@@ -1,0 +1,208 @@
+//! Monitors, servers and clients in a [`World`], with every call recorded and every step watched.
+
+mod calls;
+mod faults;
+mod holders;
+mod operator;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub use calls::{Session, change, make};
+pub use faults::{Fault, FaultId, Ways};
+use faults::Faults;
+use holders::Holders;
+use operator::Operator;
+use rankfs_client::machine::{ClientMachine, Config};
+use rankfs_database::Tuning;
+use rankfs_monitor::{Monitor, MonitorConfig};
+use rankfs_proto::{
+    Handle, Identity, Instant, RankId, Role,
+    control::{Action, ServerId},
+};
+use rankfs_rank::server::{Server, ServerConfig};
+use rankfs_store::MemoryStore;
+use std::sync::Arc;
+
+use crate::{
+    check::{
+        history::{CallId, ClientId, History},
+        wire::{Cue, Wiretap},
+    },
+    dice::{Dice, seconds},
+    promise,
+    world::{NodeId, Trace, Weather, World},
+};
+
+const MONITORS: [&str; 3] = ["mon-a", "mon-b", "mon-c"];
+/// A run that takes more steps than this is spinning.
+const MOST_STEPS: u64 = 20_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub ranks: RankId,
+    pub standbys: usize,
+    pub tuning: Tuning,
+    pub weather: Weather,
+}
+
+impl Shape {
+    pub fn new(ranks: RankId, standbys: usize) -> Shape {
+        Shape { ranks, standbys, tuning: Tuning::tiny(), weather: Weather::FAIR }
+    }
+}
+
+pub struct Cluster {
+    pub world: World<Wiretap>,
+    pub history: History,
+    pub metadata: MemoryStore,
+    pub data: MemoryStore,
+    pub monitors: Vec<NodeId>,
+    pub servers: Vec<NodeId>,
+    pub clients: Vec<NodeId>,
+    /// The calls that the last step answered or settled.
+    pub news: Vec<CallId>,
+    pub steps: u64,
+    shape: Shape,
+    dice: Dice,
+    operator: NodeId,
+    faults: Faults,
+    holders: Holders,
+    /// Files that a client is known to have open, with the first call since.
+    open: BTreeMap<(ClientId, Handle), CallId>,
+}
+
+impl Cluster {
+    /// Returns once every rank is active.
+    pub fn start(shape: Shape, seed: u64, trace: Trace) -> Cluster {
+        let mut dice = Dice::new(seed);
+        let mut world = World::new(dice.fork(), shape.weather, Wiretap::default(), trace);
+        let monitors = MONITORS.map(|name| world.add_node(Identity::unrestricted(Role::Monitor, name))).into();
+        let operator = world.add_node(Identity::unrestricted(Role::Admin, "admin"));
+        world.start(operator, Operator::new(MONITORS.map(String::from).into()));
+        let (history, metadata, data, servers, clients, news, steps, faults, holders, open) = Default::default();
+        let mut cluster = Cluster {
+            world, history, metadata, data, monitors, servers, clients, news, steps, shape, dice, operator, faults, holders, open,
+        };
+        cluster.monitors.clone().into_iter().for_each(|monitor| cluster.boot(monitor));
+        for _ in 0..usize::from(cluster.shape.ranks) + cluster.shape.standbys {
+            cluster.add_server();
+        }
+        cluster.expect("the cluster starts", seconds(20), Cluster::is_active);
+        cluster
+    }
+
+    pub fn add_server(&mut self) -> NodeId {
+        let name = format!("s{}", self.servers.len());
+        let node = self.world.add_node(Identity::unrestricted(Role::Server, &name));
+        self.servers.push(node);
+        self.boot(node);
+        node
+    }
+
+    /// Every client's credential is an administrator's, so that any may move a subtree.
+    pub fn add_client(&mut self, cache_entries: usize) -> ClientId {
+        let node = self.world.add_node(Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len())));
+        let config = Config { cache_entries, ..Config::new(MONITORS.map(String::from).into(), self.dice.any()) };
+        self.world.start(node, ClientMachine::new(config));
+        self.clients.push(node);
+        self.clients.len() - 1
+    }
+
+    /// Starts a new monitor or server process.
+    fn boot(&mut self, node: NodeId) {
+        let (monitors, pid, incarnation) = (MONITORS.map(String::from).into(), node as u32, self.dice.any());
+        let (metadata, data) = (Arc::new(self.world.reach(&self.metadata)), Arc::new(self.world.reach(&self.data)));
+        if let Some(index) = self.monitors.iter().position(|&monitor| monitor == node) {
+            let config = MonitorConfig { index, monitors, initial_ranks: self.shape.ranks, pid, incarnation };
+            self.world.start(node, Monitor::new(config, metadata));
+        } else {
+            let name = self.world.name(node).to_owned();
+            let id = ServerId { address: name.clone(), name, incarnation };
+            let config = ServerConfig { id, pid, monitors, tuning: self.shape.tuning.clone() };
+            self.world.start(node, Server::new(config, metadata, data));
+        }
+    }
+
+    /// Asks the monitors, without waiting.
+    pub fn order(&mut self, action: Action) {
+        self.world.note(self.operator, format_args!("orders {action:?}"));
+        if let Action::HandOver { rank, epoch } | Action::Fail { rank, epoch } = action {
+            self.holders.excuse(rank, epoch);
+        }
+        self.world.with(self.operator, |operator: &mut Operator, _, _| operator.actions.push_back(action));
+    }
+
+    pub fn orders_are_answered(&self) -> bool {
+        self.world.machine::<Operator>(self.operator).is_some_and(|operator| operator.actions.is_empty())
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        let leads = |&node: &NodeId| self.world.machine::<Monitor>(node).is_some_and(Monitor::is_leader);
+        self.monitors.iter().copied().find(leads)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.world.now()
+    }
+
+    /// The steps of protocols that the last step took.
+    pub fn cues(&self) -> &[Cue] {
+        &self.world.watcher.cues
+    }
+
+    /// Does the next thing that is due by `limit`.
+    pub fn step(&mut self, limit: Instant) {
+        self.steps += 1;
+        promise!(self.steps < MOST_STEPS, "the cluster is spinning");
+        self.news.clear();
+        self.world.watcher.cues.clear();
+        if let Some(node) = self.world.step(limit) {
+            self.inspect(node);
+        }
+    }
+
+    fn inspect(&mut self, node: NodeId) {
+        if let Some(client) = self.clients.iter().position(|&client| client == node) {
+            self.collect_notices(client);
+        } else if self.monitors.contains(&node) {
+            self.check_map();
+        } else if node != self.operator {
+            self.inspect_server(node);
+        }
+    }
+
+    /// Whether `done` came true within `patience`.
+    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&Cluster) -> bool) -> bool {
+        let deadline = self.now() + patience;
+        while !done(self) {
+            if self.now() >= deadline {
+                return false;
+            }
+            self.step(deadline);
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Requires progress.
+    pub fn expect(&mut self, what: &str, patience: Duration, done: impl FnMut(&Cluster) -> bool) {
+        let in_time = self.run_until(patience, done);
+        promise!(in_time, "{what}: not within {patience:?}\n{}", self.situation());
+    }
+
+    /// Who is waiting, and for what.
+    pub fn situation(&self) -> String {
+        let calls = self.history.unfinished().iter().map(|&id| self.history.describe(id));
+        let servers = self.servers.iter().filter_map(|&node| {
+            let beacon = self.world.machine::<Server>(node)?.status();
+            let waiting = beacon.status.map(|status| (status.phase, status.waiting_for));
+            Some(format!("{}: {:?} {waiting:?} {:?}", self.world.name(node), beacon.standing, beacon.trouble))
+        });
+        let status = self.leader().and_then(|node| Some(self.world.machine::<Monitor>(node)?.status(self.world.clock(node).instant)));
+        let damage = status.into_iter().flat_map(|status| status.ranks).filter_map(|rank| rank.damage);
+        calls.chain(servers).chain(damage).collect::<Vec<_>>().join("\n")
+    }
+}

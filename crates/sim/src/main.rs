@@ -1,0 +1,100 @@
+//! The simulator's command: run a range of seeds, or tell the story of one.
+
+use std::{
+    collections::BTreeMap,
+    io::Write,
+    process::ExitCode,
+    sync::atomic::Ordering,
+    thread::available_parallelism,
+    time::Instant,
+};
+
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use rankfs_sim::{
+    seeds::{Tally, run_many, run_one},
+    world::Trace,
+};
+
+/// Runs rankfs on a seeded network, clock and store, and checks every promise.
+/// RANKFS_BREACH=NoFence and the like take out a safeguard.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds. Fails if one does, or if none reaches some rare branch.
+    Run {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// Default: one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop after this many seeds have failed.
+        #[arg(long, default_value_t = 20)]
+        max_failures: u64,
+    },
+    /// Prints everything that happens in one seed.
+    Trace { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    if !cfg!(debug_assertions) {
+        eprintln!("a release build counts no rare branches: leave out --release");
+        return ExitCode::FAILURE;
+    }
+    let passed = match Command::parse() {
+        Command::Run { count, first, threads, max_failures } => {
+            let threads = threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
+            run(first, count, threads, max_failures) & print_marks()
+        }
+        Command::Trace { seed } => trace(seed),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(first: u64, count: u64, threads: usize, max_failures: u64) -> bool {
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left").expect("it is valid");
+    let (bar, started) = (ProgressBar::new(count).with_style(style), Instant::now());
+    let totals = Mutex::new((Tally::default(), 0u64));
+    run_many(first..first.saturating_add(count), threads, |seed, result| {
+        let (total, failed) = &mut *totals.lock();
+        match result {
+            Ok(tally) => total.add(tally),
+            Err(failure) => {
+                *failed += 1;
+                bar.suspend(|| println!("seed {seed} {failure}\n"));
+            }
+        }
+        bar.inc(1);
+        *failed < max_failures
+    });
+    let ((total, failed), ran) = (totals.into_inner(), bar.position());
+    bar.finish_and_clear();
+    println!("{} seeds passed and {failed} failed, in {:.0?} on {threads} threads", ran - failed, started.elapsed());
+    println!("{total:#?}");
+    if failed > 0 {
+        println!("`rankfs-sim trace SEED` replays a seed exactly");
+    }
+    failed == 0
+}
+
+/// Whether every rare branch was reached.
+fn print_marks() -> bool {
+    let mut marks = BTreeMap::<_, u64>::new();
+    for mark in rankfs_proto::probe::marks() {
+        *marks.entry(mark.name).or_default() += mark.hits.load(Ordering::Relaxed);
+    }
+    marks.iter().for_each(|(name, hits)| println!("{hits:>12}  {name}"));
+    let missed = marks.values().filter(|&&hits| hits == 0).count();
+    println!("{missed} of {} rare branches were never reached", marks.len());
+    missed == 0
+}
+
+fn trace(seed: u64) -> bool {
+    let trace = Trace::on();
+    let result = run_one(seed, trace.clone());
+    let verdict = result.as_ref().map_or_else(String::clone, |tally| format!("passed: {tally:?}"));
+    // The reader may be `head`.
+    _ = writeln!(std::io::stdout(), "{}seed {seed} {verdict}", trace.take());
+    result.is_ok()
+}

@@ -1,0 +1,60 @@
+//! One seed's run: a drawn cluster under a drawn workload and drawn faults, then the audit.
+
+mod bystander;
+mod calls;
+mod known;
+mod plan;
+mod storm;
+mod workload;
+
+use std::time::Duration;
+
+use bystander::Bystander;
+pub use plan::Plan;
+use rankfs_proto::Instant;
+use storm::Storm;
+use workload::Workload;
+
+use crate::{
+    check::audit,
+    cluster::Cluster,
+    dice::{Dice, seconds},
+    promise,
+    world::{STORE, Trace},
+};
+
+/// Once the last fault has gone, the workers have this long to finish.
+const RECOVERY: Duration = seconds(40);
+
+/// Panics if a promise is broken.
+pub fn run(seed: u64, trace: Trace) -> Cluster {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(&mut dice);
+    trace.line(Instant(0), "plan", format_args!("{plan:?}"));
+    let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
+    let mut workload = Workload::set_up(&mut cluster, &plan, dice.fork());
+    let mut bystander = plan.spared.map(|rank| Bystander::set_up(&mut cluster, rank));
+    let spared = plan.spared.zip(bystander.as_ref()).map(|(rank, bystander)| {
+        vec![cluster.holder(rank).expect("it is active"), cluster.clients[bystander.client], STORE]
+    });
+    let mut storm = Storm::new(&cluster, &plan, dice.fork(), spared.unwrap_or_default());
+
+    let mut deadline = Instant::NEVER;
+    while storm.next_time() != Instant::NEVER || !workload.is_idle() {
+        if storm.next_time() == Instant::NEVER {
+            deadline = deadline.min(cluster.now() + RECOVERY);
+            promise!(cluster.now() < deadline, "no progress after the faults\n{}", cluster.situation());
+        }
+        let bystander_time = bystander.as_ref().map_or(Instant::NEVER, |bystander| bystander.next_time);
+        cluster.step(storm.next_time().min(workload.next_time()).min(bystander_time).min(deadline));
+        let burst = storm.poll(&mut cluster);
+        if burst > 0 {
+            workload.burst(cluster.now(), burst);
+        }
+        bystander.iter_mut().for_each(|bystander| bystander.poll(&mut cluster));
+        workload.poll(&mut cluster);
+    }
+    workload.close_files(&mut cluster);
+    audit::conclude(&mut cluster, plan.kill_all);
+    cluster
+}

@@ -1,0 +1,90 @@
+//! What one seed will do. Each seed leaves out a random part of the calls and of the faults, so that the
+//! rest come often enough to pile up (swarm testing).
+
+use std::time::Duration;
+
+use rankfs_database::Tuning;
+use rankfs_proto::RankId;
+
+use super::{calls::Kind, storm::Blow};
+use crate::{
+    cluster::Shape,
+    dice::{Dice, micros, millis},
+    world::Weather,
+};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub shape: Shape,
+    /// For each client, its cache size and its number of workers.
+    pub clients: Vec<(usize, usize)>,
+    pub calls: Vec<(Kind, u32)>,
+    pub blows: Vec<(Blow, u32)>,
+    /// Each is a burst of calls, with faults aimed into it.
+    pub episodes: usize,
+    pub most_blows_at_once: usize,
+    /// How many calls each worker makes in a burst, at most, and its longest pause between two.
+    pub burst: usize,
+    pub think: Duration,
+    /// How many names, and how many recent inodes, the workers contend for.
+    pub names: usize,
+    pub focus: usize,
+    /// The chances that a call is made in its worker's own directory, and by a user other than root.
+    pub private: f64,
+    pub unprivileged: f64,
+    /// No fault touches this rank's holder, so its job must never wait.
+    pub spared: Option<RankId>,
+    /// Before the audit, so that it sees only what is in the store.
+    pub kill_all: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Plan {
+        let ranks = dice.one_of(&[1, 2, 2, 3, 3, 3, 4, 5]);
+        let tuning = if dice.chance(0.85) { Tuning::tiny() } else { Tuning::default() };
+        let shape = Shape { ranks, standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]), tuning, weather: weather(dice) };
+        let mut clients: Vec<_> = (0..dice.within(2..=5)).map(|_| (dice.one_of(&[0, 6, 1000, 1000]), 1)).collect();
+        for _ in 0..dice.below(4) {
+            let busier = dice.below(clients.len());
+            clients[busier].1 += 1;
+        }
+        let mut calls = swarm(dice, Kind::WEIGHTS);
+        calls.push((Kind::Create, 4));
+        Plan {
+            shape,
+            clients,
+            calls,
+            blows: swarm(dice, Blow::WEIGHTS),
+            episodes: dice.within(1..=6) as usize,
+            most_blows_at_once: dice.one_of(&[1, 1, 2, 3, 6]),
+            burst: dice.one_of(&[6, 15, 30]),
+            think: dice.one_of(&[micros(100), millis(2), millis(30)]),
+            names: dice.one_of(&[2, 3, 4, 8, 24]),
+            focus: dice.one_of(&[2, 4, 10]),
+            private: dice.one_of(&[0.0, 0.2, 0.5, 0.9]),
+            unprivileged: dice.one_of(&[0.0, 0.0, 0.3]),
+            spared: (ranks > 1 && dice.chance(0.2)).then(|| dice.below(ranks.into()) as RankId),
+            kill_all: dice.chance(0.5),
+        }
+    }
+}
+
+fn swarm<T: Copy>(dice: &mut Dice, weights: &[(T, u32)]) -> Vec<(T, u32)> {
+    let kept = dice.one_of(&[0.2, 0.5, 0.8, 1.0]);
+    let scale = |&(item, weight): &(T, u32)| dice.chance(kept).then(|| (item, weight * dice.one_of(&[1, 1, 1, 5])));
+    weights.iter().filter_map(scale).collect()
+}
+
+fn weather(dice: &mut Dice) -> Weather {
+    Weather {
+        network: dice.one_of(&[micros(100), micros(500), millis(3)]),
+        store: dice.one_of(&[micros(200), millis(2), millis(10)]),
+        stragglers: dice.one_of(&[0.0, 0.002, 0.03]),
+        straggle: dice.one_of(&[millis(20), millis(80)]),
+        store_unknown: dice.one_of(&[0.0, 0.0, 0.002, 0.02]),
+        store_gives_up: dice.one_of(&[0.0, 0.5, 1.0]),
+        busy: dice.one_of(&[0.0, 0.02, 0.2]),
+        slowest_job: dice.one_of(&[micros(100), millis(5), millis(60)]),
+        drift: dice.chance(0.8),
+    }
+}

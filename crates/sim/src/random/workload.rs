@@ -1,0 +1,237 @@
+//! Workers that make one call after another, in bursts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use rankfs_client::machine::{Call, Read, SessionId, Value};
+use rankfs_proto::{
+    BlockId, Caller, Handle, Instant, Kind as NodeKind,
+    ops::{Change, Outcome, SetAttr},
+};
+use rankfs_store::Store;
+
+use super::{
+    Plan,
+    calls::Kind,
+    known::{Choices, Known},
+};
+use crate::{
+    check::history::{CallId, ClientId},
+    cluster::{Cluster, change, make},
+    dice::{Dice, micros},
+    world::Agenda,
+};
+
+/// How many of its last reads a client repeats from its cache, after others' changes.
+const WATCHED_READS: usize = 6;
+const MOST_OPEN_FILES: usize = 2;
+
+pub struct Workload {
+    plan: Plan,
+    dice: Dice,
+    shared: Known,
+    workers: Vec<Worker>,
+    clients: Vec<Client>,
+    wakeups: Agenda<usize>,
+}
+
+struct Worker {
+    client: ClientId,
+    /// Calls still to make.
+    quota: usize,
+    state: State,
+    /// What is in the directory that it made for itself.
+    own: Known,
+    block: Option<(BlockId, SessionId)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Idle,
+    Thinking,
+    Calling(CallId, Purpose),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Shared,
+    Private,
+    OwnDirectory,
+    Open(Handle),
+}
+
+#[derive(Default)]
+struct Client {
+    open: Vec<Handle>,
+    opening: bool,
+    reads: VecDeque<(Caller, Read)>,
+}
+
+impl Workload {
+    /// Adds the clients, and gives every rank a directory with a file in it.
+    pub fn set_up(cluster: &mut Cluster, plan: &Plan, dice: Dice) -> Workload {
+        let (mut workers, mut clients) = (Vec::new(), Vec::new());
+        for &(cache_entries, count) in &plan.clients {
+            let client = cluster.add_client(cache_entries);
+            let worker = |_| Worker { client, quota: 0, state: State::Idle, own: Known::new(plan.focus), block: None };
+            workers.extend((0..count).map(worker));
+            clients.push(Client::default());
+        }
+        let mut workload = Workload { plan: plan.clone(), dice, shared: Known::new(plan.focus), workers, clients, wakeups: Agenda::default() };
+        let set = SetAttr { mode: Some(0o777), ..SetAttr::default() };
+        cluster.by(0).change(Change::SetAttr { node: Handle::ROOT, set });
+        let mut parent = Handle::ROOT;
+        for rank in 0..plan.shape.ranks {
+            let dir = cluster.by(0).mkdir_on(parent, &char::from(b'a' + rank as u8).to_string(), rank);
+            let file = cluster.by(0).make(dir, "hot", NodeKind::File);
+            workload.shared.keep(dir, Some(file));
+            parent = workload.dice.one_of(&[Handle::ROOT, parent, dir]);
+        }
+        workload
+    }
+
+    pub fn next_time(&self) -> Instant {
+        self.wakeups.next_time()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.workers.iter().all(|worker| worker.state == State::Idle)
+    }
+
+    /// Gives every worker up to `calls` more to make.
+    pub fn burst(&mut self, now: Instant, calls: usize) {
+        for index in 0..self.workers.len() {
+            let worker = &mut self.workers[index];
+            worker.quota = worker.quota.max(self.dice.below(calls + 1));
+            if worker.state == State::Idle {
+                self.think(now, index);
+            }
+        }
+    }
+
+    fn think(&mut self, now: Instant, index: usize) {
+        let worker = &mut self.workers[index];
+        worker.state = if worker.quota == 0 { State::Idle } else { State::Thinking };
+        if worker.quota > 0 {
+            worker.quota -= 1;
+            self.wakeups.add(now + self.dice.any_scale(micros(10), self.plan.think), index);
+        }
+    }
+
+    /// Call after every step.
+    pub fn poll(&mut self, cluster: &mut Cluster) {
+        while let Some((_, index)) = self.wakeups.take(cluster.now()) {
+            self.workers[index].state = self.call(cluster, index);
+        }
+        while let Some(id) = cluster.news.pop() {
+            let waits = |worker: &Worker| matches!(worker.state, State::Calling(call, _) if call == id);
+            if let Some(index) = self.workers.iter().position(waits) {
+                self.answered(cluster, index);
+                self.think(cluster.now(), index);
+            }
+        }
+    }
+
+    fn call(&mut self, cluster: &mut Cluster, index: usize) -> State {
+        let Workload { plan, dice, shared, workers, clients, .. } = self;
+        let (worker, kind) = (&mut workers[index], dice.weighted(&plan.calls).unwrap_or(Kind::Create));
+        let (id, client) = (worker.client, &mut clients[worker.client]);
+        let uid = if dice.chance(plan.unprivileged) { dice.within(1..=2) as u32 } else { 0 };
+        let caller = Caller { uid, gid: uid, ..Caller::root() };
+        let wants_private = dice.chance(plan.private);
+        let private = wants_private && !worker.own.is_empty();
+        let (known, history) = (if private { &worker.own } else { &*shared }, &cluster.history);
+        let mut choices = Choices { dice, history, known, private, names: plan.names, open: &client.open };
+        let mut purpose = if private { Purpose::Private } else { Purpose::Shared };
+        let call = match (kind, worker.block) {
+            _ if wants_private && !private => {
+                purpose = Purpose::OwnDirectory;
+                change(make(choices.dir(), [b'p', b'0' + choices.dice.below(10) as u8], NodeKind::Directory))
+            }
+            (Kind::Open, _) if !client.opening => {
+                let file = choices.file();
+                return client.open_or_close(cluster, id, file);
+            }
+            (Kind::Sync | Kind::Open, _) => Call::Sync { rank: None },
+            (Kind::WriteBlock, None) => change(Change::ReserveBlocks { rank: choices.file().rank, count: 2 }),
+            (Kind::WriteBlock, Some((block, session))) => {
+                worker.block = None;
+                Call::Change { caller, change: choices.write(Some(block)), session: Some(session) }
+            }
+            (Kind::Lookup | Kind::GetAttr | Kind::List | Kind::OtherRead, _) => {
+                let read = choices.read(kind);
+                client.watch(&caller, &read);
+                Call::Read { caller, read }
+            }
+            (Kind::Pin | Kind::Spread, _) => change(choices.change(kind, &cluster.live_ranks())),
+            _ => Call::Change { caller, change: choices.change(kind, &[]), session: None },
+        };
+        State::Calling(cluster.submit(id, call), purpose)
+    }
+
+    fn answered(&mut self, cluster: &mut Cluster, index: usize) {
+        let worker = &mut self.workers[index];
+        let State::Calling(id, purpose) = worker.state else { return };
+        let record = &cluster.history.records[id];
+        match (purpose, record.result()) {
+            (Purpose::Open(file), _) => return self.clients[worker.client].opened(cluster, id, file),
+            (Purpose::OwnDirectory, Some(Ok(Value::Changed { outcome: Outcome::Node(attr), .. }))) => {
+                worker.own.keep(attr.handle, None);
+            }
+            // An evicted client's late block would be beyond any rank's knowledge, and stay for good.
+            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }))) if !cluster.history.is_evictable(worker.client, cluster.now()) => {
+                let stored = cluster.data.create(&first.object_name(), 0, Bytes::new()).now_or_never();
+                crate::promise!(stored == Some(Ok(())), "{first:?} was issued twice");
+                worker.block = Some((*first, *session));
+            }
+            (Purpose::Private, _) => worker.own.learn(record, &mut self.dice),
+            _ => {}
+        }
+        // Now and then a private directory is found out.
+        if purpose == Purpose::Shared || self.dice.chance(0.1) {
+            self.shared.learn(record, &mut self.dice);
+        }
+        if matches!(record.outcome(), Some(Outcome::Done | Outcome::Node(_))) && self.dice.chance(0.3) {
+            self.read_caches(cluster);
+        }
+    }
+
+    /// The instant after a reply is when a stale cache would show.
+    fn read_caches(&self, cluster: &mut Cluster) {
+        for (id, client) in self.clients.iter().enumerate() {
+            client.reads.iter().for_each(|(caller, read)| _ = cluster.peek(id, caller, read));
+        }
+    }
+
+    pub fn close_files(&mut self, cluster: &mut Cluster) {
+        for (id, client) in self.clients.iter_mut().enumerate() {
+            client.open.drain(..).for_each(|file| cluster.close(id, file.ino));
+        }
+    }
+}
+
+impl Client {
+    fn watch(&mut self, caller: &Caller, read: &Read) {
+        self.reads.truncate(WATCHED_READS - 1);
+        self.reads.push_front((caller.clone(), read.clone()));
+    }
+
+    /// Makes room if need be. A file that is open already is opened afresh.
+    fn open_or_close(&mut self, cluster: &mut Cluster, id: ClientId, file: Handle) -> State {
+        let same = self.open.iter().position(|open| open.ino == file.ino);
+        if let Some(index) = same.or((self.open.len() == MOST_OPEN_FILES).then_some(0)) {
+            cluster.close(id, self.open.remove(index).ino);
+        }
+        self.opening = true;
+        State::Calling(cluster.begin_open(id, Caller::root(), file), Purpose::Open(file))
+    }
+
+    fn opened(&mut self, cluster: &mut Cluster, call: CallId, file: Handle) {
+        self.opening = false;
+        match cluster.opened(call) {
+            Some(handle) => self.open.push(handle),
+            None => cluster.close(cluster.history.records[call].client, file.ino),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The changes that add, remove and move names.
+
+use rankfs_proto::{
+    Caller, Core, Errno, Ino, Kind, Name,
+    access::{EXECUTE, WRITE},
+    attr::STICKY,
+    ops::{NewNode, RenameMode},
+};
+
+use super::{FileSystem, Node, Objections};
+
+type Place<'a> = (Ino, &'a Name);
+
+pub fn fresh_core(kind: Kind, mode: u16, caller: &Caller) -> Core {
+    Core { kind, mode, uid: caller.uid, gid: caller.gid, rdev: 0, size: 0, version: 0, has_xattrs: false }
+}
+
+impl FileSystem {
+    /// What a name in a directory that is about to change refers to.
+    fn enter(&self, objections: &mut Objections, caller: &Caller, (dir, name): Place) -> Option<(Ino, &Node)> {
+        let dir = self.open(objections, dir)?;
+        objections.raise(!dir.is_dir(), Errno::NotDirectory);
+        objections.raise(dir.links == 0, Errno::NotFound);
+        objections.require(name.check());
+        objections.require(caller.may(WRITE | EXECUTE, &dir.core));
+        let ino = *dir.entries.get(name)?;
+        Some((ino, self.get(ino)?))
+    }
+
+    /// The same, for a name that is about to go or be replaced.
+    fn victim(&self, objections: &mut Objections, caller: &Caller, place: Place) -> Option<(Ino, &Node)> {
+        let (ino, node) = self.enter(objections, caller, place)?;
+        let dir = &self.get(place.0)?.core;
+        let protected = dir.mode & STICKY != 0 && !caller.owns(dir) && !caller.owns(&node.core);
+        objections.raise(protected, Errno::NotPermitted);
+        Some((ino, node))
+    }
+
+    pub(super) fn object_to_new_name(&self, objections: &mut Objections, caller: &Caller, dir: Ino, name: &Name) {
+        let taken = self.enter(objections, caller, (dir, name)).is_some();
+        objections.raise(taken, Errno::Exists);
+    }
+
+    pub(super) fn object_to_link(&self, objections: &mut Objections, caller: &Caller, file: Ino, dir: Ino, name: &Name) {
+        self.object_to_new_name(objections, caller, dir, name);
+        if let Some(file) = self.open(objections, file) {
+            objections.raise(file.is_dir(), Errno::NotPermitted);
+            objections.raise(file.links == 0, Errno::NotFound);
+        }
+    }
+
+    pub(super) fn object_to_removal(&self, objections: &mut Objections, caller: &Caller, dir: Ino, name: &Name, rmdir: bool) {
+        match self.victim(objections, caller, (dir, name)) {
+            Some((_, node)) => object_to_replacing(objections, node, rmdir),
+            None => objections.raise(true, Errno::NotFound),
+        }
+    }
+
+    pub(super) fn object_to_rename(&self, objections: &mut Objections, caller: &Caller, from: Place, to: Place, mode: RenameMode) {
+        let (source, target) = (self.victim(objections, caller, from), self.victim(objections, caller, to));
+        let Some((moved, source)) = source else { return objections.raise(true, Errno::NotFound) };
+        let same = target.is_some_and(|(ino, _)| ino == moved);
+        if same {
+            // Nothing happens, so POSIX leaves it open whether permissions count.
+            let (waived, kept) = objections.certain.iter().partition(|errno| matches!(errno, Errno::Denied | Errno::NotPermitted));
+            objections.certain = kept;
+            objections.possible.extend::<Vec<_>>(waived);
+        } else {
+            self.object_to_move(objections, caller, moved, from.0, to.0);
+        }
+        match (mode, target) {
+            (RenameMode::NoReplace, Some(_)) => objections.raise(true, Errno::Exists),
+            (RenameMode::Exchange, None) => objections.raise(true, Errno::NotFound),
+            (RenameMode::Exchange, Some((ino, _))) if !same => self.object_to_move(objections, caller, ino, to.0, from.0),
+            (RenameMode::Replace, Some((_, target))) if !same => object_to_replacing(objections, target, source.is_dir()),
+            _ => {}
+        }
+    }
+
+    fn object_to_move(&self, objections: &mut Objections, caller: &Caller, moved: Ino, from: Ino, to: Ino) {
+        let Some(node) = self.get(moved).filter(|node| node.is_dir() && from != to) else { return };
+        // Its `..` changes.
+        objections.require(caller.may(WRITE, &node.core));
+        let mut above = Some(to);
+        while let Some(ino) = above {
+            objections.raise(ino == moved, Errno::Invalid);
+            above = self.get(ino).filter(|node| node.links > 0 && ino != Ino::ROOT).map(|node| node.parent);
+        }
+    }
+
+    /// None if the number has been used before.
+    pub(super) fn make(&mut self, caller: &Caller, dir: Ino, name: &Name, new: &NewNode, ino: Ino) -> Option<Ino> {
+        let core = Core { rdev: new.rdev, size: new.target.len() as u64, ..fresh_core(new.kind, new.mode, caller) };
+        self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone())).then(|| self.attach(dir, name, ino))?;
+        Some(ino)
+    }
+
+    pub(super) fn attach(&mut self, dir: Ino, name: &Name, ino: Ino) {
+        let is_dir = self.get(ino).is_some_and(Node::is_dir);
+        if is_dir {
+            self.edit(ino, |child| child.parent = dir);
+        }
+        self.edit(dir, |dir| {
+            dir.entries.insert(name.clone(), ino);
+            dir.links += u32::from(is_dir);
+            dir.mtime = None;
+        });
+    }
+
+    fn detach(&mut self, (dir, name): Place) -> Option<Ino> {
+        let ino = *self.get(dir)?.entries.get(name)?;
+        let is_dir = self.get(ino)?.is_dir();
+        self.edit(dir, |dir| {
+            dir.entries.remove(name);
+            dir.links -= u32::from(is_dir);
+            dir.mtime = None;
+        });
+        Some(ino)
+    }
+
+    pub(super) fn remove(&mut self, dir: Ino, name: &Name) {
+        if let Some(ino) = self.detach((dir, name)) {
+            self.edit(ino, |node| node.links = if node.is_dir() { 0 } else { node.links - 1 });
+        }
+    }
+
+    pub(super) fn rename(&mut self, from: Place, to: Place, mode: RenameMode) {
+        let named = |(dir, name): Place| self.get(dir).and_then(|dir| dir.entries.get(name)).copied();
+        if named(from) == named(to) {
+            return;
+        }
+        let moved = self.detach(from).expect("objections came first");
+        if mode == RenameMode::Exchange {
+            let other = self.detach(to).expect("objections came first");
+            self.attach(from.0, from.1, other);
+        }
+        self.remove(to.0, to.1);
+        self.attach(to.0, to.1, moved);
+    }
+}
+
+fn object_to_replacing(objections: &mut Objections, node: &Node, as_dir: bool) {
+    objections.raise(as_dir && !node.is_dir(), Errno::NotDirectory);
+    objections.raise(!as_dir && node.is_dir(), Errno::IsDirectory);
+    objections.raise(!node.entries.is_empty(), Errno::NotEmpty);
+}

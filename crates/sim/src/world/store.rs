@@ -1,0 +1,235 @@
+//! The object store as one process sees it: the in-memory store, at the far end of a bad network.
+//!
+//! An operation is handed to the world when it is first polled. From then on it no longer depends on
+//! its sender, so it can land after that has died, or been told that there was no answer.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, channel::oneshot, future::BoxFuture};
+use parking_lot::Mutex;
+use rankfs_store::{Guard, MemoryStore, Pending, Space, Store, StoreError};
+
+use super::{Due, NodeId, STORE, Watcher, World, process::Input};
+use crate::dice::{millis, seconds};
+
+/// Hands a result to the job that waits for it.
+pub type Wakeup = Box<dyn FnOnce() + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Read,
+    Load,
+    Guard,
+    Create,
+    Append,
+    Swap,
+    Seal,
+    Delete,
+    List,
+    Space,
+}
+
+impl Verb {
+    pub fn writes(self) -> bool {
+        matches!(self, Verb::Create | Verb::Append | Verb::Swap | Verb::Seal | Verb::Delete)
+    }
+}
+
+pub struct Operation {
+    pub verb: Verb,
+    pub name: String,
+    guard: Option<Guard>,
+    work: Box<dyn Work>,
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {}", self.verb, self.name)?;
+        self.guard.map_or(Ok(()), |guard| write!(f, " epoch {} at {}", guard.epoch, guard.position))
+    }
+}
+
+trait Work: Send {
+    /// Takes effect. Returns its error, if any, and its answer.
+    fn apply(self: Box<Self>) -> (Option<StoreError>, Wakeup);
+
+    /// Answers that the outcome is unknown, in place of whatever `apply` will say.
+    fn give_up(&mut self) -> Wakeup;
+}
+
+struct Call<T> {
+    effect: Pending<T>,
+    answer: Option<oneshot::Sender<Result<T, StoreError>>>,
+}
+
+impl<T: Send + 'static> Call<T> {
+    fn answer(&mut self, result: Result<T, StoreError>) -> Wakeup {
+        let sender = self.answer.take();
+        Box::new(move || drop(sender.map(|sender| sender.send(result))))
+    }
+}
+
+impl<T: Send + 'static> Work for Call<T> {
+    fn apply(mut self: Box<Self>) -> (Option<StoreError>, Wakeup) {
+        let result = (&mut self.effect).now_or_never().expect("the in-memory store never waits");
+        (result.as_ref().err().cloned(), self.answer(result))
+    }
+
+    fn give_up(&mut self) -> Wakeup {
+        self.answer(Err(StoreError::Unknown("simulated".into())))
+    }
+}
+
+pub enum Request {
+    Operation(Operation),
+    Pause(Duration, Wakeup),
+}
+
+/// What the running process has asked of the store since the world last looked.
+pub type Outbox = Arc<Mutex<Vec<Request>>>;
+
+#[derive(Clone)]
+pub struct SimStore {
+    objects: MemoryStore,
+    outbox: Outbox,
+}
+
+impl SimStore {
+    pub(super) fn new(objects: MemoryStore, outbox: Outbox) -> SimStore {
+        SimStore { objects, outbox }
+    }
+
+    fn send<T: Send + 'static>(
+        &self,
+        (verb, name, guard): (Verb, &str, Option<Guard>),
+        effect: Pending<T>,
+    ) -> Pending<T> {
+        let (outbox, name) = (self.outbox.clone(), name.to_owned());
+        Box::pin(async move {
+            let (answer, answered) = oneshot::channel();
+            let work = Box::new(Call { effect, answer: Some(answer) });
+            outbox.lock().push(Request::Operation(Operation { verb, name, guard, work }));
+            answered.await.expect("every operation of a live process is answered")
+        })
+    }
+}
+
+impl Store for SimStore {
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        self.send((Verb::Read, name, None), self.objects.read(name, offset, length))
+    }
+
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
+        self.send((Verb::Load, name, None), self.objects.load(name))
+    }
+
+    fn guard(&self, name: &str) -> Pending<Guard> {
+        self.send((Verb::Guard, name, None), self.objects.guard(name))
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
+        let guard = Guard { epoch, position: 0 };
+        self.send((Verb::Create, name, Some(guard)), self.objects.create(name, epoch, data))
+    }
+
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.send((Verb::Append, name, Some(expected)), self.objects.append(name, expected, data))
+    }
+
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.send((Verb::Swap, name, Some(expected)), self.objects.swap(name, expected, data))
+    }
+
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.send((Verb::Seal, name, Some(Guard { epoch, position: 0 })), self.objects.seal(name, epoch))
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.send((Verb::Delete, name, None), self.objects.delete(name))
+    }
+
+    fn list(&self, prefix: &str) -> Pending<Vec<String>> {
+        self.send((Verb::List, prefix, None), self.objects.list(prefix))
+    }
+
+    fn space(&self) -> Pending<Space> {
+        self.send((Verb::Space, "", None), self.objects.space())
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let outbox = self.outbox.clone();
+        Box::pin(async move {
+            let (wake, woken) = oneshot::channel();
+            outbox.lock().push(Request::Pause(duration, Box::new(move || wake.send(()).unwrap_or(()))));
+            woken.await.expect("every pause of a live process ends")
+        })
+    }
+}
+
+/// One run of a process, which alone may get the answer.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub node: NodeId,
+    pub life: u32,
+}
+
+impl<W: Watcher> World<W> {
+    pub(super) fn send_store_requests(&mut self, sender: Sender) {
+        let mut requests = std::mem::take(&mut self.requests);
+        std::mem::swap(&mut requests, &mut self.outbox.lock());
+        for request in requests.drain(..) {
+            match request {
+                Request::Pause(duration, wakeup) => {
+                    let delay = self.nodes[sender.node].clock.stretch(duration);
+                    self.after(delay, Due::Wakeup(sender, wakeup));
+                }
+                Request::Operation(operation) => self.send_operation(sender, Box::new(operation)),
+            }
+        }
+        self.requests = requests;
+    }
+
+    fn send_operation(&mut self, sender: Sender, mut operation: Box<Operation>) {
+        let mut delay = self.weather.store_delay(&mut self.dice);
+        if self.dice.chance(self.weather.store_unknown) {
+            self.note(sender.node, format_args!("will get no answer to {operation}"));
+            let answer_delay = self.weather.store_delay(&mut self.dice);
+            self.after(answer_delay, Due::StoreAnswer(sender, operation.work.give_up()));
+            match self.dice.below(3) {
+                0 => return,
+                1 => delay = self.dice.any_scale(millis(1), seconds(4)),
+                _ => {}
+            }
+        }
+        self.after(delay, Due::StoreOperation(sender, operation));
+    }
+
+    pub(super) fn apply_operation(&mut self, sender: Sender, mut operation: Box<Operation>) {
+        if self.is_cut(sender.node, STORE) {
+            if self.dice.chance(self.weather.store_gives_up) {
+                let patience = self.dice.any_scale(millis(20), seconds(3));
+                self.after(patience, Due::Wakeup(sender, operation.work.give_up()));
+            }
+            return self.stall(sender.node, STORE, Due::StoreOperation(sender, operation));
+        }
+        let text = if self.trace.is_on() { operation.to_string() } else { String::new() };
+        let Operation { verb, name, guard, work } = *operation;
+        let (error, wakeup) = work.apply();
+        let outcome = error.as_ref().map_or(Ok(()), Err);
+        self.note(sender.node, format_args!("store: {text}: {outcome:?}"));
+        if verb.writes() && error.is_none() {
+            self.watcher.stored(self.now, sender.node, verb, &name, guard);
+        }
+        let delay = self.weather.store_delay(&mut self.dice);
+        self.after(delay, Due::StoreAnswer(sender, wakeup));
+    }
+
+    pub(super) fn answer_operation(&mut self, sender: Sender, wakeup: Wakeup) {
+        if self.is_cut(STORE, sender.node) {
+            self.stall(STORE, sender.node, Due::StoreAnswer(sender, wakeup));
+        } else {
+            self.deliver(sender, Input::Store(wakeup));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Clients that are cut off, die with their server, or come back late.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Caller, Errno, Handle, Kind, Name,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Change, Outcome},
+};
+use rankfs_sim::{
+    check::wire::CueKind,
+    cluster::{Fault, Shape},
+    dice::{millis, seconds},
+    world::Weather,
+};
+
+use crate::scene::*;
+
+fn lock(file: Handle) -> Change {
+    let lock = FileLock { family: LockFamily::Flock, mode: LockMode::Exclusive, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    Change::Lock { file, lock }
+}
+
+/// Has `client` cache that the name is absent, and returns that read.
+fn cache_absence(scene: &mut Scene, client: usize, dir: Handle, name: &str) -> Read {
+    let read = Read::Lookup { dir, name: Name::new(name) };
+    for _ in 0..3 {
+        scene.exists(client, dir, name);
+        scene.run_for(millis(20));
+    }
+    assert!(scene.peek(client, &Caller::root(), &read).is_some(), "it was not cached");
+    read
+}
+
+pub fn write_past_a_cut_off_cache() {
+    for crash in [false, true] {
+        let mut scene = Scene::new(1, 1);
+        let dir = scene.dirs[0];
+        let read = cache_absence(&mut scene, A, dir, "f");
+        scene.cut_off(A);
+        let (write, began) = (scene.begin(B, create(dir, "f")), scene.now());
+        scene.run_to_step(0, |cue| cue.kind == CueKind::Revoke, |cluster| cluster.history.unfinished().is_empty());
+        if crash {
+            scene.kill(0);
+        }
+        scene.answer(write).unwrap();
+        scene.peek(A, &Caller::root(), &read);
+        assert!(scene.now() - began < seconds(12), "it waited for more than one lease");
+        scene.end();
+    }
+}
+
+#[test]
+fn a_cut_off_cache_delays_a_writer_for_one_lease_and_is_never_stale_even_if_the_server_dies_mid_revoke() {
+    write_past_a_cut_off_cache();
+}
+
+#[test]
+fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at_45_seconds() {
+    let mut scene = Scene::new(1, 1);
+    let [read_dir, free_dir] = ["read", "free"].map(|name| scene.by(C).make(Handle::ROOT, name, Kind::Directory));
+    let locked = scene.by(C).make(free_dir, "locked", Kind::File);
+    cache_absence(&mut scene, A, read_dir, "f");
+    scene.by(A).change(lock(locked));
+    let own = scene.own_dir(A, 0);
+    let (node, died) = (scene.clients[A], scene.now());
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+
+    scene.promptly(B, create(free_dir, "f"), seconds(1));
+    assert!(!scene.exists(B, read_dir, "f") && scene.now() - died < seconds(3));
+    let (in_own, in_read) = (scene.begin_lookup(B, own, "f"), scene.begin(B, create(read_dir, "f")));
+    scene.stays_blocked(in_read, seconds(5));
+    scene.finish(in_read);
+    assert!(scene.now() - died < seconds(13));
+    let until_42 = seconds(42) - (scene.now() - died);
+    scene.stays_blocked(in_own, until_42);
+    assert_eq!(scene.by(B).change(lock(locked)), Outcome::Error(Errno::Again));
+    scene.finish(in_own);
+    assert!(scene.now() - died < seconds(48));
+    scene.promptly(B, lock(locked), seconds(1));
+    scene.end();
+}
+
+pub fn return_at_40_seconds() {
+    for seed in 0..4 {
+        let mut scene = Scene::with(Shape::new(1, 1), seed);
+        let dir = scene.dirs[0];
+        let locked = scene.by(A).make(dir, "locked", Kind::File);
+        scene.by(A).change(lock(locked));
+        let own = scene.own_dir(A, 0);
+        scene.stall_journal(0);
+        let made = scene.early(A, create(own, "f"));
+        let away = scene.cut_off(A);
+        scene.kill(0);
+        scene.run_for(seconds(40));
+        scene.lift(away);
+        scene.finish(made);
+        let kept = scene.exists(B, own, "f") && scene.by(B).change(lock(locked)) == Outcome::Error(Errno::Again);
+        scene.end();
+        assert!(kept);
+    }
+}
+
+#[test]
+fn a_client_that_returns_at_40_seconds_loses_nothing() {
+    return_at_40_seconds();
+}
+
+#[test]
+fn an_evicted_client_that_returns_after_another_takeover_gets_nothing_back() {
+    let mut scene = Scene::new(1, 2);
+    let own = scene.own_dir(A, 0);
+    let locked = scene.by(A).make(own, "locked", Kind::File);
+    scene.by(A).change(lock(locked));
+    scene.stall_journal(0);
+    let made = scene.early(A, create(own, "f"));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.run_for(seconds(50));
+    scene.promptly(B, create(own, "f"), seconds(1));
+    scene.promptly(B, lock(locked), seconds(1));
+    scene.fail_over(0);
+    scene.lift(away);
+    scene.finish(made);
+    assert!(scene.is_lost(made));
+    assert_eq!(scene.by(A).change(lock(locked)), Outcome::Error(Errno::Again));
+    scene.end();
+}
+
+/// The file follows its name to a rank with which the holder has no session.
+#[test]
+fn an_open_file_outlives_its_name_a_takeover_and_its_holders_absence() {
+    let mut scene = Scene::new(2, 2);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.by(B).change(unlink(d1, "f"));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.fail_over(1);
+    scene.run_for(seconds(30));
+    scene.lift(away);
+    scene.run_for(seconds(30));
+    let read = scene.by(A).read(Read::GetAttr { node: file });
+    assert!(matches!(read, Ok(Value::Attr(attr)) if attr.counts.links == 0), "{read:?}");
+    scene.end();
+}
+
+/// The successor stands still for most of a minute, and connections break halfway through rejoining.
+#[test]
+fn a_swamped_successor_evicts_no_live_client() {
+    let mut scene = Scene::with(Shape { weather: Weather { busy: 0.5, ..Weather::FAIR }, ..Shape::new(1, 1) }, 0);
+    let dir = scene.dirs[0];
+    let crowd: Vec<_> = (0..30).map(|_| scene.add_client(100)).collect();
+    crowd.iter().for_each(|&client| _ = cache_absence(&mut scene, client, dir, "f"));
+    let old = scene.server(0);
+    scene.kill(0);
+    scene.expect("reconnect begins", seconds(5), |cluster| {
+        cluster.holder(0) != Some(old) && cluster.phase(0) > Some(rankfs_proto::control::Phase::Replay)
+    });
+    let (node, with) = (scene.server(0), scene.clients.clone());
+    for pause in [seconds(1), seconds(50), seconds(1)] {
+        scene.inflict(Fault::Reset { node, with: with.clone() });
+        let stuck = scene.inflict(Fault::Pause(node));
+        scene.run_for(pause);
+        scene.lift(stuck);
+        scene.run_for(millis(1));
+    }
+    scene.promptly(A, create(dir, "f"), seconds(15));
+    assert!(crowd.into_iter().all(|client| scene.exists(client, dir, "f")) && scene.history.evictions.is_empty());
+    scene.end();
+}

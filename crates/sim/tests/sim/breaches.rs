@@ -1,0 +1,69 @@
+//! With a safeguard taken out, the simulator must notice: by a script, and by chance.
+
+#![cfg(debug_assertions)]
+
+use rankfs_proto::probe::Breach;
+use rankfs_sim::{
+    seeds::{catch, run_one},
+    world::Trace,
+};
+
+use crate::{absent_clients, cross_rank, exactly_once, fencing};
+
+const MOST_SEEDS: u64 = 2000;
+
+fn is_noticed(breach: Breach, script: fn()) {
+    Breach::plant(Some(breach));
+    let failure = catch(script).expect_err("the script passed");
+    assert!(failure.contains("broken promise"), "{failure}");
+    let breaks = |seed| run_one(seed, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"));
+    let seed = (0..MOST_SEEDS).find(|&seed| breaks(seed)).expect("every seed passed");
+    Breach::plant(None);
+    assert!(!breaks(seed), "seed {seed} fails anyway");
+    println!("{breach:?} is first noticed by seed {seed}");
+}
+
+#[test]
+fn no_fence() {
+    is_noticed(Breach::NoFence, fencing::write_through_a_deposed_holder);
+}
+
+#[test]
+fn no_lease() {
+    is_noticed(Breach::NoLease, fencing::read_from_a_deposed_holder);
+}
+
+#[test]
+fn no_results() {
+    is_noticed(Breach::NoResults, exactly_once::retry_after_two_takeovers);
+}
+
+#[test]
+fn eager_safe() {
+    is_noticed(Breach::EagerSafe, exactly_once::crash_with_the_journal_stalled);
+}
+
+#[test]
+fn no_replay() {
+    is_noticed(Breach::NoReplay, absent_clients::return_at_40_seconds);
+}
+
+#[test]
+fn no_revoke() {
+    is_noticed(Breach::NoRevoke, absent_clients::write_past_a_cut_off_cache);
+}
+
+#[test]
+fn no_resolve() {
+    is_noticed(Breach::NoResolve, cross_rank::interrupt_a_rename);
+}
+
+#[test]
+fn stall_with_peer() {
+    is_noticed(Breach::StallWithPeer, cross_rank::work_without_rank_0);
+}
+
+#[test]
+fn no_grants() {
+    is_noticed(Breach::NoGrants, exactly_once::race_a_late_replay);
+}

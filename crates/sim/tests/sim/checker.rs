@@ -1,0 +1,115 @@
+//! The checker on histories written by hand: it accepts what is merely concurrent, and nothing else.
+
+use rankfs_client::{
+    Lost,
+    machine::{Call, Notice, Read, SessionId, Value},
+};
+use rankfs_proto::{
+    Attr, Caller, Core, Counts, Errno, Handle, Ino, Instant, Kind, Name,
+    ops::{Change, Outcome},
+};
+use rankfs_sim::{
+    check::{history::History, linearize},
+    cluster::change,
+    seeds::catch,
+};
+
+use crate::scene::{create, rename};
+
+const ROOT: Handle = Handle::ROOT;
+
+#[derive(Default)]
+struct Story(History);
+
+fn file(number: u64, links: u32) -> Attr {
+    let core = Core { kind: Kind::File, mode: 0o777, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false };
+    Attr { handle: Handle { ino: Ino(number), rank: 0 }, core, counts: Counts { links, ..Counts::default() } }
+}
+
+impl Story {
+    fn begin(&mut self, client: usize, what: Change) -> u64 {
+        self.0.begin(Instant(0), client, change(what)) as u64
+    }
+
+    fn reply(&mut self, ticket: u64, outcome: Outcome, early: bool) {
+        let result = Ok(Value::Changed { outcome, early, session: SessionId { rank: 0, serial: 0 } });
+        self.0.notice(Instant(0), 0, Notice::Done { ticket, result });
+    }
+
+    fn create(&mut self, name: &str, early: bool) -> u64 {
+        let ticket = self.begin(0, create(ROOT, name));
+        self.reply(ticket, Outcome::Node(file(2, 1)), early);
+        ticket
+    }
+
+    fn sees(&mut self, client: usize, name: &str, found: Option<Attr>) {
+        let read = Read::Lookup { dir: ROOT, name: Name::new(name) };
+        let ticket = self.0.begin(Instant(0), client, Call::Read { caller: Caller::root(), read }) as u64;
+        let result = found.map(Value::Attr).ok_or(Errno::NotFound.into());
+        self.0.notice(Instant(0), client, Notice::Done { ticket, result });
+    }
+}
+
+fn accepts(tell: impl FnOnce(&mut Story)) -> bool {
+    let verdict = catch(|| {
+        let mut story = Story::default();
+        tell(&mut story);
+        linearize(&story.0);
+    });
+    verdict.inspect_err(|failure| assert!(failure.contains("broken promise"), "{failure}")).is_ok()
+}
+
+#[test]
+fn a_rename_in_flight_happens_at_one_instant() {
+    let during_rename = |reads: [(&str, bool); 2]| {
+        accepts(|story| {
+            story.create("a", false);
+            let ticket = story.begin(0, rename((ROOT, "a"), (ROOT, "b")));
+            reads.into_iter().for_each(|(name, found)| story.sees(1, name, found.then(|| file(2, 1))));
+            story.reply(ticket, Outcome::Done, false);
+        })
+    };
+    assert!(during_rename([("a", true), ("b", true)]) && during_rename([("b", false), ("a", false)]));
+    assert!(!during_rename([("b", true), ("a", true)]), "both names");
+    assert!(!during_rename([("a", false), ("b", false)]), "neither name");
+}
+
+#[test]
+fn a_read_after_an_early_reply_must_see_it() {
+    let reads = |found| {
+        accepts(|story| {
+            story.create("a", true);
+            story.sees(1, "a", found);
+        })
+    };
+    assert!(reads(Some(file(2, 1))) && !reads(None));
+}
+
+#[test]
+fn only_its_author_may_have_seen_a_lost_change() {
+    let seen_by = |client| {
+        accepts(|story| {
+            let ticket = story.create("a", true);
+            story.sees(client, "a", Some(file(2, 1)));
+            story.0.notice(Instant(0), 0, Notice::Settled { ticket, result: Err(Lost::Discarded) });
+        })
+    };
+    assert!(seen_by(0) && !seen_by(1));
+}
+
+#[test]
+fn a_link_count_may_be_off_only_while_its_rank_has_a_transaction_prepared() {
+    let with_prepared = |transactions| {
+        accepts(|story| {
+            story.create("a", false);
+            story.0.set_prepared(0, transactions);
+            story.sees(1, "a", Some(file(2, 3)));
+        })
+    };
+    assert!(with_prepared(2) && !with_prepared(1) && !with_prepared(0));
+}
+
+#[test]
+fn an_inode_number_is_used_once() {
+    assert!(!accepts(|story| _ = ["a", "b"].map(|name| story.create(name, false))));
+}

@@ -1,0 +1,284 @@
+//! Transactions and migrations, cut short in every way.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Errno, Handle, Kind, Name, RankId,
+    control::Action,
+    ops::{Change, Outcome},
+};
+use rankfs_sim::{
+    check::wire::CueKind,
+    cluster::{Fault, Shape},
+    dice::{millis, seconds},
+};
+
+use crate::scene::*;
+
+type Place = (Handle, &'static str);
+
+/// For each step of the change that `prepare` returns and each set of ranks: kills their holders there.
+/// Readers poll the names that it also returns, and the audit sees to all or nothing.
+fn kill_every_subset(ranks: RankId, prepare: fn(&mut Scene) -> (Change, [Place; 2])) {
+    for subset in 1..1u32 << ranks {
+        at_every_step(8, |step| {
+            let mut scene = Scene::new(ranks, ranks.into());
+            let (what, names) = prepare(&mut scene);
+            let poll = |scene: &mut Scene| {
+                for (client, (dir, name)) in [B, C].into_iter().flat_map(|client| names.map(|name| (client, name))) {
+                    scene.begin_lookup(client, dir, name);
+                }
+            };
+            let call = scene.begin(A, what);
+            let mut last_word = scene.now();
+            let reached = scene.run_to_step(step, |_| true, |cluster| {
+                if cluster.cues().iter().any(|cue| cue.kind == CueKind::PeerReceives) {
+                    last_word = cluster.now();
+                }
+                cluster.history.records[call].is_finished() && cluster.now() - last_word > millis(30)
+            });
+            poll(&mut scene);
+            (0..ranks).filter(|rank| subset & 1 << rank != 0).for_each(|rank| _ = scene.kill(rank));
+            for pause in [0, 1, 5, 30, 100, 300, 300] {
+                scene.run_for(millis(pause));
+                poll(&mut scene);
+            }
+            assert!(matches!(scene.finish(call), Some(Outcome::Done | Outcome::Node(_))));
+            scene.end();
+            reached
+        });
+    }
+}
+
+/// The name that it replaces is a link to a file on a third rank.
+pub fn interrupt_a_rename() {
+    kill_every_subset(3, |scene| {
+        let [d0, d1, d2] = scene.dirs[..] else { unreachable!() };
+        scene.by(A).make(d1, "from", Kind::File);
+        let replaced = scene.by(A).make(d0, "replaced", Kind::File);
+        scene.by(A).change(link(replaced, d2, "to"));
+        (rename((d1, "from"), (d2, "to")), [(d1, "from"), (d2, "to")])
+    });
+}
+
+#[test]
+fn a_rename_is_whole_whichever_participants_die_at_whichever_step() {
+    interrupt_a_rename();
+}
+
+#[test]
+fn a_link_is_whole_whichever_participants_die_at_whichever_step() {
+    kill_every_subset(2, |scene| {
+        let [d0, d1] = scene.dirs[..] else { unreachable!() };
+        let file = scene.by(A).make(d0, "hot", Kind::File);
+        (link(file, d1, "link"), [(d0, "hot"), (d1, "link")])
+    });
+}
+
+#[test]
+fn a_migration_leaves_one_owner_whichever_participants_die_at_whichever_step() {
+    kill_every_subset(3, |scene| {
+        let dir = scene.own_dir(A, 1);
+        let sub = scene.by(A).make(dir, "sub", Kind::Directory);
+        scene.by(A).make(dir, "f", Kind::File);
+        scene.by(A).make(sub, "g", Kind::File);
+        (Change::Move { dir, to: 2, pinned: true }, [(dir, "f"), (sub, "g")])
+    });
+}
+
+/// Rank 2 has prepared them all when rank 1, their coordinator, has decided only the first half.
+pub fn lose_two_ranks_amid_renames() {
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(3, 0) }, 0);
+    let (from, to, names) = (scene.dirs[1], scene.dirs[2], (0..400).map(|number| format!("f{number}")));
+    for name in names.clone() {
+        scene.by(A).make(from, &name, Kind::File);
+    }
+    scene.by(A).make(to, "bystander", Kind::File);
+    let (coordinator, participant) = (scene.server(1), scene.server(2));
+    let prepared = |count| move |cluster: &rankfs_sim::cluster::Cluster| cluster.prepared(2) >= count;
+    scene.stall_journal(2);
+    let renames: Vec<_> = names.clone().map(|name| scene.begin(A, rename((from, &name), (to, &name)))).collect();
+    scene.expect("all are prepared", seconds(1), prepared(400));
+    scene.heal();
+    scene.block(coordinator, &[participant]);
+    scene.expect("some are decided", seconds(1), |cluster| cluster.history.records[renames[0]].is_finished());
+    let (first, second) = (scene.kill(1), scene.kill(2));
+    scene.run_for(seconds(3));
+
+    // Whichever rank the one returning server is given, it serves all but the names in doubt.
+    scene.lift(second);
+    scene.expect("one rank is back", seconds(20), |cluster| (1..=2).any(|rank| cluster.phase(rank) == Some(rankfs_proto::control::Phase::Active)));
+    let back = if scene.phase(2).is_some() { to } else { from };
+    scene.promptly(B, create(back, "unrelated"), seconds(15));
+    for name in names.clone().step_by(20) {
+        scene.begin_lookup(C, from, &name);
+        scene.begin_lookup(C, to, &name);
+    }
+    scene.run_for(seconds(2));
+    scene.lift(first);
+    scene.heal();
+    renames.into_iter().for_each(|rename| _ = scene.finish(rename));
+    let whole = names.into_iter().all(|name| scene.exists(C, to, &name) && !scene.exists(C, from, &name));
+    scene.end();
+    assert!(whole);
+}
+
+#[test]
+fn two_ranks_die_amid_400_renames_and_the_first_back_serves_all_but_the_names_in_doubt() {
+    lose_two_ranks_amid_renames();
+}
+
+/// Starts two changes together, kills each rank in turn at each step, and returns the outcomes.
+fn race(prepare: fn(&mut Scene) -> [Change; 2], check: fn([Outcome; 2])) {
+    for victim in 0..3 {
+        at_every_step(8, |step| {
+            let mut scene = Scene::with(Shape::new(3, 1), step as u64);
+            let [one, other] = prepare(&mut scene);
+            let calls = [scene.begin(A, one), scene.begin(B, other)];
+            let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.unfinished().is_empty());
+            scene.kill(victim);
+            check(calls.map(|call| scene.finish(call).unwrap()));
+            scene.end();
+            reached
+        });
+    }
+}
+
+#[test]
+fn opposed_directory_moves_make_no_cycle_and_no_deadlock() {
+    let prepare = |scene: &mut Scene| {
+        let (d1, d2) = (scene.dirs[1], scene.dirs[2]);
+        let (a, b) = (scene.by(A).make(d1, "a", Kind::Directory), scene.by(B).make(d2, "b", Kind::Directory));
+        [rename((d1, "a"), (b, "a")), rename((d2, "b"), (a, "b"))]
+    };
+    race(prepare, |outcomes| assert!(outcomes.contains(&Outcome::Done) && outcomes.contains(&Outcome::Error(Errno::Invalid))));
+}
+
+#[test]
+fn opposed_file_renames_do_not_deadlock() {
+    let prepare = |scene: &mut Scene| {
+        let (d1, d2) = (scene.dirs[1], scene.dirs[2]);
+        scene.by(A).make(d1, "f", Kind::File);
+        scene.by(B).make(d2, "f", Kind::File);
+        [rename((d1, "f"), (d2, "f")), rename((d2, "f"), (d1, "f"))]
+    };
+    race(prepare, |outcomes| assert_eq!(outcomes, [Outcome::Done; 2]));
+}
+
+#[test]
+fn an_rmdir_at_a_boundary_and_a_link_into_that_directory_do_not_both_succeed() {
+    let prepare = |scene: &mut Scene| {
+        let (d1, d2) = (scene.dirs[1], scene.dirs[2]);
+        let file = scene.by(B).make(d2, "f", Kind::File);
+        [Change::Rmdir { dir: Handle::ROOT, name: Name::new("d1") }, link(file, d1, "f")]
+    };
+    race(prepare, |outcomes| assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Outcome::Error(_))).count(), 1));
+}
+
+/// The old coordinator's messages arrive after its successor has run the rename and it has been undone.
+#[test]
+fn messages_from_a_replaced_coordinator_change_nothing() {
+    at_every_step(8, |step| {
+        let mut scene = Scene::new(2, 1);
+        let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+        scene.by(A).make(d0, "f", Kind::File);
+        let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
+        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+        let (old, everyone) = (scene.server(0), scene.others(scene.server(0), true));
+        scene.inflict(Fault::Partition(vec![old], everyone, rankfs_sim::cluster::Ways::Both));
+        scene.await_successor(0, old);
+        scene.finish(call);
+        scene.by(A).change(rename((d1, "f"), (d0, "f")));
+        scene.heal();
+        scene.run_for(seconds(1));
+        assert!(scene.exists(C, d0, "f") && !scene.exists(C, d1, "f"));
+        scene.end();
+        reached
+    });
+}
+
+#[test]
+fn checkpoints_keep_a_transaction_for_as_long_as_its_peer_is_away() {
+    for (away, stays) in [(0, 1), (1, 0)] {
+        at_every_step(8, |step| {
+            let mut scene = Scene::new(2, 1);
+            let (d0, d1, busy) = (scene.dirs[0], scene.dirs[1], scene.own_dir(C, stays));
+            scene.by(A).make(d0, "f", Kind::File);
+            let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
+            let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+            let (node, from) = (scene.server(away), scene.servers.clone());
+            scene.inflict(Fault::Isolate { node, from, ways: rankfs_sim::cluster::Ways::Both });
+            scene.churn(C, busy);
+            scene.fail_over(stays);
+            scene.heal();
+            assert_eq!(scene.finish(call), Some(Outcome::Done));
+            scene.end();
+            reached
+        });
+    }
+}
+
+#[test]
+fn a_survivor_may_sleep_through_a_whole_takeover_and_wake_during_the_next() {
+    at_every_step(8, |step| {
+        let mut scene = Scene::new(2, 3);
+        let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+        scene.by(A).make(d0, "f", Kind::File);
+        let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
+        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+        let survivor = scene.server(1);
+        let asleep = scene.inflict(Fault::Pause(survivor));
+        scene.fail_over(0);
+        scene.kill(0);
+        scene.run_for(millis(40));
+        scene.lift(asleep);
+        assert_eq!(scene.finish(call), Some(Outcome::Done));
+        scene.end();
+        reached
+    });
+}
+
+/// Every cache lease ends meanwhile, and `B` has never seen the path before.
+pub fn work_without_rank_0() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[0];
+    let job = scene.by(A).mkdir_on(top, "job", 1);
+    let (left, right) = (scene.by(A).make(job, "left", Kind::Directory), scene.by(A).make(job, "right", Kind::Directory));
+    scene.by(A).make(left, "sub", Kind::Directory);
+    scene.kill(0);
+    for second in 0..60 {
+        let (client, began, mut at) = ([A, B][usize::from(second >= 30)], scene.now(), Handle::ROOT);
+        for name in ["d0", "job", "left"] {
+            let step = scene.by(client).read(Read::Step { dir: at, name: Name::new(name) });
+            let Ok(Value::Step(step)) = step else { panic!("{name}: {step:?}") };
+            at = step.entry.handle;
+        }
+        assert!(at == left && scene.now() - began < seconds(2));
+        scene.promptly(client, create(at, &format!("f{second}")), millis(250));
+        let (from, to) = if second % 2 == 0 { (left, right) } else { (right, left) };
+        scene.promptly(client, rename((from, "sub"), (to, "sub")), millis(250));
+        scene.run_for(seconds(1));
+    }
+    scene.end();
+}
+
+#[test]
+fn jobs_resolve_absolute_paths_and_move_directories_while_rank_0_is_down_for_a_minute() {
+    work_without_rank_0();
+}
+
+#[test]
+fn a_rank_can_be_added_and_drained_with_a_file_open_on_it() {
+    let mut scene = Scene::new(1, 1);
+    scene.order(Action::Grow { serving: 2 });
+    scene.expect("rank 1 serves", seconds(10), |cluster| cluster.live_ranks().len() == 2 && cluster.is_active());
+    let dir = scene.by(A).mkdir_on(Handle::ROOT, "new", 1);
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    let file = scene.by(B).open(file);
+    scene.by(A).change(unlink(dir, "f"));
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.expect("rank 1 retires", seconds(60), |cluster| cluster.live_ranks() == [0]);
+    scene.run_for(seconds(30));
+    scene.promptly(B, chmod(file, 0o600), seconds(1));
+    scene.promptly(A, create(dir, "g"), seconds(1));
+    scene.end();
+}

@@ -1,0 +1,122 @@
+//! A holder that has been replaced and does not know it.
+
+use rankfs_proto::{Kind, control::Phase};
+use rankfs_sim::{
+    cluster::{Fault, Ways},
+    dice::{millis, seconds},
+    world::{NodeId, STORE},
+};
+
+use crate::scene::*;
+
+/// From now on `client` and the holder hear nothing from the monitors. Returns the holder.
+fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
+    let old = scene.server(0);
+    for node in [old, scene.clients[client]] {
+        let from = scene.monitors.clone();
+        scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    }
+    old
+}
+
+pub fn read_from_a_deposed_holder() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    assert!(!scene.exists(C, dir, "new"));
+    let old = depose_unawares(&mut scene, C);
+    let frozen = scene.inflict(Fault::Pause(old));
+    scene.stall_journal(0);
+    scene.await_successor(0, old);
+    scene.by(A).change(create(dir, "new"));
+    scene.lift(frozen);
+    let read = scene.begin_lookup(C, dir, "new");
+    scene.stays_blocked(read, seconds(3));
+    scene.heal();
+    assert!(scene.answer(read).is_ok());
+    scene.end();
+}
+
+#[test]
+fn a_deposed_holder_serves_no_stale_read() {
+    read_from_a_deposed_holder();
+}
+
+/// The old holder's lease is as fresh as can be, and it never hears of the seal.
+#[test]
+fn a_successor_outwaits_the_lease_of_a_holder_that_still_serves() {
+    for seed in 0..10 {
+        let mut scene = Scene::with(rankfs_sim::cluster::Shape::new(1, 1), seed);
+        let (dir, mut written) = (scene.dirs[0], None);
+        assert!(!scene.exists(C, dir, "new"));
+        let old = depose_unawares(&mut scene, C);
+        scene.expect("a takeover", seconds(10), |cluster| cluster.holder(0) != Some(old));
+        scene.block(old, &[STORE]);
+        for _ in 0..200 {
+            written.get_or_insert_with(|| scene.begin(A, create(dir, "new")));
+            scene.begin_lookup(C, dir, "new");
+            scene.run_for(millis(5));
+        }
+        scene.end();
+    }
+}
+
+pub fn write_through_a_deposed_holder() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(C, 0);
+    let old = depose_unawares(&mut scene, C);
+    let frozen = scene.inflict(Fault::Pause(old));
+    let writes: Vec<_> = (0..60).map(|number| scene.begin(C, create(own, &format!("f{number}")))).collect();
+    scene.await_successor(0, old);
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "sub", Kind::Directory);
+    scene.lift(frozen);
+    scene.run_for(seconds(3));
+    rankfs_sim::promise!(!writes.iter().any(|&write| scene.history.records[write].is_finished()), "a deposed holder committed");
+    scene.end();
+}
+
+/// It has enough work waiting to roll its journal, checkpoint and trim.
+#[test]
+fn a_deposed_holder_commits_nothing() {
+    write_through_a_deposed_holder();
+}
+
+#[test]
+fn a_checkpoint_that_was_under_way_changes_nothing_after_a_takeover() {
+    at_every_step(10, |step| {
+        let mut scene = Scene::new(1, 1);
+        let own = scene.own_dir(C, 0);
+        let writes: Vec<_> = (0..30).map(|number| scene.begin(C, create(own, &format!("f{number}")))).collect();
+        let (old, start) = (scene.server(0), scene.now());
+        let reached = scene.run_to_step(step, |cue| (cue.from, cue.to) == (old, STORE), |cluster| cluster.now() - start > millis(100));
+        let frozen = scene.inflict(Fault::Pause(old));
+        scene.await_successor(0, old);
+        writes.into_iter().for_each(|write| _ = scene.finish(write));
+        scene.lift(frozen);
+        scene.run_for(seconds(1));
+        scene.end();
+        reached
+    });
+}
+
+/// Whether it lands before the seal or after, two successors in a row must agree on the journal's end.
+#[test]
+fn an_append_that_is_held_up_may_land_at_any_step_of_the_takeover() {
+    at_every_step(5, |step| {
+        let mut scene = Scene::new(1, 2);
+        let own = scene.own_dir(A, 0);
+        let stall = scene.stall_journal(0);
+        let made = scene.early(A, create(own, "late"));
+        scene.run_for(millis(10));
+        let old = scene.server(0);
+        scene.kill(0);
+        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[made].is_finished());
+        scene.lift(stall);
+        scene.await_successor(0, old);
+        scene.finish(made);
+        scene.fail_over(0);
+        assert!(scene.phase(0) == Some(Phase::Active) && scene.exists(B, own, "late"));
+        scene.end();
+        reached
+    });
+}

@@ -1,0 +1,15 @@
+//! Scripted failures, and a sample of the random ones. Beyond what each asserts, every test ends with
+//! the full audit, and has had its history checked. docs/traps.md says which trap each one is for.
+
+mod absent_clients;
+mod breaches;
+mod checker;
+mod cross_rank;
+mod exactly_once;
+mod fencing;
+mod monitors;
+mod regressions;
+mod scene;
+mod seeds;
+mod store;
+mod takeover;
