@@ -5,7 +5,7 @@ use rankfs_proto::{Caller, Errno, Handle, Ino, Name, ops::Outcome};
 use crate::namespace::{Step, View, require};
 
 /// Far enough below the counter's end for all the links that can be in flight.
-const MAX_LINKS: u32 = 1 << 31;
+const MAX_LINKS: u32 = 1 << 30;
 
 pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Name) -> Step<Outcome> {
     view.plan.safe_only = true;

@@ -139,10 +139,10 @@ impl View<'_> {
     /// The counts as they were a moment ago, with this operation's own adjustments.
     pub fn rough_counts(&mut self, node: &Node) -> Step<Counts> {
         let stored: StoredCounts = self.peek(node.rank, &Key::Counts(node.ino))?.ok_or(Stop::Retry)?;
-        let mut counts = stored.into();
+        let mut counts = Counts::from(stored);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
-        Ok(counts)
+        Ok(Counts { links: counts.links.cast_signed().max(0).cast_unsigned(), ..counts })
     }
 
     /// The counts, which no other operation adjusts until this one has committed.

@@ -113,7 +113,9 @@ impl Adjust {
     }
 
     pub fn apply(&self, counts: &mut Counts) {
-        counts.links = counts.links.saturating_add_signed(self.links);
+        // Two transactions may prepare to remove the same link. One will be undone, and until then the
+        // count may be below zero: see `View::rough_counts`.
+        counts.links = counts.links.wrapping_add_signed(self.links);
         counts.entries = counts.entries.saturating_add_signed(self.entries.into());
         let Some(at) = self.at else { return };
         let slightly_late = counts.ctime.seconds.saturating_sub(at.seconds) < CLOCK_SLACK_SECONDS;
@@ -156,7 +158,7 @@ impl Part {
                 continue;
             };
             adjust.apply(&mut counts);
-            if adjust.links < 0 && counts.links == 0 {
+            if adjust.links != 0 && counts.links == 0 {
                 purges.push(Purge::Orphan(adjust.ino));
             }
             rows.push((key, Some(rows::encode(&StoredCounts::from(counts)))));

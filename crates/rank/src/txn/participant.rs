@@ -152,7 +152,7 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
     }
     for adjust in &part.adjusts {
         let counts = view.peek::<StoredCounts>(rank, &Key::Counts(adjust.ino))?.map(Counts::from);
-        if counts.is_none_or(|counts| counts.links == 0 && adjust.links > 0) {
+        if counts.is_none_or(|counts| counts.links.cast_signed() <= 0 && adjust.links > 0) {
             return Err(Stop::Retry);
         }
         view.adjust(rank, *adjust)?;
