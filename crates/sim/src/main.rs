@@ -1,12 +1,8 @@
 //! The simulator's command: run a range of seeds, or tell the story of one.
 
 use std::{
-    collections::BTreeMap,
-    io::Write,
-    process::ExitCode,
-    sync::atomic::Ordering,
-    thread::available_parallelism,
-    time::Instant,
+    collections::BTreeMap, io::Write, process::ExitCode, sync::atomic::Ordering,
+    thread::available_parallelism, time::Instant,
 };
 
 use clap::Parser;
@@ -53,7 +49,8 @@ fn main() -> ExitCode {
 }
 
 fn run(first: u64, count: u64, threads: usize, max_failures: u64) -> bool {
-    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left").expect("it is valid");
+    let style =
+        ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left").expect("it is valid");
     let (bar, started) = (ProgressBar::new(count).with_style(style), Instant::now());
     let totals = Mutex::new((Tally::default(), 0u64));
     run_many(first..first.saturating_add(count), threads, |seed, result| {
@@ -70,7 +67,11 @@ fn run(first: u64, count: u64, threads: usize, max_failures: u64) -> bool {
     });
     let ((total, failed), ran) = (totals.into_inner(), bar.position());
     bar.finish_and_clear();
-    println!("{} seeds passed and {failed} failed, in {:.0?} on {threads} threads", ran - failed, started.elapsed());
+    println!(
+        "{} seeds passed and {failed} failed, in {:.0?} on {threads} threads",
+        ran - failed,
+        started.elapsed()
+    );
     println!("{total:#?}");
     if failed > 0 {
         println!("`rankfs-sim trace SEED` replays a seed exactly");

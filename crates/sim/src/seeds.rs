@@ -79,7 +79,11 @@ pub fn run_one(seed: u64, trace: Trace) -> Result<Tally, String> {
 }
 
 /// `report` hears of each seed as it ends, and returns whether to go on.
-pub fn run_many(seeds: Range<u64>, threads: usize, report: impl Fn(u64, Result<Tally, String>) -> bool + Sync) {
+pub fn run_many(
+    seeds: Range<u64>,
+    threads: usize,
+    report: impl Fn(u64, Result<Tally, String>) -> bool + Sync,
+) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mut seed = next.fetch_add(1, Ordering::Relaxed);

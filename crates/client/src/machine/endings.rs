@@ -2,25 +2,18 @@
 
 use std::{mem, time::Duration};
 
-use rankfs_proto::{
-    Handle, Instant, RankId,
-    machine::Conn,
-    mark,
-    ops::Outcome,
-    session::{RequestId, ToRank},
-};
+use rankfs_proto::{Handle, Instant, RankId, mark, ops::Outcome, session::RequestId};
 
 use super::{
     Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
     changes::fate_of_early,
+    parting::GOODBYE_PATIENCE,
     session::{Asked, Purpose, Session},
     syncs::verdict,
     window::Window,
 };
 use crate::{Error, Lost};
 
-/// How long a goodbye may take. One that never arrives only leaves the rank to evict an idle session.
-const GOODBYE_PATIENCE: Duration = Duration::from_secs(2);
 /// How often to see whether a session that should leave has finished its work.
 const LEAVE_CHECK: Duration = Duration::from_millis(50);
 
@@ -71,24 +64,13 @@ impl ClientMachine {
         }
     }
 
-    pub(super) fn on_parted(&mut self, conn: Conn) {
-        if let Some(index) = self.parting.iter().position(|(parting, _)| *parting == conn) {
-            self.parting.swap_remove(index);
-            self.env.close(conn);
-        }
-    }
-
     pub(super) fn tick_endings(&mut self) {
         for rank in self.ranks() {
             if self.sessions.get(&rank).is_some_and(|session| session.leaving) {
                 self.try_to_leave(rank);
             }
         }
-        for (conn, deadline) in self.parting.clone() {
-            if self.env.is_due(deadline) {
-                self.on_parted(conn);
-            }
-        }
+        self.parting.tick(&self.routes.map, &mut self.env);
     }
 
     pub(super) fn start_closing(&mut self, ticket: Ticket, patience: Duration) {
@@ -129,9 +111,7 @@ impl ClientMachine {
         for (_, order) in mem::take(&mut self.resting) {
             self.env.finish(order.ticket, Err(Error::Closed));
         }
-        for (conn, _) in mem::take(&mut self.parting) {
-            self.env.close(conn);
-        }
+        self.parting.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
         self.finish_syncs();
         let lost = self.syncs.take_loss(None);
@@ -157,13 +137,10 @@ impl ClientMachine {
     fn hang_up(&mut self, session: &mut Session, why: &Ending) {
         let done_with_it =
             *why == Ending::Evicted || (session.link.is_welcomed() && session.window.is_empty());
-        let Some(conn) = session.link.take() else { return };
         if done_with_it {
-            self.env.send(conn, ToRank::Goodbye);
-            self.parting.push((conn, self.env.now + GOODBYE_PATIENCE));
-            self.env.wake_by(self.env.now + GOODBYE_PATIENCE);
+            self.parting.start(session.id.rank, session.token, mem::take(&mut session.link), &mut self.env);
         } else {
-            self.env.close(conn);
+            session.link.close(&mut self.env);
         }
     }
 

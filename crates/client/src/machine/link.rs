@@ -8,7 +8,7 @@ use rankfs_proto::{
     control::RankSlot,
     machine::Conn,
     mark,
-    session::ToRank,
+    session::{Hello, SessionToken, ToRank},
     time::{EVICT_AFTER, RENEW_EVERY},
 };
 
@@ -70,10 +70,6 @@ impl Link {
         self.welcomed
     }
 
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
-    }
-
     pub fn heard_at(&self) -> Instant {
         self.heard_at
     }
@@ -86,6 +82,11 @@ impl Link {
         if let Some(conn) = self.conn {
             env.send(conn, message);
         }
+    }
+
+    pub fn say_hello(&self, rank: RankId, token: SessionToken, new: bool, env: &mut Env) {
+        let (epoch, client, label, attempt) = (self.epoch, env.client, env.config.label.clone(), env.next_serial());
+        self.send(ToRank::Hello(Hello { rank, epoch, token, client, label, attempt, new, sent: env.now }), env);
     }
 
     pub fn heard(&mut self, env: &Env) {
@@ -109,8 +110,7 @@ impl Link {
         env.wake_by(self.next_at.min(self.doubt_at));
     }
 
-    /// Gives up the connection without closing it.
-    pub fn take(&mut self) -> Option<Conn> {
+    fn take(&mut self) -> Option<Conn> {
         self.welcomed = false;
         self.conn.take()
     }
@@ -163,7 +163,7 @@ impl Link {
         }
     }
 
-    fn close(&mut self, env: &mut Env) {
+    pub fn close(&mut self, env: &mut Env) {
         if let Some(conn) = self.take() {
             env.close(conn);
         }

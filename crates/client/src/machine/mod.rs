@@ -9,7 +9,7 @@
 //! | `routes`, `vias` | where an inode is now, and by which name a confined client found it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
-//! | `endings`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
+//! | `endings`, `parting`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod cache;
 mod call;
@@ -20,6 +20,7 @@ mod hits;
 mod link;
 mod locks;
 mod monitors;
+mod parting;
 mod reads;
 mod routes;
 mod session;
@@ -49,6 +50,7 @@ use self::{
     env::{Env, Peer},
     locks::Locks,
     monitors::Monitors,
+    parting::Partings,
     reads::OpenRead,
     routes::Routes,
     session::Session,
@@ -82,8 +84,7 @@ pub struct ClientMachine {
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
-    /// Connections that have said goodbye, and until when they wait for the answer.
-    parting: Vec<(Conn, Instant)>,
+    parting: Partings,
     life: Life,
 }
 
@@ -103,7 +104,7 @@ impl ClientMachine {
             syncs: Syncs::default(),
             locks: Locks::default(),
             held: BTreeMap::new(),
-            parting: Vec::new(),
+            parting: Partings::default(),
             life: Life::Open,
         }
     }
@@ -194,6 +195,7 @@ impl ClientMachine {
             return;
         }
         self.routes.map = map;
+        self.parting.tick(&self.routes.map, &mut self.env);
         for rank in self.ranks() {
             if self.routes.map.resolve(rank) != rank {
                 self.end_session(rank, Ending::Retired, None);
@@ -207,7 +209,7 @@ impl ClientMachine {
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
             if matches!(message, ToClient::Farewell) {
-                self.on_parted(conn);
+                self.parting.on_farewell(conn, env);
             }
             return;
         };
@@ -245,7 +247,7 @@ impl ClientMachine {
             Peer::Monitor => self.monitors.on_closed(conn, &mut self.env),
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
-                None => self.on_parted(conn),
+                None => self.parting.on_closed(conn, &mut self.env),
             },
         }
     }

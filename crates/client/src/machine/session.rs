@@ -9,7 +9,7 @@ use rankfs_proto::{
     mark,
     ops::{Answer, Query},
     probe::Breach,
-    session::{Hello, MAX_TOPICS, SessionToken, ToRank, WINDOW},
+    session::{MAX_TOPICS, SessionToken, ToRank, WINDOW},
 };
 use rustc_hash::FxHashMap;
 
@@ -45,7 +45,7 @@ pub(super) enum Purpose {
 
 pub(super) struct Session {
     pub id: SessionId,
-    token: SessionToken,
+    pub token: SessionToken,
     /// It has never been welcomed.
     pub new: bool,
     /// The rank has asked us to go.
@@ -127,18 +127,7 @@ impl Session {
         if !self.link.follow(rank, map.ranks.get(usize::from(rank)), env) {
             return;
         }
-        let (epoch, attempt) = (self.link.epoch(), env.next_serial());
-        let hello = Hello {
-            rank,
-            epoch,
-            token: self.token,
-            client: env.client,
-            label: env.config.label.clone(),
-            attempt,
-            new: self.new,
-            sent: env.now,
-        };
-        self.link.send(ToRank::Hello(hello), env);
+        self.link.say_hello(rank, self.token, self.new, env);
         self.replay(env);
         for topics in self.cache.reclaim(env.now).chunks(MAX_TOPICS) {
             self.link.send(ToRank::Rejoin(topics.to_vec()), env);

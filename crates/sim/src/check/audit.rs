@@ -60,7 +60,9 @@ fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth:
     let mut next = Some(Name::default());
     while let Some(after) = next {
         let listing = cluster.by(auditor).read(Read::List { dir, after, limit: 100, attrs: false });
-        let Ok(Value::Page(page)) = listing else { return promise!(false, "listing {dir:?} gave {listing:?}") };
+        let Ok(Value::Page(page)) = listing else {
+            return promise!(false, "listing {dir:?} gave {listing:?}");
+        };
         for listed in page.entries {
             let found = cluster.by(auditor).read(Read::Lookup { dir, name: listed.name });
             let Ok(Value::Attr(attr)) = found else { continue };
@@ -86,12 +88,15 @@ fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth:
 fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem) -> Result<(), String> {
     let named = || expected.nodes().filter(|(_, node)| node.links > 0);
     let usage = cluster.by(auditor).read(Read::Usage);
-    if !matches!(usage, Ok(Value::Usage(usage)) if usage.inodes == named().count() as u64 && !usage.exporting && usage.silent_ranks == 0) {
+    if !matches!(usage, Ok(Value::Usage(usage)) if usage.inodes == named().count() as u64 && !usage.exporting && usage.silent_ranks == 0)
+    {
         return Err(format!("{} inodes have names, but the ranks report {usage:?}", named().count()));
     }
     let block = |data: &Data| if let Data::Block { id, .. } = data { Some(id.object_name()) } else { None };
-    let used: BTreeSet<_> = named().flat_map(|(_, node)| &node.extents).filter_map(|extent| block(&extent.data)).collect();
-    let stored = BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
+    let used: BTreeSet<_> =
+        named().flat_map(|(_, node)| &node.extents).filter_map(|extent| block(&extent.data)).collect();
+    let stored =
+        BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
     promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", &used - &stored);
     if used != stored {
         return Err(format!("unused blocks were never deleted: {:?}", &stored - &used));
@@ -102,8 +107,10 @@ fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem)
 fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
     let ranks = cluster.live_ranks();
     let stored: Vec<_> = ranks.iter().map(|&rank| (rank, rows(cluster, auditor, rank))).collect();
-    let all = stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
-    let mut found: Vec<_> = rankfs_rank::audit::check(all, cluster.map()).iter().map(ToString::to_string).collect();
+    let all =
+        stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
+    let mut found: Vec<_> =
+        rankfs_rank::audit::check(all, cluster.map()).iter().map(ToString::to_string).collect();
     let busy = ranks.into_iter().filter(|&rank| cluster.open_transactions(rank) != Some(0));
     found.extend(busy.map(|rank| format!("rank {rank} has transactions left")));
     if found.is_empty() { Ok(()) } else { Err(format!("the stored rows are damaged: {}", found.join("\n"))) }
@@ -113,7 +120,9 @@ fn rows(cluster: &mut Cluster, auditor: ClientId, rank: RankId) -> Vec<(Bytes, B
     let (mut all, mut from) = (Vec::new(), Some(Bytes::new()));
     while let Some(query) = from.map(|from| Query::Rows { from }) {
         let answer = cluster.by(auditor).read(Read::Raw { rank, query });
-        let Ok(Value::Raw(Answer::Rows { rows, next })) = answer else { panic!("rank {rank} gave {answer:?}") };
+        let Ok(Value::Raw(Answer::Rows { rows, next })) = answer else {
+            panic!("rank {rank} gave {answer:?}")
+        };
         all.extend(rows);
         from = next;
     }

@@ -105,14 +105,23 @@ impl History {
 
     fn answer(&mut self, id: CallId, moment: Moment, result: Result<Value, Error>) -> CallId {
         promise!(self.records[id].reply.is_none(), "answered twice: {}", self.describe(id));
-        let unexplained = matches!(result, Err(Error::Lost(Lost::Unknown) | Error::Refused(_) | Error::Store(_)));
+        let unexplained =
+            matches!(result, Err(Error::Lost(Lost::Unknown) | Error::Refused(_) | Error::Store(_)));
         self.records[id].reply = Some((moment, result));
         promise!(!unexplained, "no definite answer: {}", self.describe(id));
         let record = &self.records[id];
         match (&record.call, record.outcome()) {
-            (Call::Change { change: rankfs_proto::ops::Change::Make { .. }, .. }, Some(Outcome::Node(attr))) => {
+            (
+                Call::Change { change: rankfs_proto::ops::Change::Make { .. }, .. },
+                Some(Outcome::Node(attr)),
+            ) => {
                 if let Some(other) = self.makers.insert(attr.handle.ino, id) {
-                    promise!(false, "one number for two inodes:\n{}\n{}", self.describe(other), self.describe(id));
+                    promise!(
+                        false,
+                        "one number for two inodes:\n{}\n{}",
+                        self.describe(other),
+                        self.describe(id)
+                    );
                 }
             }
             (Call::Sync { rank: None }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
@@ -125,7 +134,8 @@ impl History {
         let Record { client, began, .. } = self.records[sync];
         for &id in &self.unfinished {
             let record = &self.records[id];
-            let before = record.client == client && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick);
+            let before = record.client == client
+                && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick);
             promise!(!before, "a sync returned before this was safe: {}", self.describe(id));
         }
     }
@@ -157,7 +167,10 @@ impl History {
 
     /// Whether other clients could have heard of this inode.
     pub fn is_public(&self, ino: Ino) -> bool {
-        self.makers.get(&ino).map(|&id| &self.records[id]).is_none_or(|made| made.is_finished() && !made.is_lost())
+        self.makers
+            .get(&ino)
+            .map(|&id| &self.records[id])
+            .is_none_or(|made| made.is_finished() && !made.is_lost())
     }
 
     pub fn allow_eviction(&mut self, client: ClientId, from: Instant) {
@@ -186,8 +199,12 @@ impl History {
     pub fn describe(&self, id: CallId) -> String {
         let Record { client, call, began, reply, settled, .. } = &self.records[id];
         let mut text = format!("call {id} of client {client} at {}: {call:?}", Seconds(began.time));
-        text.extend(reply.iter().map(|(at, result)| format!("\n    answered at {}: {result:?}", Seconds(at.time))));
-        text.extend(settled.iter().map(|(at, result)| format!("\n    settled at {}: {result:?}", Seconds(at.time))));
+        text.extend(
+            reply.iter().map(|(at, result)| format!("\n    answered at {}: {result:?}", Seconds(at.time))),
+        );
+        text.extend(
+            settled.iter().map(|(at, result)| format!("\n    settled at {}: {result:?}", Seconds(at.time))),
+        );
         text
     }
 }

@@ -34,9 +34,12 @@ pub fn linearize(history: &History) -> FileSystem {
 }
 
 fn steps(history: &History) -> Vec<Step> {
-    let lost: Vec<_> = history.records.iter().filter(|record| record.is_lost() && record.was_early()).collect();
+    let lost: Vec<_> =
+        history.records.iter().filter(|record| record.is_lost() && record.was_early()).collect();
     let mut steps = Vec::new();
-    for (call, record) in history.records.iter().enumerate().filter(|(_, record)| !record.is_lost() && !record.expired) {
+    for (call, record) in
+        history.records.iter().enumerate().filter(|(_, record)| !record.is_lost() && !record.expired)
+    {
         let (Call::Read { caller, .. } | Call::Change { caller, .. }) = &record.call else { continue };
         let Some((answered, _)) = record.reply else { continue };
         let (from, until) = (record.began.tick, answered.tick);
@@ -62,11 +65,18 @@ fn steps(history: &History) -> Vec<Step> {
 /// Each with the rank whose counts it shows, if any.
 fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
     match (&record.call, record.result(), record.outcome()) {
-        (Call::Change { change: Change::Move { .. } | Change::Spread { .. } | Change::ReserveBlocks { .. }, .. }, ..) => vec![],
+        (
+            Call::Change {
+                change: Change::Move { .. } | Change::Spread { .. } | Change::ReserveBlocks { .. },
+                ..
+            },
+            ..,
+        ) => vec![],
         (Call::Change { change, .. }, _, Some(outcome)) => match outcome {
             Outcome::Error(errno) => vec![(Claim::Refused(change.clone(), errno), None)],
             Outcome::Node(Attr { handle, counts, .. }) => {
-                let claims = [Claim::Did(change.clone(), outcome), Claim::Saw(Fact::Counts(handle.ino, counts))];
+                let claims =
+                    [Claim::Did(change.clone(), outcome), Claim::Saw(Fact::Counts(handle.ino, counts))];
                 claims.map(|claim| (claim, Some(handle.rank))).into()
             }
             _ => vec![(Claim::Did(change.clone(), outcome), None)],
@@ -101,7 +111,9 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
             facts.extend(halves(&attr));
             Fact::Name { dir: dir.ino, name, is: Some((attr.handle.ino, attr.core.kind)) }
         }
-        (Read::GetAttr { node }, Value::Attr(attr)) if node.ino == attr.handle.ino => return halves(&attr).into(),
+        (Read::GetAttr { node }, Value::Attr(attr)) if node.ino == attr.handle.ino => {
+            return halves(&attr).into();
+        }
         (Read::Core { node }, Value::Core(core)) => Fact::Core(node.ino, core),
         (Read::Parent { dir }, Value::Entry(parent)) => Fact::Parent { dir: dir.ino, is: parent.handle.ino },
         (Read::List { dir, after, .. }, Value::Page(page)) => {
@@ -133,7 +145,9 @@ fn page_fact(dir: Ino, after: Name, page: Page) -> Fact {
 
 fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
     let query = match read.clone() {
-        Read::Step { dir, name } | Read::Lookup { dir, name } => Query::Lookup { dir: dir.ino, name, counts: false },
+        Read::Step { dir, name } | Read::Lookup { dir, name } => {
+            Query::Lookup { dir: dir.ino, name, counts: false }
+        }
         Read::GetAttr { node } | Read::Core { node } => Query::GetAttr { node: node.ino, counts: false },
         Read::Parent { dir } => Query::Parent { dir: dir.ino },
         Read::List { dir, after, limit, attrs } => Query::List { dir: dir.ino, after, limit, attrs },
@@ -148,13 +162,15 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
 }
 
 fn explain(history: &History, steps: &[Step], stuck: &Stuck) -> String {
-    let verdict = if stuck.gave_up { "the search for an order gave up" } else { "no order explains the history" };
+    let verdict =
+        if stuck.gave_up { "the search for an order gave up" } else { "no order explains the history" };
     let mut text = format!("{verdict}. The longest order cannot go on with the first of these:");
     for step in stuck.best.open.iter().map(|&index| &steps[index]) {
         write!(text, "\n  {}", history.describe(step.call)).expect("a string has room");
     }
     if let Some(step) = stuck.best.open.first().map(|&index| &steps[index]) {
-        write!(text, "\nThat is, {:?} with {:?}. By then:", step.claim, step.context).expect("a string has room");
+        write!(text, "\nThat is, {:?} with {:?}. By then:", step.claim, step.context)
+            .expect("a string has room");
         for ino in subjects(&step.claim) {
             write!(text, "\n  {ino:?} is {:?}", stuck.best.state.get(ino)).expect("a string has room");
         }
@@ -166,7 +182,9 @@ fn subjects(claim: &Claim) -> Vec<Ino> {
     match claim {
         Claim::Saw(fact) => vec![fact.subject()],
         Claim::Did(change, _) | Claim::Refused(change, _) => match change {
-            Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => vec![change.home().ino, other.ino],
+            Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => {
+                vec![change.home().ino, other.ino]
+            }
             _ => vec![change.home().ino],
         },
     }

@@ -70,13 +70,17 @@ impl Wiretap {
     fn result(&mut self, link: usize, id: RequestId, outcome: Outcome) {
         let (rank, token) = self.sessions[&link];
         let original = *self.results.entry((token, id)).or_insert(outcome);
-        promise!(original == outcome, "rank {rank} answered request {id} with {original:?}, then {outcome:?}");
+        promise!(
+            original == outcome,
+            "rank {rank} answered request {id} with {original:?}, then {outcome:?}"
+        );
     }
 
     fn see_departures(&mut self, time: Instant, message: &[u8]) {
         let Some(PeerMessage::Prepare { txn, part, .. }) = PeerMessage::decode(message) else { return };
         for (key, value) in &part.writes {
-            if let (&Key::Inode(ino), Some(Place::Here(inode))) = (key, value.as_deref().and_then(rows::decode))
+            if let (&Key::Inode(ino), Some(Place::Here(inode))) =
+                (key, value.as_deref().and_then(rows::decode))
                 && inode.directory.is_none()
                 && part.writes.contains_key(&Key::Counts(ino))
             {
@@ -88,7 +92,9 @@ impl Wiretap {
     /// A rank forwards the handles of a file that has left it only while some client has the file open,
     /// and for a few seconds in any case. Whether this handle's time may be up.
     pub fn may_have_expired(&self, handle: Handle, time: Instant) -> bool {
-        let same = |old: Handle| old.ino == handle.ino && self.map.resolve(old.rank) == self.map.resolve(handle.rank);
+        let same = |old: Handle| {
+            old.ino == handle.ino && self.map.resolve(old.rank) == self.map.resolve(handle.rank)
+        };
         self.departures.iter().any(|&(left, old)| same(old) && left + FORWARDED_FOR < time)
     }
 
@@ -102,7 +108,9 @@ impl Wiretap {
 impl Watcher for Wiretap {
     fn sent(&mut self, time: Instant, route: Route, message: &Message) {
         match message {
-            Message::ToRank(ToRank::Hello(hello)) => drop(self.sessions.insert(route.2, (hello.rank, hello.token))),
+            Message::ToRank(ToRank::Hello(hello)) => {
+                drop(self.sessions.insert(route.2, (hello.rank, hello.token)))
+            }
             Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
             Message::ToClient(ToClient::Reply { id, outcome, .. }) => {
                 self.result(route.2, *id, *outcome);

@@ -50,7 +50,8 @@ impl Cluster {
     pub fn submit(&mut self, client: ClientId, call: Call) -> CallId {
         let (node, id) = (self.clients[client], self.history.begin(self.now(), client, call.clone()));
         self.world.note(node, format_args!("CALL {id}: {call:?}"));
-        self.world.with(node, |machine: &mut ClientMachine, now, out| machine.submit(now, call, id as Ticket, out));
+        self.world
+            .with(node, |machine: &mut ClientMachine, now, out| machine.submit(now, call, id as Ticket, out));
         self.collect_notices(client);
         id
     }
@@ -59,14 +60,17 @@ impl Cluster {
     pub fn peek(&mut self, client: ClientId, caller: &Caller, read: &Read) -> Option<CallId> {
         let (node, now) = (self.clients[client], self.world.clock(self.clients[client]).instant);
         let result = self.world.machine_mut::<ClientMachine>(node)?.cached(now, caller, read)?;
-        let id = self.history.begin(self.now(), client, Call::Read { caller: caller.clone(), read: read.clone() });
+        let id =
+            self.history.begin(self.now(), client, Call::Read { caller: caller.clone(), read: read.clone() });
         self.world.note(node, format_args!("CALL {id}, from the cache: {read:?}"));
         self.record(client, Notice::Done { ticket: id as Ticket, result: result.map_err(Error::Errno) });
         Some(id)
     }
 
     pub(super) fn collect_notices(&mut self, client: ClientId) {
-        while let Some(notice) = self.world.machine_mut(self.clients[client]).and_then(ClientMachine::next_notice) {
+        while let Some(notice) =
+            self.world.machine_mut(self.clients[client]).and_then(ClientMachine::next_notice)
+        {
             self.record(client, notice);
         }
     }
@@ -90,7 +94,8 @@ impl Cluster {
     /// If the file still had a name, the handle that this returns must stay usable until `close`.
     pub fn opened(&mut self, call: CallId) -> Option<Handle> {
         let record = &self.history.records[call];
-        let Some(Ok(Value::Attr(attr @ Attr { counts: Counts { links: 1.., .. }, .. }))) = record.result() else {
+        let Some(Ok(Value::Attr(attr @ Attr { counts: Counts { links: 1.., .. }, .. }))) = record.result()
+        else {
             return None;
         };
         self.open.insert((record.client, attr.handle), self.history.records.len());
@@ -107,13 +112,20 @@ impl Cluster {
     fn check_handle(&mut self, client: ClientId, id: CallId) {
         let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
         let Some(file) = file_handle(&record.call) else { return };
-        let deleted = |block: BlockId| wiretap.deleted.get(&block.object_name()).is_some_and(|&at| at < record.began.time);
+        let deleted = |block: BlockId| {
+            wiretap.deleted.get(&block.object_name()).is_some_and(|&at| at < record.began.time)
+        };
         let gone = |extent: &Extent| matches!(extent.data, Data::Block { id, .. } if deleted(id));
-        let stale = record.outcome() == Some(Outcome::Error(Errno::Stale)) || record.result() == Some(&Err(Errno::Stale.into()));
-        let purged = matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
+        let stale = record.outcome() == Some(Outcome::Error(Errno::Stale))
+            || record.result() == Some(&Err(Errno::Stale.into()));
+        let purged =
+            matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
         // A link names a directory too, which may be what is stale.
         let alone = !matches!(record.call, Call::Change { change: Change::Link { .. }, .. });
-        if alone && self.open.get(&(client, file)).is_some_and(|&since| since <= id) && !self.history.is_evictable(client, self.now()) {
+        if alone
+            && self.open.get(&(client, file)).is_some_and(|&since| since <= id)
+            && !self.history.is_evictable(client, self.now())
+        {
             promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
         }
         self.history.records[id].expired = stale && wiretap.may_have_expired(file, self.world.now());
@@ -184,8 +196,13 @@ impl Session<'_> {
 
     pub fn await_move(&mut self, dir: Handle, rank: RankId) -> Handle {
         let deadline = self.cluster.now() + PATIENCE;
-        while !matches!(self.read(Read::GetAttr { node: dir }), Ok(Value::Attr(attr)) if attr.handle.rank == rank) {
-            promise!(self.cluster.now() < deadline, "{dir:?} never reached rank {rank}\n{}", self.cluster.situation());
+        while !matches!(self.read(Read::GetAttr { node: dir }), Ok(Value::Attr(attr)) if attr.handle.rank == rank)
+        {
+            promise!(
+                self.cluster.now() < deadline,
+                "{dir:?} never reached rank {rank}\n{}",
+                self.cluster.situation()
+            );
             self.cluster.run_for(millis(10));
         }
         Handle { rank, ..dir }

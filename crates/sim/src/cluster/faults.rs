@@ -34,18 +34,28 @@ pub enum Fault {
     PowerCut(NodeId),
     Pause(NodeId),
     /// Cuts a node off from the others. They are not harmed by that, so it excuses nothing of theirs.
-    Isolate { node: NodeId, from: Vec<NodeId>, ways: Ways },
+    Isolate {
+        node: NodeId,
+        from: Vec<NodeId>,
+        ways: Ways,
+    },
     /// Harms both sides.
     Partition(Vec<NodeId>, Vec<NodeId>, Ways),
     /// Breaks the node's connections to these.
-    Reset { node: NodeId, with: Vec<NodeId> },
+    Reset {
+        node: NodeId,
+        with: Vec<NodeId>,
+    },
     /// A client stops dead. Lifting it lets the client ask what became of its changes.
     Death(NodeId),
     /// For everyone alike.
     StorePause(Ways),
     StoreFull,
     /// An object's bytes rot, which any of these servers may trip over. Lifting it repairs them.
-    Rot { object: String, readers: Vec<NodeId> },
+    Rot {
+        object: String,
+        readers: Vec<NodeId>,
+    },
 }
 
 #[derive(Default)]
@@ -68,7 +78,9 @@ struct Harm {
 impl Fault {
     pub fn victims(&self) -> Vec<NodeId> {
         match self {
-            Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) | Fault::Death(node) => vec![*node],
+            Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) | Fault::Death(node) => {
+                vec![*node]
+            }
             Fault::Isolate { node, .. } | Fault::Reset { node, .. } => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
             Fault::StorePause(_) | Fault::StoreFull => vec![STORE],
@@ -82,7 +94,9 @@ impl Fault {
         let (one, other, ways) = match self {
             Fault::Isolate { node, from, ways } => (std::slice::from_ref(node), &from[..], *ways),
             Fault::Partition(one, other, ways) => (&one[..], &other[..], *ways),
-            Fault::PowerCut(node) | Fault::Death(node) => (std::slice::from_ref(node), &everyone[..], Ways::Both),
+            Fault::PowerCut(node) | Fault::Death(node) => {
+                (std::slice::from_ref(node), &everyone[..], Ways::Both)
+            }
             Fault::StorePause(ways) => (&[STORE][..], &everyone[..], *ways),
             _ => return Vec::new(),
         };
@@ -128,7 +142,9 @@ impl Cluster {
         fault.cuts().into_iter().for_each(|(from, to)| self.world.cut(from, to));
         match &fault {
             &Fault::Kill(node) | &Fault::PowerCut(node) => {
-                self.faults.active.retain(|_, other| !matches!(other, Fault::Pause(paused) if *paused == node));
+                self.faults
+                    .active
+                    .retain(|_, other| !matches!(other, Fault::Pause(paused) if *paused == node));
                 self.world.crash(node, matches!(fault, Fault::PowerCut(_)));
                 self.inspect_server(node);
             }
@@ -165,7 +181,9 @@ impl Cluster {
                 self.world.resume(node);
                 self.inspect(node);
             }
-            Fault::StoreFull if !self.faults.active.values().any(|other| matches!(other, Fault::StoreFull)) => {
+            Fault::StoreFull
+                if !self.faults.active.values().any(|other| matches!(other, Fault::StoreFull)) =>
+            {
                 self.metadata.set_capacity(1 << 40);
             }
             Fault::Rot { object, .. } => {
@@ -200,7 +218,9 @@ impl Cluster {
     pub(super) fn note_long_absence(&mut self, node: NodeId) {
         let Some(harm) = self.faults.harm.get(&node).filter(|harm| harm.faults > 0) else { return };
         let from = harm.since + CLIENT_GRACE.saturating_sub(harm.before);
-        if let Some(client) = self.clients.iter().position(|&client| client == node).filter(|_| from < self.now()) {
+        if let Some(client) =
+            self.clients.iter().position(|&client| client == node).filter(|_| from < self.now())
+        {
             self.history.allow_eviction(client, from);
         }
     }
@@ -212,7 +232,9 @@ impl Cluster {
         };
         let detail = match fault {
             Fault::Isolate { from, ways, .. } => format!("Isolate from {} {ways:?}", names(from)),
-            Fault::Partition(one, other, ways) => format!("Partition {} | {} {ways:?}", names(one), names(other)),
+            Fault::Partition(one, other, ways) => {
+                format!("Partition {} | {} {ways:?}", names(one), names(other))
+            }
             Fault::Reset { with, .. } => format!("Reset with {}", names(with)),
             _ => format!("{fault:?}"),
         };

@@ -62,7 +62,10 @@ impl Cluster {
 
     pub fn live_ranks(&self) -> Vec<RankId> {
         let slots = (0..).zip(&self.map().ranks);
-        slots.filter(|(_, slot)| !matches!(slot.service, Service::Retired { .. })).map(|(rank, _)| rank).collect()
+        slots
+            .filter(|(_, slot)| !matches!(slot.service, Service::Retired { .. }))
+            .map(|(rank, _)| rank)
+            .collect()
     }
 
     pub fn is_active(&self) -> bool {
@@ -110,7 +113,12 @@ impl Cluster {
 
     /// The most transactions that any holder of the rank may be counting as prepared.
     pub fn prepared(&self, rank: RankId) -> u32 {
-        self.holders.prepared.range((rank, 0)..=(rank, Epoch::MAX)).map(|(_, count)| *count).max().unwrap_or(0)
+        self.holders
+            .prepared
+            .range((rank, 0)..=(rank, Epoch::MAX))
+            .map(|(_, count)| *count)
+            .max()
+            .unwrap_or(0)
     }
 
     pub(super) fn check_map(&mut self) {
@@ -124,7 +132,9 @@ impl Cluster {
             let stays = after.holder.as_ref() == Some(holder) && after.epoch == before.epoch;
             let planned = matches!(after.service, Service::Retired { .. })
                 || self.holders.excused.contains(&(rank, before.epoch));
-            let troubled = self.server_named(&holder.name).is_some_and(|node| self.faults.has_troubled(node, self.now()));
+            let troubled = self
+                .server_named(&holder.name)
+                .is_some_and(|node| self.faults.has_troubled(node, self.now()));
             promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
         }
     }

@@ -8,8 +8,8 @@ mod operator;
 use std::{collections::BTreeMap, time::Duration};
 
 pub use calls::{Session, change, make};
-pub use faults::{Fault, FaultId, Ways};
 use faults::Faults;
+pub use faults::{Fault, FaultId, Ways};
 use holders::Holders;
 use operator::Operator;
 use rankfs_client::machine::{ClientMachine, Config};
@@ -76,12 +76,28 @@ impl Cluster {
     pub fn start(shape: Shape, seed: u64, trace: Trace) -> Cluster {
         let mut dice = Dice::new(seed);
         let mut world = World::new(dice.fork(), shape.weather, Wiretap::default(), trace);
-        let monitors = MONITORS.map(|name| world.add_node(Identity::unrestricted(Role::Monitor, name))).into();
+        let monitors =
+            MONITORS.map(|name| world.add_node(Identity::unrestricted(Role::Monitor, name))).into();
         let operator = world.add_node(Identity::unrestricted(Role::Admin, "admin"));
         world.start(operator, Operator::new(MONITORS.map(String::from).into()));
-        let (history, metadata, data, servers, clients, news, steps, faults, holders, open) = Default::default();
+        let (history, metadata, data, servers, clients, news, steps, faults, holders, open) =
+            Default::default();
         let mut cluster = Cluster {
-            world, history, metadata, data, monitors, servers, clients, news, steps, shape, dice, operator, faults, holders, open,
+            world,
+            history,
+            metadata,
+            data,
+            monitors,
+            servers,
+            clients,
+            news,
+            steps,
+            shape,
+            dice,
+            operator,
+            faults,
+            holders,
+            open,
         };
         cluster.monitors.clone().into_iter().for_each(|monitor| cluster.boot(monitor));
         for _ in 0..usize::from(cluster.shape.ranks) + cluster.shape.standbys {
@@ -101,8 +117,10 @@ impl Cluster {
 
     /// Every client's credential is an administrator's, so that any may move a subtree.
     pub fn add_client(&mut self, cache_entries: usize) -> ClientId {
-        let node = self.world.add_node(Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len())));
-        let config = Config { cache_entries, ..Config::new(MONITORS.map(String::from).into(), self.dice.any()) };
+        let node =
+            self.world.add_node(Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len())));
+        let config =
+            Config { cache_entries, ..Config::new(MONITORS.map(String::from).into(), self.dice.any()) };
         self.world.start(node, ClientMachine::new(config));
         self.clients.push(node);
         self.clients.len() - 1
@@ -111,7 +129,8 @@ impl Cluster {
     /// Starts a new monitor or server process.
     fn boot(&mut self, node: NodeId) {
         let (monitors, pid, incarnation) = (MONITORS.map(String::from).into(), node as u32, self.dice.any());
-        let (metadata, data) = (Arc::new(self.world.reach(&self.metadata)), Arc::new(self.world.reach(&self.data)));
+        let (metadata, data) =
+            (Arc::new(self.world.reach(&self.metadata)), Arc::new(self.world.reach(&self.data)));
         if let Some(index) = self.monitors.iter().position(|&monitor| monitor == node) {
             let config = MonitorConfig { index, monitors, initial_ranks: self.shape.ranks, pid, incarnation };
             self.world.start(node, Monitor::new(config, metadata));
@@ -201,7 +220,9 @@ impl Cluster {
             let waiting = beacon.status.map(|status| (status.phase, status.waiting_for));
             Some(format!("{}: {:?} {waiting:?} {:?}", self.world.name(node), beacon.standing, beacon.trouble))
         });
-        let status = self.leader().and_then(|node| Some(self.world.machine::<Monitor>(node)?.status(self.world.clock(node).instant)));
+        let status = self.leader().and_then(|node| {
+            Some(self.world.machine::<Monitor>(node)?.status(self.world.clock(node).instant))
+        });
         let damage = status.into_iter().flat_map(|status| status.ranks).filter_map(|rank| rank.damage);
         calls.chain(servers).chain(damage).collect::<Vec<_>>().join("\n")
     }

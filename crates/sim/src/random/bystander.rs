@@ -35,9 +35,15 @@ impl Bystander {
             return;
         }
         self.next_time = cluster.now() + EVERY;
-        if let Some(record) = self.last.map(|id| &cluster.history.records[id]).filter(|record| !record.is_finished()) {
+        if let Some(record) =
+            self.last.map(|id| &cluster.history.records[id]).filter(|record| !record.is_finished())
+        {
             let waited = cluster.now() - record.began.time;
-            return promise!(waited < PATIENCE, "a healthy rank has stopped serving\n{}", cluster.situation());
+            return promise!(
+                waited < PATIENCE,
+                "a healthy rank has stopped serving\n{}",
+                cluster.situation()
+            );
         }
         let (dir, name) = (self.dir, Name::new("job"));
         let next = if self.exists { Change::Unlink { dir, name } } else { make(dir, &*name, Kind::File) };

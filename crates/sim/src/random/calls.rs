@@ -84,15 +84,23 @@ impl Choices<'_> {
             Kind::SetAttr => Change::SetAttr { node: self.file(), set: self.attributes() },
             Kind::SetXattr => {
                 let value = self.dice.chance(0.7).then(|| self.bytes());
-                let mode = self.dice.one_of(&[XattrMode::Any, XattrMode::Any, XattrMode::Create, XattrMode::Replace]);
+                let mode = self.dice.one_of(&[
+                    XattrMode::Any,
+                    XattrMode::Any,
+                    XattrMode::Create,
+                    XattrMode::Replace,
+                ]);
                 Change::SetXattr { node: self.node(), name: self.xattr(), value, mode }
             }
             Kind::Write => self.write(None),
             Kind::Lock => Change::Lock { file: self.file(), lock: self.lock(true) },
-            Kind::Pin => Change::Move { dir: self.dir(), to: self.dice.one_of(ranks), pinned: self.dice.chance(0.7) },
+            Kind::Pin => {
+                Change::Move { dir: self.dir(), to: self.dice.one_of(ranks), pinned: self.dice.chance(0.7) }
+            }
             Kind::Spread => Change::Spread { dir: self.dir(), on: self.dice.chance(0.8) },
             _ => {
-                let kind = self.dice.weighted(&[(NodeKind::File, 10), (NodeKind::Symlink, 2), (NodeKind::Fifo, 1)]);
+                let kind =
+                    self.dice.weighted(&[(NodeKind::File, 10), (NodeKind::Symlink, 2), (NodeKind::Fifo, 1)]);
                 make(self.dir(), &*self.name(), kind.unwrap_or(NodeKind::File))
             }
         }
@@ -102,14 +110,23 @@ impl Choices<'_> {
         match (kind, self.dice.below(7)) {
             (Kind::Lookup, choice) => {
                 let directory = self.dice.chance(0.4);
-                let (dir, name) = if self.dice.chance(0.6) { self.taken_name(directory) } else { (self.dir(), self.name()) };
+                let (dir, name) = if self.dice.chance(0.6) {
+                    self.taken_name(directory)
+                } else {
+                    (self.dir(), self.name())
+                };
                 if choice < 3 { Read::Step { dir, name } } else { Read::Lookup { dir, name } }
             }
             (Kind::GetAttr, 0..2) => Read::Core { node: self.node() },
             (Kind::GetAttr, _) => Read::GetAttr { node: self.node() },
             (Kind::List, choice) => {
                 let after = if choice == 0 { self.name() } else { Name::default() };
-                Read::List { dir: self.dir(), after, limit: self.dice.one_of(&[2, 100, 100]), attrs: self.dice.chance(0.5) }
+                Read::List {
+                    dir: self.dir(),
+                    after,
+                    limit: self.dice.one_of(&[2, 100, 100]),
+                    attrs: self.dice.chance(0.5),
+                }
             }
             (_, 0) => Read::Parent { dir: self.dir() },
             (_, 1) => Read::ReadLink { node: self.file() },
@@ -127,7 +144,13 @@ impl Choices<'_> {
             1 => (from_dir, self.name()),
             _ => (self.dir(), self.name()),
         };
-        let modes = [RenameMode::Replace, RenameMode::Replace, RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
+        let modes = [
+            RenameMode::Replace,
+            RenameMode::Replace,
+            RenameMode::Replace,
+            RenameMode::NoReplace,
+            RenameMode::Exchange,
+        ];
         Change::Rename { from_dir, from_name, to_dir, to_name, mode: self.dice.one_of(&modes) }
     }
 
@@ -164,7 +187,9 @@ impl Choices<'_> {
         let mode = modes[self.dice.below(2 + usize::from(may_unlock))];
         let (family, (first, last)) = match self.dice.below(3) {
             0 => (LockFamily::Flock, (0, u64::MAX)),
-            _ => (LockFamily::Fcntl, self.dice.one_of(&[(0, 0), (1, 1), (0, 2), (2, u64::MAX), (0, u64::MAX)])),
+            _ => {
+                (LockFamily::Fcntl, self.dice.one_of(&[(0, 0), (1, 1), (0, 2), (2, u64::MAX), (0, u64::MAX)]))
+            }
         };
         FileLock { family, mode, owner: self.dice.within(0..=1), pid: 1, first, last }
     }

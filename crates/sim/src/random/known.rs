@@ -67,7 +67,9 @@ impl Known {
 
     pub fn learn(&mut self, record: &Record, dice: &mut Dice) {
         match (&record.call, record.result()) {
-            (Call::Change { change, .. }, _) => record.outcome().into_iter().for_each(|outcome| self.learn_change(change, outcome, dice)),
+            (Call::Change { change, .. }, _) => {
+                record.outcome().into_iter().for_each(|outcome| self.learn_change(change, outcome, dice))
+            }
             (Call::Read { read: Read::Lookup { dir, name }, .. }, Some(Ok(Value::Attr(attr)))) => {
                 self.meet(*dir, name, attr.handle, attr.core.kind, dice);
             }
@@ -77,7 +79,9 @@ impl Known {
                     self.meet(*dir, &listed.name, listed.entry.handle, listed.entry.kind, dice);
                 }
             }
-            (Call::Read { read: Read::GetAttr { node }, .. }, Some(Err(Error::Errno(Errno::Stale)))) => self.forget(node.ino),
+            (Call::Read { read: Read::GetAttr { node }, .. }, Some(Err(Error::Errno(Errno::Stale)))) => {
+                self.forget(node.ino)
+            }
             _ => {}
         }
     }
@@ -87,7 +91,10 @@ impl Known {
             (Change::Make { dir, name, .. } | Change::Link { dir, name, .. }, Outcome::Node(attr)) => {
                 self.meet(*dir, name, attr.handle, attr.core.kind, dice);
             }
-            (Change::Unlink { dir, name } | Change::Rmdir { dir, name }, Outcome::Done | Outcome::Error(Errno::NotFound)) => {
+            (
+                Change::Unlink { dir, name } | Change::Rmdir { dir, name },
+                Outcome::Done | Outcome::Error(Errno::NotFound),
+            ) => {
                 self.unname(*dir, name);
             }
             (Change::Rename { from_dir, from_name, to_dir, to_name, .. }, Outcome::Done) => {
@@ -95,7 +102,9 @@ impl Known {
                 self.name(Named { dir: *to_dir, name: to_name.clone(), directory }, dice);
             }
             (Change::Make { dir, .. }, Outcome::Error(Errno::NotFound)) => self.forget(dir.ino),
-            (Change::Link { file, .. }, Outcome::Error(Errno::NotFound | Errno::Stale)) => self.forget(file.ino),
+            (Change::Link { file, .. }, Outcome::Error(Errno::NotFound | Errno::Stale)) => {
+                self.forget(file.ino)
+            }
             (_, Outcome::Error(Errno::Stale)) => self.forget(change.home().ino),
             _ => {}
         }

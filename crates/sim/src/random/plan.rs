@@ -42,8 +42,10 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Plan {
         let ranks = dice.one_of(&[1, 2, 2, 3, 3, 3, 4, 5]);
         let tuning = if dice.chance(0.85) { Tuning::tiny() } else { Tuning::default() };
-        let shape = Shape { ranks, standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]), tuning, weather: weather(dice) };
-        let mut clients: Vec<_> = (0..dice.within(2..=5)).map(|_| (dice.one_of(&[0, 6, 1000, 1000]), 1)).collect();
+        let shape =
+            Shape { ranks, standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]), tuning, weather: weather(dice) };
+        let mut clients: Vec<_> =
+            (0..dice.within(2..=5)).map(|_| (dice.one_of(&[0, 6, 1000, 1000]), 1)).collect();
         for _ in 0..dice.below(4) {
             let busier = dice.below(clients.len());
             clients[busier].1 += 1;
@@ -71,7 +73,8 @@ impl Plan {
 
 fn swarm<T: Copy>(dice: &mut Dice, weights: &[(T, u32)]) -> Vec<(T, u32)> {
     let kept = dice.one_of(&[0.2, 0.5, 0.8, 1.0]);
-    let scale = |&(item, weight): &(T, u32)| dice.chance(kept).then(|| (item, weight * dice.one_of(&[1, 1, 1, 5])));
+    let scale =
+        |&(item, weight): &(T, u32)| dice.chance(kept).then(|| (item, weight * dice.one_of(&[1, 1, 1, 5])));
     weights.iter().filter_map(scale).collect()
 }
 

@@ -152,7 +152,9 @@ impl Storm {
         let mut burst = 0;
         for cue in cluster.cues() {
             self.spring(cluster.now(), cue);
-            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active)) && self.next_time() != Instant::NEVER {
+            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active))
+                && self.next_time() != Instant::NEVER
+            {
                 burst = self.plan.burst / 3;
             }
         }
@@ -206,7 +208,11 @@ impl Storm {
             !passes
         };
         for ambush in self.ambushes.extract_if(.., sprung) {
-            let delay = if self.dice.chance(0.6) { Duration::ZERO } else { self.dice.any_scale(micros(50), millis(10)) };
+            let delay = if self.dice.chance(0.6) {
+                Duration::ZERO
+            } else {
+                self.dice.any_scale(micros(50), millis(10))
+            };
             self.agenda.add(now + delay, Due::Strike(ambush.blow, [cue.from, cue.to]));
         }
     }
@@ -227,15 +233,22 @@ impl Storm {
         let monitor = self.victim(&cluster.monitors, [cluster.leader().unwrap_or(STORE); 2]);
         let anyone = self.dice.one_of(&[server, server, client]);
         let ways = self.dice.one_of(&[Ways::Both, Ways::Both, Ways::Out, Ways::In]);
-        let mut lasts = if self.dice.chance(0.5) { self.dice.evenly(seconds(1), seconds(4)) } else { self.dice.any_scale(millis(2), seconds(8)) };
-        let isolate = |node, with_store| Fault::Isolate { node, from: cluster.others(node, with_store), ways };
+        let mut lasts = if self.dice.chance(0.5) {
+            self.dice.evenly(seconds(1), seconds(4))
+        } else {
+            self.dice.any_scale(millis(2), seconds(8))
+        };
+        let isolate =
+            |node, with_store| Fault::Isolate { node, from: cluster.others(node, with_store), ways };
         let fault = match blow {
             Blow::Kill => Fault::Kill(server),
             Blow::PowerCut => Fault::PowerCut(server),
             Blow::Pause => Fault::Pause(server),
             Blow::Isolate => isolate(anyone, self.dice.chance(0.5)),
             Blow::Depose => {
-                let from = [cluster.monitors.clone(), self.some_of(cluster.clients.clone()), self.some_of([STORE])].concat();
+                let from =
+                    [cluster.monitors.clone(), self.some_of(cluster.clients.clone()), self.some_of([STORE])]
+                        .concat();
                 Fault::Isolate { node: server, from, ways }
             }
             Blow::Partition => {
@@ -253,7 +266,9 @@ impl Storm {
                 let with = self.dice.one_of(&[near.to_vec(), cluster.others(anyone, false)]);
                 Fault::Reset { node: anyone, with }
             }
-            Blow::LoseStore => Fault::Isolate { node: self.dice.one_of(&[server, server, monitor]), from: vec![STORE], ways },
+            Blow::LoseStore => {
+                Fault::Isolate { node: self.dice.one_of(&[server, server, monitor]), from: vec![STORE], ways }
+            }
             Blow::StorePause => Fault::StorePause(ways),
             Blow::StoreFull => Fault::StoreFull,
             Blow::Rot => return self.rot(cluster, lasts),
@@ -272,14 +287,27 @@ impl Storm {
             Blow::ClientPause | Blow::ClientReturnsLate | Blow::ClientDies => {
                 return self.strike_client(cluster, blow, client, server, lasts);
             }
-            Blow::WallJump => return cluster.world.jump_wall_clock(server, self.dice.one_of(&[-100_000, -30, -1, 1, 100_000])),
-            Blow::HandOver | Blow::Fail | Blow::Grow | Blow::Drain | Blow::Revoke => return self.administer(cluster, blow, server),
+            Blow::WallJump => {
+                return cluster
+                    .world
+                    .jump_wall_clock(server, self.dice.one_of(&[-100_000, -30, -1, 1, 100_000]));
+            }
+            Blow::HandOver | Blow::Fail | Blow::Grow | Blow::Drain | Blow::Revoke => {
+                return self.administer(cluster, blow, server);
+            }
         };
         self.inflict(cluster, fault, lasts);
     }
 
     /// Often together with the server that it was talking to, which is when it has most to lose.
-    fn strike_client(&mut self, cluster: &mut Cluster, blow: Blow, client: NodeId, server: NodeId, brief: Duration) {
+    fn strike_client(
+        &mut self,
+        cluster: &mut Cluster,
+        blow: Blow,
+        client: NodeId,
+        server: NodeId,
+        brief: Duration,
+    ) {
         let cut_off = Fault::Isolate { node: client, from: cluster.others(client, false), ways: Ways::Both };
         let fault = self.dice.one_of(&[Fault::Pause(client), Fault::Death(client), cut_off]);
         let lasts = match blow {
@@ -295,7 +323,11 @@ impl Storm {
 
     fn rot(&mut self, cluster: &mut Cluster, lasts: Duration) {
         let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
-        self.inflict(cluster, Fault::Rot { object: "rank.0.manifest".into(), readers: cluster.servers.clone() }, lasts);
+        self.inflict(
+            cluster,
+            Fault::Rot { object: "rank.0.manifest".into(), readers: cluster.servers.clone() },
+            lasts,
+        );
         self.inflict(cluster, Fault::Kill(holder), lasts / 2);
         self.agenda.add(cluster.now() + lasts + seconds(2), Due::Retry(0));
     }
@@ -321,7 +353,9 @@ impl Storm {
             Blow::Drain => cluster.order(Action::Drain { rank, heir: self.dice.one_of(&serving) }),
             Blow::Revoke => {
                 let stranger = cluster.add_client(0);
-                cluster.order(Action::Revoke { credential: cluster.world.name(cluster.clients[stranger]).to_owned() });
+                cluster.order(Action::Revoke {
+                    credential: cluster.world.name(cluster.clients[stranger]).to_owned(),
+                });
             }
             _ if cluster.map().ranks.len() < MOST_RANKS => {
                 cluster.add_server();
@@ -333,7 +367,10 @@ impl Storm {
 
     fn inflict(&mut self, cluster: &mut Cluster, fault: Fault, lasts: Duration) {
         let victims = fault.victims();
-        if !victims.is_empty() && cluster.can_suffer(&fault) && !victims.iter().any(|node| self.spared.contains(node)) {
+        if !victims.is_empty()
+            && cluster.can_suffer(&fault)
+            && !victims.iter().any(|node| self.spared.contains(node))
+        {
             self.agenda.add(cluster.now() + lasts, Due::Lift(cluster.inflict(fault)));
         }
     }

@@ -74,11 +74,19 @@ impl Workload {
         let (mut workers, mut clients) = (Vec::new(), Vec::new());
         for &(cache_entries, count) in &plan.clients {
             let client = cluster.add_client(cache_entries);
-            let worker = |_| Worker { client, quota: 0, state: State::Idle, own: Known::new(plan.focus), block: None };
+            let worker =
+                |_| Worker { client, quota: 0, state: State::Idle, own: Known::new(plan.focus), block: None };
             workers.extend((0..count).map(worker));
             clients.push(Client::default());
         }
-        let mut workload = Workload { plan: plan.clone(), dice, shared: Known::new(plan.focus), workers, clients, wakeups: Agenda::default() };
+        let mut workload = Workload {
+            plan: plan.clone(),
+            dice,
+            shared: Known::new(plan.focus),
+            workers,
+            clients,
+            wakeups: Agenda::default(),
+        };
         let set = SetAttr { mode: Some(0o777), ..SetAttr::default() };
         cluster.by(0).change(Change::SetAttr { node: Handle::ROOT, set });
         let mut parent = Handle::ROOT;
@@ -180,7 +188,9 @@ impl Workload {
                 worker.own.keep(attr.handle, None);
             }
             // An evicted client's late block would be beyond any rank's knowledge, and stay for good.
-            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }))) if !cluster.history.is_evictable(worker.client, cluster.now()) => {
+            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. })))
+                if !cluster.history.is_evictable(worker.client, cluster.now()) =>
+            {
                 let stored = cluster.data.create(&first.object_name(), 0, Bytes::new()).now_or_never();
                 crate::promise!(stored == Some(Ok(())), "{first:?} was issued twice");
                 worker.block = Some((*first, *session));

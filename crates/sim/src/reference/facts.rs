@@ -17,17 +17,38 @@ use super::{Context, EXPLICIT_TIMES, FileSystem, Node, Objections};
 #[derive(Clone, Debug)]
 pub enum Fact {
     Refused(Query, Errno),
-    Name { dir: Ino, name: Name, is: Option<(Ino, Kind)> },
+    Name {
+        dir: Ino,
+        name: Name,
+        is: Option<(Ino, Kind)>,
+    },
     Core(Ino, Core),
     Counts(Ino, Counts),
-    Parent { dir: Ino, is: Ino },
+    Parent {
+        dir: Ino,
+        is: Ino,
+    },
     /// All the names after `after`, up to and including `through`, or to the end.
-    Page { dir: Ino, after: Name, through: Option<Name>, entries: Vec<(Name, Ino)> },
+    Page {
+        dir: Ino,
+        after: Name,
+        through: Option<Name>,
+        entries: Vec<(Name, Ino)>,
+    },
     Target(Ino, Bytes),
     Xattr(Ino, Name, Bytes),
     XattrNames(Ino, Vec<Name>),
-    Contents { file: Ino, version: u64, chunks: (u64, Option<u64>), extents: Vec<Extent> },
-    Locked { file: Ino, against: FileLock, is: bool },
+    Contents {
+        file: Ino,
+        version: u64,
+        chunks: (u64, Option<u64>),
+        extents: Vec<Extent>,
+    },
+    Locked {
+        file: Ino,
+        against: FileLock,
+        is: bool,
+    },
 }
 
 impl Fact {
@@ -76,10 +97,13 @@ impl FileSystem {
             }
             Fact::Target(_, target) => node.core.kind == Kind::Symlink && node.target == target,
             Fact::Xattr(_, name, value) => may(READ) && node.xattrs.get(name) == Some(value),
-            Fact::XattrNames(_, names) => node.xattrs.len() == names.len() && names.iter().all(|name| node.xattrs.contains_key(name)),
+            Fact::XattrNames(_, names) => {
+                node.xattrs.len() == names.len() && names.iter().all(|name| node.xattrs.contains_key(name))
+            }
             Fact::Contents { version, chunks: (first, next), extents, .. } => {
                 let (from, to) = (first * CHUNK_BYTES, next.map_or(u64::MAX, |next| next * CHUNK_BYTES));
-                let expected: Vec<_> = node.extents.iter().filter_map(|extent| extent.clip(from, to)).collect();
+                let expected: Vec<_> =
+                    node.extents.iter().filter_map(|extent| extent.clip(from, to)).collect();
                 node.core.version == *version && sources(&expected) == sources(extents)
             }
             Fact::Locked { against, is, .. } => {
@@ -133,6 +157,7 @@ fn sources(extents: &[Extent]) -> BTreeMap<u64, (Option<BlockId>, u64)> {
         Data::Block { id, skip, .. } => (Some(*id), u64::from(*skip) + index),
         Data::Hole { .. } => (None, u64::MAX),
     };
-    let bytes = |extent| (0..Extent::length(extent)).map(move |index| (extent.offset + index, source(extent, index)));
+    let bytes =
+        |extent| (0..Extent::length(extent)).map(move |index| (extent.offset + index, source(extent, index)));
     extents.iter().flat_map(bytes).collect()
 }

@@ -21,14 +21,21 @@ impl Node {
             Change::SetXattr { name, value, mode, .. } => {
                 let (core, exists) = (&self.core, self.xattrs.contains_key(name));
                 objections.raise(!matches!(core.kind, Kind::File | Kind::Directory), Errno::NotPermitted);
-                objections.raise(self.is_dir() && core.mode & STICKY != 0 && !caller.owns(core), Errno::NotPermitted);
+                objections.raise(
+                    self.is_dir() && core.mode & STICKY != 0 && !caller.owns(core),
+                    Errno::NotPermitted,
+                );
                 objections.require(caller.may(WRITE, core));
                 objections.raise(exists && *mode == XattrMode::Create, Errno::Exists);
-                objections.raise(!exists && (*mode == XattrMode::Replace || value.is_none()), Errno::NoAttribute);
+                objections
+                    .raise(!exists && (*mode == XattrMode::Replace || value.is_none()), Errno::NoAttribute);
             }
             Change::Write { write, .. } => {
                 self.object_unless_file(objections);
-                objections.raise(write.if_version.is_some_and(|version| version != self.core.version), Errno::Again);
+                objections.raise(
+                    write.if_version.is_some_and(|version| version != self.core.version),
+                    Errno::Again,
+                );
             }
             Change::Lock { lock, .. } => {
                 let (surely, maybe) = self.locks.in_the_way(context, lock);

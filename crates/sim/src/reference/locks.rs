@@ -30,7 +30,8 @@ impl Locks {
         let (mut surely, mut maybe) = (false, false);
         for (&(byte, client, owner), &exclusive) in &self.0 {
             let clash = lock.mode == LockMode::Exclusive || (lock.mode == LockMode::Shared && exclusive);
-            if clash && (client, owner) != (context.client, lock.owner) && bytes(lock).any(|own| own == byte) {
+            if clash && (client, owner) != (context.client, lock.owner) && bytes(lock).any(|own| own == byte)
+            {
                 maybe = true;
                 surely |= context.evictable & (1 << client) == 0;
             }

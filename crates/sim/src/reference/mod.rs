@@ -151,7 +151,9 @@ impl FileSystem {
         let objections = &mut found;
         match change {
             Change::Make { dir, name, .. } => self.object_to_new_name(objections, caller, dir.ino, name),
-            Change::Link { file, dir, name } => self.object_to_link(objections, caller, file.ino, dir.ino, name),
+            Change::Link { file, dir, name } => {
+                self.object_to_link(objections, caller, file.ino, dir.ino, name)
+            }
             Change::Unlink { dir, name } => self.object_to_removal(objections, caller, dir.ino, name, false),
             Change::Rmdir { dir, name } => self.object_to_removal(objections, caller, dir.ino, name, true),
             Change::Rename { from_dir, from_name, to_dir, to_name, mode } => {

@@ -17,7 +17,12 @@ pub fn fresh_core(kind: Kind, mode: u16, caller: &Caller) -> Core {
 
 impl FileSystem {
     /// What a name in a directory that is about to change refers to.
-    fn enter(&self, objections: &mut Objections, caller: &Caller, (dir, name): Place) -> Option<(Ino, &Node)> {
+    fn enter(
+        &self,
+        objections: &mut Objections,
+        caller: &Caller,
+        (dir, name): Place,
+    ) -> Option<(Ino, &Node)> {
         let dir = self.open(objections, dir)?;
         objections.raise(!dir.is_dir(), Errno::NotDirectory);
         objections.raise(dir.links == 0, Errno::NotFound);
@@ -36,12 +41,25 @@ impl FileSystem {
         Some((ino, node))
     }
 
-    pub(super) fn object_to_new_name(&self, objections: &mut Objections, caller: &Caller, dir: Ino, name: &Name) {
+    pub(super) fn object_to_new_name(
+        &self,
+        objections: &mut Objections,
+        caller: &Caller,
+        dir: Ino,
+        name: &Name,
+    ) {
         let taken = self.enter(objections, caller, (dir, name)).is_some();
         objections.raise(taken, Errno::Exists);
     }
 
-    pub(super) fn object_to_link(&self, objections: &mut Objections, caller: &Caller, file: Ino, dir: Ino, name: &Name) {
+    pub(super) fn object_to_link(
+        &self,
+        objections: &mut Objections,
+        caller: &Caller,
+        file: Ino,
+        dir: Ino,
+        name: &Name,
+    ) {
         self.object_to_new_name(objections, caller, dir, name);
         if let Some(file) = self.open(objections, file) {
             objections.raise(file.is_dir(), Errno::NotPermitted);
@@ -49,20 +67,37 @@ impl FileSystem {
         }
     }
 
-    pub(super) fn object_to_removal(&self, objections: &mut Objections, caller: &Caller, dir: Ino, name: &Name, rmdir: bool) {
+    pub(super) fn object_to_removal(
+        &self,
+        objections: &mut Objections,
+        caller: &Caller,
+        dir: Ino,
+        name: &Name,
+        rmdir: bool,
+    ) {
         match self.victim(objections, caller, (dir, name)) {
             Some((_, node)) => object_to_replacing(objections, node, rmdir),
             None => objections.raise(true, Errno::NotFound),
         }
     }
 
-    pub(super) fn object_to_rename(&self, objections: &mut Objections, caller: &Caller, from: Place, to: Place, mode: RenameMode) {
+    pub(super) fn object_to_rename(
+        &self,
+        objections: &mut Objections,
+        caller: &Caller,
+        from: Place,
+        to: Place,
+        mode: RenameMode,
+    ) {
         let (source, target) = (self.victim(objections, caller, from), self.victim(objections, caller, to));
         let Some((moved, source)) = source else { return objections.raise(true, Errno::NotFound) };
         let same = target.is_some_and(|(ino, _)| ino == moved);
         if same {
             // Nothing happens, so POSIX leaves it open whether permissions count.
-            let (waived, kept) = objections.certain.iter().partition(|errno| matches!(errno, Errno::Denied | Errno::NotPermitted));
+            let (waived, kept) = objections
+                .certain
+                .iter()
+                .partition(|errno| matches!(errno, Errno::Denied | Errno::NotPermitted));
             objections.certain = kept;
             objections.possible.extend::<Vec<_>>(waived);
         } else {
@@ -71,8 +106,12 @@ impl FileSystem {
         match (mode, target) {
             (RenameMode::NoReplace, Some(_)) => objections.raise(true, Errno::Exists),
             (RenameMode::Exchange, None) => objections.raise(true, Errno::NotFound),
-            (RenameMode::Exchange, Some((ino, _))) if !same => self.object_to_move(objections, caller, ino, to.0, from.0),
-            (RenameMode::Replace, Some((_, target))) if !same => object_to_replacing(objections, target, source.is_dir()),
+            (RenameMode::Exchange, Some((ino, _))) if !same => {
+                self.object_to_move(objections, caller, ino, to.0, from.0)
+            }
+            (RenameMode::Replace, Some((_, target))) if !same => {
+                object_to_replacing(objections, target, source.is_dir())
+            }
             _ => {}
         }
     }
@@ -89,9 +128,18 @@ impl FileSystem {
     }
 
     /// None if the number has been used before.
-    pub(super) fn make(&mut self, caller: &Caller, dir: Ino, name: &Name, new: &NewNode, ino: Ino) -> Option<Ino> {
-        let core = Core { rdev: new.rdev, size: new.target.len() as u64, ..fresh_core(new.kind, new.mode, caller) };
-        self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone())).then(|| self.attach(dir, name, ino))?;
+    pub(super) fn make(
+        &mut self,
+        caller: &Caller,
+        dir: Ino,
+        name: &Name,
+        new: &NewNode,
+        ino: Ino,
+    ) -> Option<Ino> {
+        let core =
+            Core { rdev: new.rdev, size: new.target.len() as u64, ..fresh_core(new.kind, new.mode, caller) };
+        self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone()))
+            .then(|| self.attach(dir, name, ino))?;
         Some(ino)
     }
 

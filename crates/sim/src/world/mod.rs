@@ -101,7 +101,22 @@ impl<W: Watcher> World<W> {
     pub fn new(dice: Dice, weather: Weather, watcher: W, trace: Trace) -> World<W> {
         let (now, agenda, nodes, links, stalled, outbox, ran, requests, outputs) = Default::default();
         let cuts = vec![0; MAX_NODES * MAX_NODES];
-        World { watcher, weather, now, dice, trace, agenda, nodes, links, cuts, stalled, outbox, ran, requests, outputs }
+        World {
+            watcher,
+            weather,
+            now,
+            dice,
+            trace,
+            agenda,
+            nodes,
+            links,
+            cuts,
+            stalled,
+            outbox,
+            ran,
+            requests,
+            outputs,
+        }
     }
 
     /// True time, which no process can read.
@@ -253,7 +268,9 @@ impl<W: Watcher> World<W> {
     }
 
     fn run(&mut self, id: NodeId) {
-        let Node { process: Some(process), pauses: 0, inbox, clock, .. } = &mut self.nodes[id] else { return };
+        let Node { process: Some(process), pauses: 0, inbox, clock, .. } = &mut self.nodes[id] else {
+            return;
+        };
         let now = clock.read(self.now);
         inbox.drain(..).for_each(|input| process.handle(now, input));
         self.poll(id);

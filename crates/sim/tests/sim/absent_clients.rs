@@ -16,7 +16,14 @@ use rankfs_sim::{
 use crate::scene::*;
 
 fn lock(file: Handle) -> Change {
-    let lock = FileLock { family: LockFamily::Flock, mode: LockMode::Exclusive, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    let lock = FileLock {
+        family: LockFamily::Flock,
+        mode: LockMode::Exclusive,
+        owner: 1,
+        pid: 1,
+        first: 0,
+        last: u64::MAX,
+    };
     Change::Lock { file, lock }
 }
 
@@ -38,7 +45,11 @@ pub fn write_past_a_cut_off_cache() {
         let read = cache_absence(&mut scene, A, dir, "f");
         scene.cut_off(A);
         let (write, began) = (scene.begin(B, create(dir, "f")), scene.now());
-        scene.run_to_step(0, |cue| cue.kind == CueKind::Revoke, |cluster| cluster.history.unfinished().is_empty());
+        scene.run_to_step(
+            0,
+            |cue| cue.kind == CueKind::Revoke,
+            |cluster| cluster.history.unfinished().is_empty(),
+        );
         if crash {
             scene.kill(0);
         }
@@ -57,7 +68,8 @@ fn a_cut_off_cache_delays_a_writer_for_one_lease_and_is_never_stale_even_if_the_
 #[test]
 fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at_45_seconds() {
     let mut scene = Scene::new(1, 1);
-    let [read_dir, free_dir] = ["read", "free"].map(|name| scene.by(C).make(Handle::ROOT, name, Kind::Directory));
+    let [read_dir, free_dir] =
+        ["read", "free"].map(|name| scene.by(C).make(Handle::ROOT, name, Kind::Directory));
     let locked = scene.by(C).make(free_dir, "locked", Kind::File);
     cache_absence(&mut scene, A, read_dir, "f");
     scene.by(A).change(lock(locked));
@@ -95,7 +107,8 @@ pub fn return_at_40_seconds() {
         scene.run_for(seconds(40));
         scene.lift(away);
         scene.finish(made);
-        let kept = scene.exists(B, own, "f") && scene.by(B).change(lock(locked)) == Outcome::Error(Errno::Again);
+        let kept =
+            scene.exists(B, own, "f") && scene.by(B).change(lock(locked)) == Outcome::Error(Errno::Again);
         scene.end();
         assert!(kept);
     }
@@ -150,7 +163,8 @@ fn an_open_file_outlives_its_name_a_takeover_and_its_holders_absence() {
 /// The successor stands still for most of a minute, and connections break halfway through rejoining.
 #[test]
 fn a_swamped_successor_evicts_no_live_client() {
-    let mut scene = Scene::with(Shape { weather: Weather { busy: 0.5, ..Weather::FAIR }, ..Shape::new(1, 1) }, 0);
+    let mut scene =
+        Scene::with(Shape { weather: Weather { busy: 0.5, ..Weather::FAIR }, ..Shape::new(1, 1) }, 0);
     let dir = scene.dirs[0];
     let crowd: Vec<_> = (0..30).map(|_| scene.add_client(100)).collect();
     crowd.iter().for_each(|&client| _ = cache_absence(&mut scene, client, dir, "f"));
@@ -168,6 +182,8 @@ fn a_swamped_successor_evicts_no_live_client() {
         scene.run_for(millis(1));
     }
     scene.promptly(A, create(dir, "f"), seconds(15));
-    assert!(crowd.into_iter().all(|client| scene.exists(client, dir, "f")) && scene.history.evictions.is_empty());
+    assert!(
+        crowd.into_iter().all(|client| scene.exists(client, dir, "f")) && scene.history.evictions.is_empty()
+    );
     scene.end();
 }

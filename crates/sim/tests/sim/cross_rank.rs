@@ -24,18 +24,24 @@ fn kill_every_subset(ranks: RankId, prepare: fn(&mut Scene) -> (Change, [Place; 
             let mut scene = Scene::new(ranks, ranks.into());
             let (what, names) = prepare(&mut scene);
             let poll = |scene: &mut Scene| {
-                for (client, (dir, name)) in [B, C].into_iter().flat_map(|client| names.map(|name| (client, name))) {
+                for (client, (dir, name)) in
+                    [B, C].into_iter().flat_map(|client| names.map(|name| (client, name)))
+                {
                     scene.begin_lookup(client, dir, name);
                 }
             };
             let call = scene.begin(A, what);
             let mut last_word = scene.now();
-            let reached = scene.run_to_step(step, |_| true, |cluster| {
-                if cluster.cues().iter().any(|cue| cue.kind == CueKind::PeerReceives) {
-                    last_word = cluster.now();
-                }
-                cluster.history.records[call].is_finished() && cluster.now() - last_word > millis(30)
-            });
+            let reached = scene.run_to_step(
+                step,
+                |_| true,
+                |cluster| {
+                    if cluster.cues().iter().any(|cue| cue.kind == CueKind::PeerReceives) {
+                        last_word = cluster.now();
+                    }
+                    cluster.history.records[call].is_finished() && cluster.now() - last_word > millis(30)
+                },
+            );
             poll(&mut scene);
             (0..ranks).filter(|rank| subset & 1 << rank != 0).for_each(|rank| _ = scene.kill(rank));
             for pause in [0, 1, 5, 30, 100, 300, 300] {
@@ -96,7 +102,8 @@ pub fn lose_two_ranks_amid_renames() {
     let (coordinator, participant) = (scene.server(1), scene.server(2));
     let prepared = |count| move |cluster: &rankfs_sim::cluster::Cluster| cluster.prepared(2) >= count;
     scene.stall_journal(2);
-    let renames: Vec<_> = names.clone().map(|name| scene.begin(A, rename((from, &name), (to, &name)))).collect();
+    let renames: Vec<_> =
+        names.clone().map(|name| scene.begin(A, rename((from, &name), (to, &name)))).collect();
     scene.expect("all are prepared", seconds(1), prepared(400));
     scene.heal();
     scene.block(coordinator, &[participant]);
@@ -106,7 +113,9 @@ pub fn lose_two_ranks_amid_renames() {
 
     // Whichever rank the one returning server is given, it serves all but the names in doubt.
     scene.lift(second);
-    scene.expect("one rank is back", seconds(20), |cluster| (1..=2).any(|rank| cluster.phase(rank) == Some(rankfs_proto::control::Phase::Active)));
+    scene.expect("one rank is back", seconds(20), |cluster| {
+        (1..=2).any(|rank| cluster.phase(rank) == Some(rankfs_proto::control::Phase::Active))
+    });
     let back = if scene.phase(2).is_some() { to } else { from };
     scene.promptly(B, create(back, "unrelated"), seconds(15));
     for name in names.clone().step_by(20) {
@@ -134,7 +143,8 @@ fn race(prepare: fn(&mut Scene) -> [Change; 2], check: fn([Outcome; 2])) {
             let mut scene = Scene::with(Shape::new(3, 1), step as u64);
             let [one, other] = prepare(&mut scene);
             let calls = [scene.begin(A, one), scene.begin(B, other)];
-            let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.unfinished().is_empty());
+            let reached =
+                scene.run_to_step(step, |_| true, |cluster| cluster.history.unfinished().is_empty());
             scene.kill(victim);
             check(calls.map(|call| scene.finish(call).unwrap()));
             scene.end();
@@ -150,7 +160,9 @@ fn opposed_directory_moves_make_no_cycle_and_no_deadlock() {
         let (a, b) = (scene.by(A).make(d1, "a", Kind::Directory), scene.by(B).make(d2, "b", Kind::Directory));
         [rename((d1, "a"), (b, "a")), rename((d2, "b"), (a, "b"))]
     };
-    race(prepare, |outcomes| assert!(outcomes.contains(&Outcome::Done) && outcomes.contains(&Outcome::Error(Errno::Invalid))));
+    race(prepare, |outcomes| {
+        assert!(outcomes.contains(&Outcome::Done) && outcomes.contains(&Outcome::Error(Errno::Invalid)))
+    });
 }
 
 #[test]
@@ -171,7 +183,9 @@ fn an_rmdir_at_a_boundary_and_a_link_into_that_directory_do_not_both_succeed() {
         let file = scene.by(B).make(d2, "f", Kind::File);
         [Change::Rmdir { dir: Handle::ROOT, name: Name::new("d1") }, link(file, d1, "f")]
     };
-    race(prepare, |outcomes| assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Outcome::Error(_))).count(), 1));
+    race(prepare, |outcomes| {
+        assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Outcome::Error(_))).count(), 1)
+    });
 }
 
 /// The old coordinator's messages arrive after its successor has run the rename and it has been undone.
@@ -182,7 +196,8 @@ fn messages_from_a_replaced_coordinator_change_nothing() {
         let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
         scene.by(A).make(d0, "f", Kind::File);
         let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
-        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+        let reached =
+            scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
         let (old, everyone) = (scene.server(0), scene.others(scene.server(0), true));
         scene.inflict(Fault::Partition(vec![old], everyone, rankfs_sim::cluster::Ways::Both));
         scene.await_successor(0, old);
@@ -204,7 +219,8 @@ fn checkpoints_keep_a_transaction_for_as_long_as_its_peer_is_away() {
             let (d0, d1, busy) = (scene.dirs[0], scene.dirs[1], scene.own_dir(C, stays));
             scene.by(A).make(d0, "f", Kind::File);
             let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
-            let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+            let reached =
+                scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
             let (node, from) = (scene.server(away), scene.servers.clone());
             scene.inflict(Fault::Isolate { node, from, ways: rankfs_sim::cluster::Ways::Both });
             scene.churn(C, busy);
@@ -224,7 +240,8 @@ fn a_survivor_may_sleep_through_a_whole_takeover_and_wake_during_the_next() {
         let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
         scene.by(A).make(d0, "f", Kind::File);
         let call = scene.begin(A, rename((d0, "f"), (d1, "f")));
-        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+        let reached =
+            scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
         let survivor = scene.server(1);
         let asleep = scene.inflict(Fault::Pause(survivor));
         scene.fail_over(0);
@@ -242,7 +259,8 @@ pub fn work_without_rank_0() {
     let mut scene = Scene::new(3, 0);
     let top = scene.dirs[0];
     let job = scene.by(A).mkdir_on(top, "job", 1);
-    let (left, right) = (scene.by(A).make(job, "left", Kind::Directory), scene.by(A).make(job, "right", Kind::Directory));
+    let (left, right) =
+        (scene.by(A).make(job, "left", Kind::Directory), scene.by(A).make(job, "right", Kind::Directory));
     scene.by(A).make(left, "sub", Kind::Directory);
     scene.kill(0);
     for second in 0..60 {
@@ -270,7 +288,9 @@ fn jobs_resolve_absolute_paths_and_move_directories_while_rank_0_is_down_for_a_m
 fn a_rank_can_be_added_and_drained_with_a_file_open_on_it() {
     let mut scene = Scene::new(1, 1);
     scene.order(Action::Grow { serving: 2 });
-    scene.expect("rank 1 serves", seconds(10), |cluster| cluster.live_ranks().len() == 2 && cluster.is_active());
+    scene.expect("rank 1 serves", seconds(10), |cluster| {
+        cluster.live_ranks().len() == 2 && cluster.is_active()
+    });
     let dir = scene.by(A).mkdir_on(Handle::ROOT, "new", 1);
     let file = scene.by(A).make(dir, "f", Kind::File);
     let file = scene.by(B).open(file);

@@ -75,7 +75,8 @@ fn a_request_that_is_sent_again_at_any_step_happens_once() {
         let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
         let file = scene.by(A).make(d0, "f", Kind::File);
         let call = scene.begin(A, link(file, d1, "g"));
-        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
+        let reached =
+            scene.run_to_step(step, |_| true, |cluster| cluster.history.records[call].is_finished());
         let (stall, node, with) = (scene.stall_journal(0), scene.clients[A], scene.servers.clone());
         for _ in 0..2 {
             let reset = scene.inflict(Fault::Reset { node, with: with.clone() });
@@ -173,7 +174,11 @@ fn an_evicted_client_reports_exactly_what_it_lost_and_those_numbers_are_never_re
     let mut scene = Scene::new(1, 1);
     let (own, holder, client) = (scene.own_dir(A, 0), scene.server(0), scene.clients[A]);
     let kept = scene.early(A, create(own, "kept"));
-    let deaf = scene.inflict(Fault::Isolate { node: holder, from: vec![rankfs_sim::world::STORE], ways: rankfs_sim::cluster::Ways::In });
+    let deaf = scene.inflict(Fault::Isolate {
+        node: holder,
+        from: vec![rankfs_sim::world::STORE],
+        ways: rankfs_sim::cluster::Ways::In,
+    });
     scene.run_for(millis(50));
     let lost = [scene.early(A, create(own, "lost")), scene.early(A, create(own, "lost too"))];
     let dead = scene.inflict(Fault::Death(client));

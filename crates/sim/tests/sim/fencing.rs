@@ -71,7 +71,10 @@ pub fn write_through_a_deposed_holder() {
     scene.by(A).make(dir, "sub", Kind::Directory);
     scene.lift(frozen);
     scene.run_for(seconds(3));
-    rankfs_sim::promise!(!writes.iter().any(|&write| scene.history.records[write].is_finished()), "a deposed holder committed");
+    rankfs_sim::promise!(
+        !writes.iter().any(|&write| scene.history.records[write].is_finished()),
+        "a deposed holder committed"
+    );
     scene.end();
 }
 
@@ -86,9 +89,14 @@ fn a_checkpoint_that_was_under_way_changes_nothing_after_a_takeover() {
     at_every_step(10, |step| {
         let mut scene = Scene::new(1, 1);
         let own = scene.own_dir(C, 0);
-        let writes: Vec<_> = (0..30).map(|number| scene.begin(C, create(own, &format!("f{number}")))).collect();
+        let writes: Vec<_> =
+            (0..30).map(|number| scene.begin(C, create(own, &format!("f{number}")))).collect();
         let (old, start) = (scene.server(0), scene.now());
-        let reached = scene.run_to_step(step, |cue| (cue.from, cue.to) == (old, STORE), |cluster| cluster.now() - start > millis(100));
+        let reached = scene.run_to_step(
+            step,
+            |cue| (cue.from, cue.to) == (old, STORE),
+            |cluster| cluster.now() - start > millis(100),
+        );
         let frozen = scene.inflict(Fault::Pause(old));
         scene.await_successor(0, old);
         writes.into_iter().for_each(|write| _ = scene.finish(write));
@@ -110,7 +118,8 @@ fn an_append_that_is_held_up_may_land_at_any_step_of_the_takeover() {
         scene.run_for(millis(10));
         let old = scene.server(0);
         scene.kill(0);
-        let reached = scene.run_to_step(step, |_| true, |cluster| cluster.history.records[made].is_finished());
+        let reached =
+            scene.run_to_step(step, |_| true, |cluster| cluster.history.records[made].is_finished());
         scene.lift(stall);
         scene.await_successor(0, old);
         scene.finish(made);

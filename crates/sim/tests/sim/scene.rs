@@ -57,7 +57,13 @@ impl Drop for Scene {
 }
 
 pub fn rename((from_dir, from): (Handle, &str), (to_dir, to): (Handle, &str)) -> Change {
-    Change::Rename { from_dir, from_name: Name::new(from), to_dir, to_name: Name::new(to), mode: RenameMode::Replace }
+    Change::Rename {
+        from_dir,
+        from_name: Name::new(from),
+        to_dir,
+        to_name: Name::new(to),
+        mode: RenameMode::Replace,
+    }
 }
 
 pub fn link(file: Handle, dir: Handle, name: &str) -> Change {
@@ -90,9 +96,11 @@ impl Scene {
     pub fn with(shape: Shape, seed: u64) -> Scene {
         let trace = if std::env::var_os("RANKFS_TRACE").is_some() { Trace::on() } else { Trace::OFF };
         let ranks = 0..shape.ranks;
-        let mut scene = Scene { cluster: Cluster::start(shape, seed, trace.clone()), trace, dirs: Vec::new() };
+        let mut scene =
+            Scene { cluster: Cluster::start(shape, seed, trace.clone()), trace, dirs: Vec::new() };
         let [.., founder] = [1000, 1000, 0, 0].map(|cache| scene.add_client(cache));
-        scene.dirs = ranks.map(|rank| scene.by(founder).mkdir_on(Handle::ROOT, &format!("d{rank}"), rank)).collect();
+        scene.dirs =
+            ranks.map(|rank| scene.by(founder).mkdir_on(Handle::ROOT, &format!("d{rank}"), rank)).collect();
         let closed = scene.submit(founder, Call::Close { patience: seconds(10) });
         scene.finish(closed);
         scene
@@ -140,7 +148,9 @@ impl Scene {
 
     /// The inode that an answered call made.
     pub fn made(&self, call: CallId) -> Handle {
-        let Some(Outcome::Node(attr)) = self.history.records[call].outcome() else { panic!("it made nothing") };
+        let Some(Outcome::Node(attr)) = self.history.records[call].outcome() else {
+            panic!("it made nothing")
+        };
         attr.handle
     }
 
@@ -212,7 +222,11 @@ impl Scene {
     /// Requires that the call is still waiting after this long.
     pub fn stays_blocked(&mut self, call: CallId, duration: Duration) {
         self.run_for(duration);
-        rankfs_sim::promise!(!self.is_answered(call), "it should have waited: {}", self.history.describe(call));
+        rankfs_sim::promise!(
+            !self.is_answered(call),
+            "it should have waited: {}",
+            self.history.describe(call)
+        );
     }
 
     /// Requires a safe reply within this long.

@@ -18,7 +18,10 @@ fn three_hundred_seeds_pass() {
     });
     assert!(failures.lock().is_empty(), "{}", failures.lock().join("\n\n"));
     let total = total.into_inner();
-    assert!(total.takeovers > 300 && total.early_replies > 3000 && total.lost_changes > 0, "too tame: {total:?}");
+    assert!(
+        total.takeovers > 300 && total.early_replies > 3000 && total.lost_changes > 0,
+        "too tame: {total:?}"
+    );
 }
 
 #[test]
@@ -30,7 +33,10 @@ fn a_seed_replays_exactly() {
     for seed in 0..5 {
         let (steps, text) = story(seed);
         let elsewhere = std::thread::spawn(move || story(seed)).join().unwrap();
-        assert!(text.lines().count() > 1000 && (&steps, &text) == (&elsewhere.0, &elsewhere.1), "seed {seed} differs");
+        assert!(
+            text.lines().count() > 1000 && (&steps, &text) == (&elsewhere.0, &elsewhere.1),
+            "seed {seed} differs"
+        );
         assert_eq!(run_one(seed, Trace::OFF).map(|tally| tally.steps), steps, "tracing changes the run");
     }
 }

@@ -33,8 +33,12 @@ fn it_conforms() {
     for seed in 0..10 {
         let weather = Weather { stragglers: 0.1, busy: 0.1, ..Weather::FAIR };
         let mut world = World::new(Dice::new(seed), weather, (), Trace::OFF);
-        let (node, store) = (world.add_node(Identity::unrestricted(Role::Server, "s")), world.reach(&MemoryStore::new()));
-        world.start(node, OneJob { job: Some(Job::light(async move { conformance::run(&store).await })), done: false });
+        let (node, store) =
+            (world.add_node(Identity::unrestricted(Role::Server, "s")), world.reach(&MemoryStore::new()));
+        world.start(
+            node,
+            OneJob { job: Some(Job::light(async move { conformance::run(&store).await })), done: false },
+        );
         let end = Instant(0) + seconds(3600);
         while world.now() < end {
             world.step(end);

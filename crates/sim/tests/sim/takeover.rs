@@ -22,7 +22,11 @@ fn a_crash_after_any_write_of_a_checkpoint_loses_nothing() {
             scene.begin(A, create(own, &format!("f{number}")));
         }
         let (holder, start) = (scene.server(0), scene.now());
-        let reached = scene.run_to_step(step, |cue| (cue.from, cue.to) == (holder, STORE), |cluster| cluster.now() - start > millis(150));
+        let reached = scene.run_to_step(
+            step,
+            |cue| (cue.from, cue.to) == (holder, STORE),
+            |cluster| cluster.now() - start > millis(150),
+        );
         scene.fail_over(0);
         scene.end();
         reached
@@ -43,7 +47,11 @@ fn three_successors_in_a_row_may_die_at_any_step_of_recovery() {
         // With nothing to resolve, the phases after resolve are the ones that last.
         scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0 || !in_doubt);
         if in_doubt {
-            assert!(scene.run_to_step(0, |cue| cue.kind == CueKind::PeerSends && cue.from == holder, |_| false));
+            assert!(scene.run_to_step(
+                0,
+                |cue| cue.kind == CueKind::PeerSends && cue.from == holder,
+                |_| false
+            ));
         }
         scene.stall_journal(0);
         let unsafe_change = scene.early(A, rename((own, "first"), (own, "second")));
@@ -51,11 +59,15 @@ fn three_successors_in_a_row_may_die_at_any_step_of_recovery() {
         let mut reached = false;
         for _ in 0..3 {
             let epoch = scene.epoch(0);
-            scene.expect("a successor", seconds(10), |cluster| cluster.epoch(0) > epoch && cluster.phase(0).is_some());
-            let successor = scene.server(0);
-            reached |= scene.run_to_step(step, |cue| cue.from == successor || cue.to == successor, |cluster| {
-                cluster.phase(0) == Some(Phase::Active) && cluster.history.unfinished().is_empty()
+            scene.expect("a successor", seconds(10), |cluster| {
+                cluster.epoch(0) > epoch && cluster.phase(0).is_some()
             });
+            let successor = scene.server(0);
+            reached |= scene.run_to_step(
+                step,
+                |cue| cue.from == successor || cue.to == successor,
+                |cluster| cluster.phase(0) == Some(Phase::Active) && cluster.history.unfinished().is_empty(),
+            );
             phases.extend(scene.phase(0));
             scene.kill(0);
         }

@@ -1,0 +1,75 @@
+//! Saying goodbye to a rank. A session that the rank still has keeps its write grants through a takeover,
+//! and blocks others until it is evicted, so a goodbye that may have been lost is said again.
+
+use std::time::Duration;
+
+use rankfs_proto::{
+    Instant, RankId,
+    control::RankMap,
+    machine::Conn,
+    mark,
+    session::{SessionToken, ToRank},
+};
+
+use super::{env::Env, link::Link};
+
+/// Enough for the takeover of a holder that has gone silent.
+pub(super) const GOODBYE_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Partings(Vec<Parting>);
+
+struct Parting {
+    rank: RankId,
+    token: SessionToken,
+    link: Link,
+    deadline: Instant,
+}
+
+impl Partings {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn start(&mut self, rank: RankId, token: SessionToken, link: Link, env: &mut Env) {
+        link.send(ToRank::Goodbye, env);
+        self.0.push(Parting { rank, token, link, deadline: env.now + GOODBYE_PATIENCE });
+        env.wake_by(env.now + GOODBYE_PATIENCE);
+    }
+
+    pub fn on_farewell(&mut self, conn: Conn, env: &mut Env) {
+        self.end(env, |parting, _| parting.link.is(conn));
+    }
+
+    pub fn on_closed(&mut self, conn: Conn, env: &mut Env) {
+        if let Some(parting) = self.0.iter_mut().find(|parting| parting.link.is(conn)) {
+            parting.link.on_closed(env);
+        }
+    }
+
+    /// Call when the map changes, too.
+    pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
+        self.end(env, |parting, env| map.resolve(parting.rank) != parting.rank || env.is_due(parting.deadline));
+        for Parting { rank, token, link, .. } in &mut self.0 {
+            if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
+                mark!("client: said goodbye again");
+                link.say_hello(*rank, *token, false, env);
+                link.send(ToRank::Goodbye, env);
+            }
+        }
+    }
+
+    pub fn give_up(&mut self, env: &mut Env) {
+        self.end(env, |_, _| true);
+    }
+
+    fn end(&mut self, env: &mut Env, is_over: impl Fn(&Parting, &mut Env) -> bool) {
+        self.0.retain_mut(|parting| {
+            let over = is_over(parting, env);
+            if over {
+                parting.link.close(env);
+            }
+            !over
+        });
+    }
+}
