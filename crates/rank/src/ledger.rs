@@ -56,6 +56,10 @@ pub(crate) struct SessionRecord {
     pub blocks: BTreeSet<BlockId>,
 }
 
+/// An evicted session's record, on its way to another rank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tombstone(pub(crate) Arc<SessionRecord>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     Open { token: SessionToken, client: u64, label: String, credential: String },
@@ -74,6 +78,8 @@ pub enum Note {
     Decide { txn: TxnId, participants: Vec<RankId> },
     Forget { txn: TxnId },
     Inodes { added: i64 },
+    /// From a rank that is retiring.
+    Tombstone(Tombstone),
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -116,6 +122,15 @@ impl Ledger {
         };
         self.tokens.insert(token, self.last_range);
         self.sessions.insert(self.last_range, Arc::new(record));
+    }
+
+    fn adopt(&mut self, record: Arc<SessionRecord>) {
+        if !self.tokens.contains_key(&record.token) {
+            self.last_range += 1;
+            self.tokens.insert(record.token, self.last_range);
+            self.sessions.insert(self.last_range, record);
+            self.end(self.last_range, true);
+        }
     }
 
     fn end(&mut self, session: SessionNo, tombstone: bool) {
@@ -199,6 +214,7 @@ impl rankfs_database::Ledger for Ledger {
             Note::Finish { txn } => _ = self.prepared.remove(&txn),
             Note::Decide { txn, participants } => _ = self.decisions.insert(txn, participants),
             Note::Forget { txn } => _ = self.decisions.remove(&txn),
+            Note::Tombstone(Tombstone(record)) => self.adopt(record),
             Note::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }
     }

@@ -57,7 +57,7 @@ impl ClientMachine {
             && matches!(self.life, Life::Open)
             && (why == Ending::Evicted || self.sessions.is_empty())
         {
-            self.session(if why == Ending::Evicted { rank } else { Handle::ROOT.rank });
+            self.session(if why == Ending::Evicted { self.routes.map.resolve(rank) } else { Handle::ROOT.rank });
         }
         if !new || why != Ending::Closed {
             self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
@@ -138,7 +138,7 @@ impl ClientMachine {
         let done_with_it =
             *why == Ending::Evicted || (session.link.is_welcomed() && session.window.is_empty());
         if done_with_it {
-            self.parting.start(session.id.rank, session.token, mem::take(&mut session.link), &mut self.env);
+            self.parting.start(session.host, session.token, mem::take(&mut session.link), &mut self.env);
         } else {
             session.link.close(&mut self.env);
         }

@@ -197,7 +197,8 @@ impl ClientMachine {
         self.routes.map = map;
         self.parting.tick(&self.routes.map, &mut self.env);
         for rank in self.ranks() {
-            if self.routes.map.resolve(rank) != rank {
+            let undecided = self.sessions.get(&rank).is_some_and(|session| !session.window.is_empty());
+            if self.routes.map.resolve(rank) != rank && !undecided {
                 self.end_session(rank, Ending::Retired, None);
             } else if let Some(session) = self.sessions.get_mut(&rank) {
                 session.follow(&self.routes.map, &mut self.env);

@@ -46,6 +46,8 @@ pub(super) enum Purpose {
 pub(super) struct Session {
     pub id: SessionId,
     pub token: SessionToken,
+    /// The rank that `link` leads to.
+    pub host: RankId,
     /// It has never been welcomed.
     pub new: bool,
     /// The rank has asked us to go.
@@ -71,6 +73,7 @@ impl Session {
         Session {
             id: SessionId { rank, serial: env.next_serial() },
             token: SessionToken(env.rng.random()),
+            host: rank,
             new: true,
             leaving: false,
             link: Link::new(env),
@@ -123,11 +126,17 @@ impl Session {
 
     /// Joins the rank's holder, if it is a new one or it is time to try again.
     pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
-        let rank = self.id.rank;
-        if !self.link.follow(rank, map.ranks.get(usize::from(rank)), env) {
+        // Only an evicted session outlives its rank, and the heir has its tombstone.
+        let heir = map.resolve(self.id.rank);
+        if mem::replace(&mut self.host, heir) != heir {
+            mark!("client: asked a retired rank's heir what it had lost");
+            self.link.close(env);
+            self.link = Link::new(env);
+        }
+        if !self.link.follow(self.id.rank, map.ranks.get(usize::from(heir)), env) {
             return;
         }
-        self.link.say_hello(rank, self.token, self.new, env);
+        self.link.say_hello(heir, self.token, self.new, env);
         self.replay(env);
         for topics in self.cache.reclaim(env.now).chunks(MAX_TOPICS) {
             self.link.send(ToRank::Rejoin(topics.to_vec()), env);

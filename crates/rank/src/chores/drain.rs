@@ -1,6 +1,6 @@
 //! Emptying a rank so that it can retire. Afterwards every handle that names it means its heir.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_database::Key as RawKey;
 use rankfs_proto::{
@@ -10,13 +10,15 @@ use rankfs_proto::{
 use super::{Chore, patrol::Patrol};
 use crate::{
     Rank,
+    ledger::Tombstone,
     namespace::{Step, Stop, View},
-    rows::{self, Export, Key, Place, Purge},
+    rows::{self, Export, Key, Place, Purge, SessionNo},
     sessions::Stage as SessionStage,
     tasks::Goal,
 };
 
 const ROWS_PER_STEP: usize = 128;
+const TOMBSTONES_PER_STEP: usize = 16;
 const REST: Duration = Duration::from_millis(200);
 
 /// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
@@ -38,12 +40,14 @@ pub struct Drain {
     /// Nothing was written during this pass.
     quiet_since: rankfs_database::Seq,
     reopen: bool,
+    /// The tombstones that the heir has been sent. A successor sends them all again.
+    bequeathed: BTreeSet<SessionNo>,
 }
 
 impl Drain {
     pub(super) fn new(now: Instant) -> Drain {
         let patrol = Patrol::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
-        Drain { patrol, stage: Stage::Directories, quiet_since: 0, reopen: false }
+        Drain { patrol, stage: Stage::Directories, quiet_since: 0, reopen: false, bequeathed: BTreeSet::new() }
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -93,7 +97,13 @@ impl Rank {
             drain.patrol.started();
             self.spawn(Goal::Chore(Chore::Evacuate(inodes)));
         } else if let Some(found) = drain.patrol.end_of_pass() {
-            self.end_drain_pass(found);
+            let (drain, tombstones) = (&mut self.chores.drain, self.db.ledger().tombstones.keys());
+            let owed: Vec<_> = tombstones.copied().filter(|&no| drain.bequeathed.insert(no)).take(TOMBSTONES_PER_STEP).collect();
+            if owed.is_empty() {
+                return self.end_drain_pass(found);
+            }
+            drain.patrol.started();
+            self.spawn(Goal::Chore(Chore::Bequeath(owed)));
         }
     }
 
@@ -149,6 +159,12 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
         }
     }
     Ok(())
+}
+
+/// An evicted client may come back long after its rank has retired, and must still learn what it lost.
+pub fn bequeath(view: &mut View, sessions: &[SessionNo], heir: RankId) {
+    let tombstones = sessions.iter().filter_map(|no| view.db.ledger().tombstones.get(no));
+    view.part(heir).tombstones = tombstones.cloned().map(Tombstone).collect();
 }
 
 /// The heir's stub must point straight at the inode: a chain that led back through this rank would be a loop.

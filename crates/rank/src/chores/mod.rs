@@ -24,7 +24,7 @@ use crate::{
     Rank,
     commit::Proposal,
     namespace::{RemoteRows, Step},
-    rows::{Key, Purge, Table},
+    rows::{Key, Purge, SessionNo, Table},
     tasks::Goal,
 };
 
@@ -39,6 +39,8 @@ pub enum Chore {
     Unshadow(Ino),
     Evacuate(Vec<Ino>),
     Survey(Survey),
+    /// Copies these sessions' tombstones to the heir.
+    Bequeath(Vec<SessionNo>),
     /// Queued items, and whether a client has each open.
     Purge(Vec<(Key, Purge, bool)>),
 }
@@ -70,7 +72,7 @@ impl Chores {
         let patrol = match chore {
             Chore::Export(_) | Chore::Sweep(_) => &mut self.exports,
             Chore::Unshadow(_) => &mut self.shadows,
-            Chore::Evacuate(_) => &mut self.drain.patrol,
+            Chore::Evacuate(_) | Chore::Bequeath(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
             Chore::Survey(_) => return self.balancer.surveying = false,
         };
@@ -139,6 +141,7 @@ impl Rank {
             Chore::Evacuate(inodes) => {
                 heir.map_or(Ok(()), |heir| drain::evacuate(&mut view, inodes, heir))?
             }
+            Chore::Bequeath(sessions) => heir.into_iter().for_each(|heir| drain::bequeath(&mut view, sessions, heir)),
             Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
         }
         let plan = view.plan;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    ledger::{Ledger, Note},
+    ledger::{Ledger, Note, Tombstone},
     rows::{self, Key, Purge, StoredCounts},
 };
 
@@ -60,6 +60,8 @@ pub struct Part {
     pub adjusts: SmallVec<[Adjust; 2]>,
     pub purges: Vec<Purge>,
     pub inodes_added: i64,
+    /// Only ever for another rank.
+    pub tombstones: Vec<Tombstone>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -135,7 +137,7 @@ pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;
 
 impl Part {
     pub fn changes_nothing(&self) -> bool {
-        self.writes.is_empty() && self.adjusts.is_empty() && self.purges.is_empty()
+        self.writes.is_empty() && self.adjusts.is_empty() && self.purges.is_empty() && self.tombstones.is_empty()
     }
 
     /// Roughly what it takes to send.

@@ -110,8 +110,8 @@ impl Rank {
             Some(prepared) => {
                 let part = if commit { &prepared.on_commit } else { &prepared.on_abort };
                 let rows = part.rows(&mut self.db)?;
-                let seq =
-                    self.db.commit(rows, [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }]);
+                let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
+ let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
                 self.wrote(prepared.locks.iter().copied(), seq, None);
                 self.locks.release(txn, &prepared.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
                 seq
