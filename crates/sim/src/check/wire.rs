@@ -109,7 +109,7 @@ impl Watcher for Wiretap {
     fn sent(&mut self, time: Instant, route: Route, message: &Message) {
         match message {
             Message::ToRank(ToRank::Hello(hello)) => {
-                drop(self.sessions.insert(route.2, (hello.rank, hello.token)))
+                self.sessions.insert(route.2, (hello.rank, hello.token));
             }
             Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
             Message::ToClient(ToClient::Reply { id, outcome, .. }) => {

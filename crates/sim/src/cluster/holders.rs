@@ -137,5 +137,9 @@ impl Cluster {
                 .is_some_and(|node| self.faults.has_troubled(node, self.now()));
             promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
         }
+        // Whoever adds a rank provides a machine for it.
+        while self.servers.len() < self.live_ranks().len() {
+            self.add_server();
+        }
     }
 }

@@ -29,6 +29,8 @@ pub enum Blow {
     Isolate,
     /// Cut off from the monitors, but not from the store or from some clients.
     Depose,
+    /// A holder and a client, with nobody to tell them that they have been left behind.
+    Strand,
     Partition,
     Flap,
     Reset,
@@ -58,6 +60,7 @@ impl Blow {
         (Blow::Pause, 16),
         (Blow::Isolate, 12),
         (Blow::Depose, 12),
+        (Blow::Strand, 6),
         (Blow::Partition, 8),
         (Blow::Flap, 6),
         (Blow::Reset, 20),
@@ -251,6 +254,12 @@ impl Storm {
                         .concat();
                 Fault::Isolate { node: server, from, ways }
             }
+            Blow::Strand => {
+                let mainland = cluster.others(server, true).into_iter().filter(|&node| node != client).collect();
+                lasts = self.dice.one_of(&[lasts, PAST_CACHE_LEASE + seconds(2)]);
+                self.inflict(cluster, Fault::Isolate { node: client, from: cluster.monitors.clone(), ways: Ways::Both }, lasts);
+                Fault::Isolate { node: server, from: mainland, ways: Ways::Both }
+            }
             Blow::Partition => {
                 let nodes = cluster.world.nodes().filter(|node| !self.spared.contains(node));
                 let (one, other): (Vec<_>, Vec<_>) = nodes.partition(|_| self.dice.chance(0.4));
@@ -323,11 +332,9 @@ impl Storm {
 
     fn rot(&mut self, cluster: &mut Cluster, lasts: Duration) {
         let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
-        self.inflict(
-            cluster,
-            Fault::Rot { object: "rank.0.manifest".into(), readers: cluster.servers.clone() },
-            lasts,
-        );
+        // Servers that have yet to start may read it too.
+        let readers = cluster.servers.iter().copied().chain(cluster.world.nodes().end..STORE).collect();
+        self.inflict(cluster, Fault::Rot { object: "rank.0.manifest".into(), readers }, lasts);
         self.inflict(cluster, Fault::Kill(holder), lasts / 2);
         self.agenda.add(cluster.now() + lasts + seconds(2), Due::Retry(0));
     }
@@ -358,7 +365,6 @@ impl Storm {
                 });
             }
             _ if cluster.map().ranks.len() < MOST_RANKS => {
-                cluster.add_server();
                 cluster.order(Action::Grow { serving: serving.len() as u16 + 1 });
             }
             _ => {}

@@ -1,8 +1,8 @@
 //! Bugs that random runs found, each cut down to a script. journal/15 tells their stories.
 
-use rankfs_client::machine::Call;
-use rankfs_proto::{Kind, control::Action};
-use rankfs_sim::dice::seconds;
+use rankfs_client::machine::{Call, Value};
+use rankfs_proto::{Caller, Kind, Timestamp, content::{Data, Extent}, control::Action, ops::{Change, Outcome, SetTime, Write}};
+use rankfs_sim::{cluster::Fault, dice::seconds};
 
 use crate::scene::*;
 
@@ -50,5 +50,28 @@ fn a_client_whose_rank_retired_while_it_was_away_still_learns_what_it_lost() {
     scene.heal();
     scene.finish(lost);
     assert!(!scene.is_lost(kept) && scene.is_lost(lost));
+    scene.end();
+}
+
+/// Rank 0 reserved the block, so it runs the write, and dies with its client once rank 1 has prepared.
+#[test]
+fn a_write_that_is_aborted_leaves_the_files_time_alone() {
+    let mut scene = Scene::new(2, 1);
+    let dir = scene.dirs[1];
+    let file = scene.by(B).make(dir, "f", Kind::File);
+    let reserve = scene.begin(A, Change::ReserveBlocks { rank: 0, count: 1 });
+    let Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }) = scene.answer(reserve) else { panic!() };
+    let extents = vec![Extent { offset: 0, data: Data::Block { id: first, skip: 0, length: 1 } }];
+    let mtime = Some(SetTime::To(Timestamp { seconds: 7, nanos: 0 }));
+    let change = Change::Write { file, write: Write { extents, min_size: 0, mtime, if_version: None } };
+    let write = scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) });
+    scene.expect("rank 1 prepares", seconds(1), |cluster| cluster.prepared(1) > 0);
+    let client = scene.clients[A];
+    scene.inflict(Fault::Death(client));
+    scene.fail_over(0);
+    scene.run_for(seconds(50));
+    scene.heal();
+    scene.finish(write);
+    assert!(scene.is_lost(write));
     scene.end();
 }

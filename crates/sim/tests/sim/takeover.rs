@@ -42,9 +42,10 @@ fn three_successors_in_a_row_may_die_at_any_step_of_recovery() {
         let (own, (d0, d1)) = (scene.own_dir(A, 0), (scene.dirs[0], scene.dirs[1]));
         scene.by(B).change(create(d1, "f"));
         scene.by(A).change(create(own, "first"));
+        scene.exists(C, d0, "opens the session");
         let published = scene.begin(B, rename((d1, "f"), (d0, "f")));
         let holder = scene.server(0);
-        // With nothing to resolve, the phases after resolve are the ones that last.
+        // With nothing to resolve, and a client that comes late, the later phases are the ones that last.
         scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0 || !in_doubt);
         if in_doubt {
             assert!(scene.run_to_step(
@@ -55,14 +56,19 @@ fn three_successors_in_a_row_may_die_at_any_step_of_recovery() {
         }
         scene.stall_journal(0);
         let unsafe_change = scene.early(A, rename((own, "first"), (own, "second")));
+        let (latecomer, servers) = (scene.clients[C], scene.servers.clone());
         scene.kill(0);
         let mut reached = false;
         for _ in 0..3 {
-            let epoch = scene.epoch(0);
+            let (epoch, late) = (scene.epoch(0), scene.block(latecomer, &servers));
             scene.expect("a successor", seconds(10), |cluster| {
                 cluster.epoch(0) > epoch && cluster.phase(0).is_some()
             });
             let successor = scene.server(0);
+            if !in_doubt {
+                scene.expect("reconnect", seconds(1), |cluster| cluster.phase(0) >= Some(Phase::Reconnect));
+            }
+            scene.lift(late);
             reached |= scene.run_to_step(
                 step,
                 |cue| cue.from == successor || cue.to == successor,
