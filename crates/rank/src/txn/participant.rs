@@ -9,7 +9,7 @@ use super::{PeerMessage, TxnId};
 use crate::{
     Rank,
     ledger::Note,
-    namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View},
+    namespace::{Adjust, Mode, Part, Plan, RemoteRows, Step, Stop, View},
     rows::{Key, StoredCounts},
     tasks::{Goal, Wait},
 };
@@ -71,13 +71,16 @@ impl Rank {
             return Err(Wait::Unlock(topic).into());
         }
         self.clear_caches(&plan, None, false)?;
-        let now = Part { adjusts: incoming.part.adjusts.clone(), ..Part::default() };
+        // Times cannot be taken back. They can wait for the outcome if readers have to, for the inode's lock.
+        let can_wait = |adjust: &Adjust| (adjust.links, adjust.entries) == (0, 0) && incoming.part.writes.contains_key(&Key::Inode(adjust.ino));
+        let (later, adjusts) = incoming.part.adjusts.iter().copied().partition(can_wait);
+        let now = Part { adjusts, ..Part::default() };
         let rows = now.rows(&mut self.db)?;
 
         self.update_write_grants(None, &mut plan);
         self.locks.take((incoming.born, txn), &locks);
         let on_commit =
-            Part { reads: Default::default(), adjusts: Default::default(), ..incoming.part.clone() };
+            Part { reads: Default::default(), adjusts: later, ..incoming.part.clone() };
         let on_abort =
             Part { adjusts: now.adjusts.iter().map(|adjust| adjust.undo()).collect(), ..Part::default() };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, on_commit, on_abort });
