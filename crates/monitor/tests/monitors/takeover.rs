@@ -142,6 +142,20 @@ fn a_successor_that_never_hears_of_its_rank_is_replaced() {
 }
 
 #[test]
+fn a_successor_that_is_deaf_for_one_beacon_is_not_replaced() {
+    let mut world = World::new(2, 4);
+    let slow = world.followers(0)[0];
+    world.cut.extend(MONITORS.map(|monitor| (Monitor(monitor), Server(slow))));
+    world.kill(Server(world.holder(0)));
+    world.run(500);
+    for (hears, millis) in [(false, 250), (true, 1000)] {
+        world.server(slow).standing.hears_monitors = hears;
+        world.run(millis);
+    }
+    assert_eq!(world.holder(0), slow);
+}
+
+#[test]
 fn a_fenced_holder_with_no_standby_gets_a_new_epoch() {
     let mut world = World::new(1, 1);
     world.server(0).standing.duty = Duty::Released { rank: 0, epoch: 1, why: Release::Fenced };

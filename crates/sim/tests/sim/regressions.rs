@@ -1,8 +1,8 @@
 //! Bugs that random runs found, each cut down to a script. journal/15 tells their stories.
 
-use rankfs_client::machine::{Call, Value};
-use rankfs_proto::{Caller, Kind, Timestamp, content::{Data, Extent}, control::Action, ops::{Change, Outcome, SetTime, Write}};
-use rankfs_sim::{cluster::Fault, dice::seconds};
+use rankfs_client::machine::{Call, Read, Value};
+use rankfs_proto::{Caller, Kind, Name, Timestamp, content::{Data, Extent}, control::Action, ops::{Change, Outcome, SetTime, Write}};
+use rankfs_sim::{cluster::Fault, dice::{millis, seconds}};
 
 use crate::scene::*;
 
@@ -73,5 +73,39 @@ fn a_write_that_is_aborted_leaves_the_files_time_alone() {
     scene.heal();
     scene.finish(write);
     assert!(scene.is_lost(write));
+    scene.end();
+}
+
+/// The rank where `A` and `B` last found the file has since forgotten it.
+#[test]
+fn a_fresh_handle_is_not_led_astray_by_an_old_forward() {
+    let mut scene = Scene::new(3, 0);
+    let [d0, d1, d2] = scene.dirs[..] else { unreachable!() };
+    let old = scene.by(C).make(d0, "f", Kind::File);
+    scene.by(C).change(rename((d0, "f"), (d1, "f")));
+    [A, B].into_iter().for_each(|client| _ = scene.by(client).read(Read::GetAttr { node: old }));
+    scene.by(C).change(rename((d1, "f"), (d2, "f")));
+    scene.run_for(seconds(20));
+    let listing = scene.by(A).read(Read::List { dir: d2, after: Name::default(), limit: 1, attrs: false });
+    let Ok(Value::Page(page)) = listing else { panic!("{listing:?}") };
+    let fresh = page.entries[0].entry.handle;
+    assert!(scene.by(A).read(Read::GetAttr { node: fresh }).is_ok());
+    scene.promptly(B, chmod(fresh, 0o600), seconds(1));
+    scene.end();
+}
+
+/// The participant needs more cold blocks than its cache keeps from one attempt to the next.
+#[test]
+fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
+    let mut scene = Scene::new(2, 0);
+    let (mut deep, d1) = (scene.dirs[0], scene.dirs[1]);
+    for _ in 0..16 {
+        (0..12).for_each(|number| _ = scene.by(A).make(deep, &format!("f{number}"), Kind::File));
+        deep = scene.by(A).make(deep, "sub", Kind::Directory);
+    }
+    scene.by(A).make(d1, "moved", Kind::Directory);
+    scene.world.weather.store = millis(60);
+    scene.promptly(A, rename((d1, "moved"), (deep, "moved")), seconds(30));
+    scene.world.weather.store = millis(1);
     scene.end();
 }
