@@ -11,6 +11,7 @@ struct Tally<'a> {
     latest: Option<&'a Beacon>,
     alive: usize,
     stranded: usize,
+    deaf: bool,
     silent: usize,
     exited: usize,
 }
@@ -30,6 +31,7 @@ impl<'a> Survey<'a> {
             match sighting.health {
                 Health::Alive => tally.alive += 1,
                 Health::Stranded => tally.stranded += 1,
+                Health::Deaf => (tally.alive, tally.deaf) = (tally.alive + 1, true),
                 Health::Doubtful => {}
                 Health::Silent => tally.silent += 1,
                 Health::Exited => tally.exited += 1,
@@ -46,6 +48,10 @@ impl<'a> Survey<'a> {
 
     pub fn is_stranded(&self, server: &ServerId) -> bool {
         self.servers.get(server).is_some_and(|tally| tally.stranded >= self.majority)
+    }
+
+    pub fn is_deaf(&self, server: &ServerId) -> bool {
+        self.servers.get(server).is_some_and(|tally| tally.deaf)
     }
 
     /// The server's latest beacon, however old.

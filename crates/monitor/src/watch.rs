@@ -30,6 +30,8 @@ const GRACE: Duration = Duration::from_secs(3);
 /// A report of a lost store must stand this long, so that the other servers' reports of the same
 /// time have been read too.
 const CONFIRM: Duration = Duration::from_secs(1);
+/// A server's first beacon on a connection is sent before it can have heard anything.
+const DEAF_AFTER: Duration = Duration::from_millis(500);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub enum Health {
     Alive,
     /// Alive, but without the store.
     Stranded,
+    /// Alive, but it hears no monitor.
+    Deaf,
     Doubtful,
     Silent,
     Exited,
@@ -61,6 +65,8 @@ struct Watched {
     closed_at: Option<Instant>,
     /// When it first reported the store lost, on the listening clock.
     lost_after: Option<Duration>,
+    /// The same for its report that it hears no monitor.
+    deaf_after: Option<Duration>,
     holds_rank: bool,
 }
 
@@ -111,6 +117,8 @@ impl Watch {
             news |= watched.beacon.as_ref().is_none_or(|last| last.standing != beacon.standing);
             let lost = beacon.standing.store == Reach::Lost;
             watched.lost_after = lost.then(|| watched.lost_after.unwrap_or(self.listened));
+            let deaf = !beacon.standing.hears_monitors;
+            watched.deaf_after = deaf.then(|| watched.deaf_after.unwrap_or(self.listened));
             watched.beacon = Some(beacon);
         }
         Some(news)
@@ -172,7 +180,7 @@ impl Watch {
         let clock = self.clock(now);
         if watched.is_alive(now) {
             let confirmed = |since| clock >= self.grace_until && clock - since >= CONFIRM;
-            if watched.lost_after.is_some_and(confirmed) { Health::Stranded } else { Health::Alive }
+            if watched.lost_after.is_some_and(confirmed) { Health::Stranded } else if watched.deaf_after.is_some_and(|since| watched.heard_after - since >= DEAF_AFTER) { Health::Deaf } else { Health::Alive }
         } else if watched.closed_at.is_some_and(|at| now - at >= REDIAL) || self.restarted(now, server) {
             Health::Exited
         } else if clock >= self.grace_until && clock - watched.heard_after >= SILENCE {
