@@ -43,7 +43,7 @@ impl Rank {
     }
 
     pub(crate) fn prepare(&mut self, txn: TxnId, remote: &mut RemoteRows) -> Step<()> {
-        let Some(incoming) = self.txns.incoming.remove(&txn) else { return Ok(()) };
+        let Some(mut incoming) = self.txns.incoming.remove(&txn) else { return Ok(()) };
         match self.try_prepare(txn, &incoming, remote) {
             Ok(()) => return Ok(()),
             Err(Stop::Wait(Wait::Unlock(topic)))
@@ -52,6 +52,11 @@ impl Rank {
                 mark!("rank: a younger transaction gives way");
             }
             Err(Stop::Wait(wait)) => {
+                // Reading blocks is progress, and another attempt might have to read them all again.
+                incoming.give_up_at = match wait {
+                    Wait::Block(_) => Instant::NEVER,
+                    _ => incoming.give_up_at.min(self.now.instant + PATIENCE),
+                };
                 self.txns.incoming.insert(txn, incoming);
                 return Err(wait.into());
             }
