@@ -10,7 +10,7 @@ use rankfs_proto::{
     ops::SetTime,
 };
 
-use super::{Adjust, Claim, Mode, Step, Stop, View, require, shadows};
+use super::{never_negative, Adjust, Claim, Mode, Step, Stop, View, require, shadows};
 use crate::rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table};
 
 /// More stubs in a row than this are a loop, made of rows that were fetched at different times.
@@ -142,7 +142,7 @@ impl View<'_> {
         let mut counts = Counts::from(stored);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
-        Ok(Counts { links: counts.links.cast_signed().max(0).cast_unsigned(), ..counts })
+        Ok(never_negative(counts))
     }
 
     /// The counts, which no other operation adjusts until this one has committed.

@@ -116,7 +116,7 @@ impl Adjust {
 
     pub fn apply(&self, counts: &mut Counts) {
         // Two transactions may prepare to remove the same link. One will be undone, and until then the
-        // count may be below zero: see `View::rough_counts`.
+        // count may be below zero: see `never_negative`.
         counts.links = counts.links.wrapping_add_signed(self.links);
         counts.entries = counts.entries.saturating_add_signed(self.entries.into());
         let Some(at) = self.at else { return };
@@ -131,6 +131,11 @@ impl Adjust {
             }
         }
     }
+}
+
+/// Stored counts as anyone may see them.
+pub fn never_negative(counts: Counts) -> Counts {
+    Counts { links: counts.links.cast_signed().max(0).cast_unsigned(), ..counts }
 }
 
 pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;

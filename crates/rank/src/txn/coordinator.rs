@@ -1,14 +1,15 @@
 //! The rank that accepted the request.
 
-use rankfs_proto::{RankId, Topic, machine::Conn, mark};
+use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome};
 
 use super::{PeerMessage, TxnId};
 use crate::{
     Rank,
     commit::Proposal,
     ledger::Note,
-    namespace::{Mode, Step},
+    namespace::{Mode, Rows, Step, never_negative},
     outbox::Held,
+    rows::{self, Key, StoredCounts},
     tasks::{Goal, Task, Wait},
 };
 
@@ -18,6 +19,14 @@ pub struct Undecided {
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
     locks: Vec<(Topic, Mode)>,
     pub awaited: Vec<RankId>,
+}
+
+/// Other changes may have adjusted a local inode's counts while the votes came in.
+fn refresh_counts(outcome: &mut Outcome, rows: &Rows) {
+    let Outcome::Node(attr) = outcome else { return };
+    let key = Key::Counts(attr.handle.ino).encode();
+    let written = rows.iter().find(|(row, _)| *row == key).and_then(|(_, value)| rows::decode(value.as_deref()?));
+    attr.counts = written.map_or(attr.counts, |stored: StoredCounts| never_negative(stored.into()));
 }
 
 impl Rank {
@@ -69,6 +78,7 @@ impl Rank {
         }
         let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
         let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(txn) else { return Ok(()) };
+        refresh_counts(&mut proposal.outcome, &rows);
         let participants = proposal.plan.remote.keys().copied().collect();
         proposal.plan.notes.push(Note::Decide { txn, participants });
         let seq = self.conclude(task.goal, proposal, rows);
