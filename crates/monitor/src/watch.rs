@@ -180,7 +180,13 @@ impl Watch {
         let clock = self.clock(now);
         if watched.is_alive(now) {
             let confirmed = |since| clock >= self.grace_until && clock - since >= CONFIRM;
-            if watched.lost_after.is_some_and(confirmed) { Health::Stranded } else if watched.deaf_after.is_some_and(|since| watched.heard_after - since >= DEAF_AFTER) { Health::Deaf } else { Health::Alive }
+            if watched.lost_after.is_some_and(confirmed) {
+                Health::Stranded
+            } else if watched.deaf_after.is_some_and(|since| watched.heard_after - since >= DEAF_AFTER) {
+                Health::Deaf
+            } else {
+                Health::Alive
+            }
         } else if watched.closed_at.is_some_and(|at| now - at >= REDIAL) || self.restarted(now, server) {
             Health::Exited
         } else if clock >= self.grace_until && clock - watched.heard_after >= SILENCE {

@@ -62,22 +62,69 @@ pub struct Tombstone(pub(crate) Arc<SessionRecord>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
-    Open { token: SessionToken, client: u64, label: String, credential: String },
-    End { session: SessionNo, tombstone: bool },
-    Range { session: SessionNo, request: RequestId },
-    Result { session: SessionNo, request: RequestId, outcome: Outcome },
-    Ack { session: SessionNo, below: RequestId },
-    ReadGrant { session: SessionNo, dir: Ino },
-    ClearReadGrants { session: SessionNo },
-    WriteGrant { session: SessionNo, dir: Ino },
-    DropWriteGrant { dir: Ino },
-    ReserveBlocks { session: SessionNo, first: BlockId, count: u32 },
-    UseBlock { session: SessionNo, block: BlockId },
-    Prepare { txn: TxnId, prepared: Arc<Prepared> },
-    Finish { txn: TxnId },
-    Decide { txn: TxnId, participants: Vec<RankId> },
-    Forget { txn: TxnId },
-    Inodes { added: i64 },
+    Open {
+        token: SessionToken,
+        client: u64,
+        label: String,
+        credential: String,
+    },
+    End {
+        session: SessionNo,
+        tombstone: bool,
+    },
+    Range {
+        session: SessionNo,
+        request: RequestId,
+    },
+    Result {
+        session: SessionNo,
+        request: RequestId,
+        outcome: Outcome,
+    },
+    Ack {
+        session: SessionNo,
+        below: RequestId,
+    },
+    ReadGrant {
+        session: SessionNo,
+        dir: Ino,
+    },
+    ClearReadGrants {
+        session: SessionNo,
+    },
+    WriteGrant {
+        session: SessionNo,
+        dir: Ino,
+    },
+    DropWriteGrant {
+        dir: Ino,
+    },
+    ReserveBlocks {
+        session: SessionNo,
+        first: BlockId,
+        count: u32,
+    },
+    UseBlock {
+        session: SessionNo,
+        block: BlockId,
+    },
+    Prepare {
+        txn: TxnId,
+        prepared: Arc<Prepared>,
+    },
+    Finish {
+        txn: TxnId,
+    },
+    Decide {
+        txn: TxnId,
+        participants: Vec<RankId>,
+    },
+    Forget {
+        txn: TxnId,
+    },
+    Inodes {
+        added: i64,
+    },
     /// From a rank that is retiring.
     Tombstone(Tombstone),
 }

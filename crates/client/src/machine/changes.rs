@@ -4,7 +4,7 @@
 use std::mem;
 
 use rankfs_proto::{
-    Errno, Ino, RankId, Timestamp, mark,
+    Errno, Handle, Ino, RankId, Timestamp, mark,
     ops::{Change, Outcome},
     session::RequestId,
 };
@@ -19,6 +19,9 @@ use crate::{Error, Lost};
 impl ClientMachine {
     /// Gives a change that is open at no rank to the right session.
     pub(super) fn place(&mut self, mut order: Order) {
+        if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
+            order.given = Some(Box::new(order.change.clone()));
+        }
         update_handles(&mut order.change, &self.routes);
         let file = if let Change::Link { file, .. } = order.change { file } else { order.change.home() };
         self.vias.vouch(&mut order.caller, file.ino);
@@ -104,6 +107,11 @@ impl ClientMachine {
             }
             return self.env.notices.push_back(Notice::Settled { ticket, result });
         }
+        if let (Ok(Outcome::Error(Errno::Stale)), Some(given)) = (fate, &sent.order.given) {
+            self.routes.forget(file_of(given).ino);
+            let (change, detours) = (Change::clone(given), sent.order.detours + 1);
+            return self.place(Order { change, detours, given: None, ..sent.order });
+        }
         match fate {
             Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
             Ok(outcome) => self.env.finish(ticket, Ok(Value::Changed { outcome, early: false, session })),
@@ -147,6 +155,11 @@ pub(super) fn fate_of_early(told: Outcome, fate: Result<Outcome, Lost>) -> Resul
         refusal @ (Outcome::Error(_) | Outcome::Moved(_)) if refusal != told => Err(Lost::Discarded),
         outcome => Ok(outcome),
     }
+}
+
+/// The one handle that could be a file's.
+fn file_of(change: &Change) -> Handle {
+    if let Change::Link { file, .. } = change { *file } else { change.home() }
 }
 
 /// Saves the rank following the forwards that we have followed already.

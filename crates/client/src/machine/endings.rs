@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use rankfs_proto::{Handle, Instant, RankId, mark, ops::Outcome, session::RequestId};
+use rankfs_proto::{Errno, Handle, Instant, RankId, mark, ops::Outcome, session::RequestId};
 
 use super::{
     Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
@@ -57,7 +57,11 @@ impl ClientMachine {
             && matches!(self.life, Life::Open)
             && (why == Ending::Evicted || self.sessions.is_empty())
         {
-            self.session(if why == Ending::Evicted { self.routes.map.resolve(rank) } else { Handle::ROOT.rank });
+            self.session(if why == Ending::Evicted {
+                self.routes.map.resolve(rank)
+            } else {
+                Handle::ROOT.rank
+            });
         }
         if !new || why != Ending::Closed {
             self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
@@ -156,7 +160,8 @@ impl ClientMachine {
                     .ok_or(Lost::Discarded)
             });
             let told = sent.told();
-            if told.is_some() || !matches!(fate, Ok(Outcome::Moved(_))) {
+            let misled = sent.order.given.is_some() && fate == Ok(Outcome::Error(Errno::Stale));
+            if told.is_some() || !(misled || matches!(fate, Ok(Outcome::Moved(_)))) {
                 let fate = told.map_or(fate, |told| fate_of_early(told, fate));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
                 casualties.push(Casualty { ticket, change, answered_early: told.is_some(), fate });

@@ -54,10 +54,10 @@ impl ClientMachine {
     pub(super) fn cached_node(&mut self, read: &Read, entry: Entry) -> Option<Value> {
         if matches!(read, Read::Step { .. }) {
             let core = self.cached_core(entry.handle)?;
-            return Some(Value::Step(Step {
-                entry: Entry { handle: self.routes.update(entry.handle), ..entry },
-                core,
-            }));
+            // A file's name always knows where it is, and an old note may not.
+            let handle =
+                if entry.kind == Kind::Directory { self.routes.update(entry.handle) } else { entry.handle };
+            return Some(Value::Step(Step { entry: Entry { handle, ..entry }, core }));
         }
         // With no links left, the name must have gone since it was read.
         self.cached_attr(entry.handle).filter(|attr| attr.counts.links > 0).map(Value::Attr)

@@ -117,7 +117,7 @@ impl ClientMachine {
             _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
-                self.place(Order { ticket, caller, change, through: session, detours: 0 });
+                self.place(Order { ticket, caller, change, through: session, detours: 0, given: None });
             }
             Call::Sync { rank } => self.start_sync(ticket, rank),
         }

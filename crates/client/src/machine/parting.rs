@@ -49,7 +49,9 @@ impl Partings {
 
     /// Call when the map changes, too.
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
-        self.end(env, |parting, env| map.resolve(parting.rank) != parting.rank || env.is_due(parting.deadline));
+        self.end(env, |parting, env| {
+            map.resolve(parting.rank) != parting.rank || env.is_due(parting.deadline)
+        });
         for Parting { rank, token, link, .. } in &mut self.0 {
             if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
                 mark!("client: said goodbye again");

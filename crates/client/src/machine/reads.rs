@@ -28,6 +28,8 @@ pub(super) struct OpenRead {
     /// When to send the next, if it is resting between two.
     resume_at: Option<Instant>,
     pub hedge: Hedge,
+    /// A note of an earlier move has sent it elsewhere than its handle says.
+    diverted: bool,
 }
 
 impl OpenRead {
@@ -82,13 +84,17 @@ impl ClientMachine {
             _ => None,
         };
         let hedge = Hedge::default();
-        self.ask(ticket, OpenRead { caller, read, found, rank: 0, round: 0, resume_at: None, hedge });
+        self.ask(
+            ticket,
+            OpenRead { caller, read, found, rank: 0, round: 0, resume_at: None, hedge, diverted: false },
+        );
     }
 
     /// Sends the read's next query.
     pub(super) fn ask(&mut self, ticket: Ticket, mut open: OpenRead) {
         let (handle, query) = open.query();
         open.rank = self.routes.rank_of(handle);
+        open.diverted |= (open.round == 0 || open.found.is_some()) && self.routes.is_diverted(handle);
         open.round += 1;
         self.vias.vouch(&mut open.caller, handle.ino);
         open.resume_at = None;
@@ -156,6 +162,11 @@ impl ClientMachine {
         self.vias.learn_answer(&open.read, &answer);
         let result = match answer {
             _ if matches!(open.read, Read::Raw { .. }) => Ok(Value::Raw(answer)),
+            Answer::Error(Errno::Stale) if open.diverted && open.round < MAX_FRESH_STARTS => {
+                self.routes.forget(open.query().0.ino);
+                (open.diverted, open.found) = (false, None);
+                return self.detour(ticket, open);
+            }
             _ if open.found.is_some() && is_dead(&answer) && open.round < MAX_FRESH_STARTS => {
                 mark!("client: a name changed before its inode was read");
                 open.found = None;

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use rankfs_proto::{Handle, Ino, RankId, control::RankMap};
+use rankfs_proto::{Handle, Ino, RankId, control::RankMap, mark};
 use rustc_hash::FxHashMap;
 
 use super::env::backoff;
@@ -41,6 +41,18 @@ impl Routes {
         if self.moved_to(handle.ino).is_some_and(|rank| rank != handle.rank) {
             self.note_move(handle.ino, handle.rank);
         }
+    }
+
+    /// A note has led to a rank that no longer knows the inode. Ranks forward a file's handles for a
+    /// while only, so the handle itself may know better.
+    pub fn forget(&mut self, ino: Ino) {
+        mark!("client: an old forward led nowhere");
+        self.moved.remove(&ino);
+        self.moved_earlier.remove(&ino);
+    }
+
+    pub fn is_diverted(&self, handle: Handle) -> bool {
+        self.rank_of(handle) != self.map.resolve(handle.rank)
     }
 
     fn moved_to(&self, ino: Ino) -> Option<RankId> {

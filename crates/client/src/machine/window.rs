@@ -21,6 +21,8 @@ pub(super) struct Order {
     pub through: Option<SessionId>,
     /// How often it has been sent on.
     pub detours: u32,
+    /// The change as the caller gave it, if a note of an earlier move has diverted it.
+    pub given: Option<Box<Change>>,
 }
 
 pub(super) struct Sent {

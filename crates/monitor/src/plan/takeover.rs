@@ -38,7 +38,10 @@ impl<'a> Draft<'a> {
         let Some(beacon) = self.survey.living(holder) else { return self.survey.death(holder) };
         if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
             Some(Cause::StoreUnreachable)
-        } else if !beacon.standing.hears_monitors && self.survey.is_deaf(holder) && self.working_holder(rank).is_none() {
+        } else if !beacon.standing.hears_monitors
+            && self.survey.is_deaf(holder)
+            && self.working_holder(rank).is_none()
+        {
             Some(Cause::Deaf)
         } else {
             None

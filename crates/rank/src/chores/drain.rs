@@ -47,7 +47,13 @@ pub struct Drain {
 impl Drain {
     pub(super) fn new(now: Instant) -> Drain {
         let patrol = Patrol::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
-        Drain { patrol, stage: Stage::Directories, quiet_since: 0, reopen: false, bequeathed: BTreeSet::new() }
+        Drain {
+            patrol,
+            stage: Stage::Directories,
+            quiet_since: 0,
+            reopen: false,
+            bequeathed: BTreeSet::new(),
+        }
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -98,7 +104,11 @@ impl Rank {
             self.spawn(Goal::Chore(Chore::Evacuate(inodes)));
         } else if let Some(found) = drain.patrol.end_of_pass() {
             let (drain, tombstones) = (&mut self.chores.drain, self.db.ledger().tombstones.keys());
-            let owed: Vec<_> = tombstones.copied().filter(|&no| drain.bequeathed.insert(no)).take(TOMBSTONES_PER_STEP).collect();
+            let owed: Vec<_> = tombstones
+                .copied()
+                .filter(|&no| drain.bequeathed.insert(no))
+                .take(TOMBSTONES_PER_STEP)
+                .collect();
             if owed.is_empty() {
                 return self.end_drain_pass(found);
             }

@@ -141,7 +141,9 @@ impl Rank {
             Chore::Evacuate(inodes) => {
                 heir.map_or(Ok(()), |heir| drain::evacuate(&mut view, inodes, heir))?
             }
-            Chore::Bequeath(sessions) => heir.into_iter().for_each(|heir| drain::bequeath(&mut view, sessions, heir)),
+            Chore::Bequeath(sessions) => {
+                heir.into_iter().for_each(|heir| drain::bequeath(&mut view, sessions, heir))
+            }
             Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
         }
         let plan = view.plan;

@@ -10,7 +10,7 @@ use rankfs_proto::{
     ops::SetTime,
 };
 
-use super::{never_negative, Adjust, Claim, Mode, Step, Stop, View, require, shadows};
+use super::{Adjust, Claim, Mode, Step, Stop, View, never_negative, require, shadows};
 use crate::rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table};
 
 /// More stubs in a row than this are a loop, made of rows that were fetched at different times.

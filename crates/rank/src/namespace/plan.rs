@@ -142,7 +142,10 @@ pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;
 
 impl Part {
     pub fn changes_nothing(&self) -> bool {
-        self.writes.is_empty() && self.adjusts.is_empty() && self.purges.is_empty() && self.tombstones.is_empty()
+        self.writes.is_empty()
+            && self.adjusts.is_empty()
+            && self.purges.is_empty()
+            && self.tombstones.is_empty()
     }
 
     /// Roughly what it takes to send.

@@ -25,7 +25,8 @@ pub struct Undecided {
 fn refresh_counts(outcome: &mut Outcome, rows: &Rows) {
     let Outcome::Node(attr) = outcome else { return };
     let key = Key::Counts(attr.handle.ino).encode();
-    let written = rows.iter().find(|(row, _)| *row == key).and_then(|(_, value)| rows::decode(value.as_deref()?));
+    let written =
+        rows.iter().find(|(row, _)| *row == key).and_then(|(_, value)| rows::decode(value.as_deref()?));
     attr.counts = written.map_or(attr.counts, |stored: StoredCounts| never_negative(stored.into()));
 }
 

@@ -77,15 +77,17 @@ impl Rank {
         }
         self.clear_caches(&plan, None, false)?;
         // Times cannot be taken back. They can wait for the outcome if readers have to, for the inode's lock.
-        let can_wait = |adjust: &Adjust| (adjust.links, adjust.entries) == (0, 0) && incoming.part.writes.contains_key(&Key::Inode(adjust.ino));
+        let can_wait = |adjust: &Adjust| {
+            (adjust.links, adjust.entries) == (0, 0)
+                && incoming.part.writes.contains_key(&Key::Inode(adjust.ino))
+        };
         let (later, adjusts) = incoming.part.adjusts.iter().copied().partition(can_wait);
         let now = Part { adjusts, ..Part::default() };
         let rows = now.rows(&mut self.db)?;
 
         self.update_write_grants(None, &mut plan);
         self.locks.take((incoming.born, txn), &locks);
-        let on_commit =
-            Part { reads: Default::default(), adjusts: later, ..incoming.part.clone() };
+        let on_commit = Part { reads: Default::default(), adjusts: later, ..incoming.part.clone() };
         let on_abort =
             Part { adjusts: now.adjusts.iter().map(|adjust| adjust.undo()).collect(), ..Part::default() };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, on_commit, on_abort });
@@ -119,7 +121,8 @@ impl Rank {
                 let part = if commit { &prepared.on_commit } else { &prepared.on_abort };
                 let rows = part.rows(&mut self.db)?;
                 let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
- let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
+                let seq =
+                    self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
                 self.wrote(prepared.locks.iter().copied(), seq, None);
                 self.locks.release(txn, &prepared.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
                 seq

@@ -255,9 +255,14 @@ impl Storm {
                 Fault::Isolate { node: server, from, ways }
             }
             Blow::Strand => {
-                let mainland = cluster.others(server, true).into_iter().filter(|&node| node != client).collect();
+                let mainland =
+                    cluster.others(server, true).into_iter().filter(|&node| node != client).collect();
                 lasts = self.dice.one_of(&[lasts, PAST_CACHE_LEASE + seconds(2)]);
-                self.inflict(cluster, Fault::Isolate { node: client, from: cluster.monitors.clone(), ways: Ways::Both }, lasts);
+                self.inflict(
+                    cluster,
+                    Fault::Isolate { node: client, from: cluster.monitors.clone(), ways: Ways::Both },
+                    lasts,
+                );
                 Fault::Isolate { node: server, from: mainland, ways: Ways::Both }
             }
             Blow::Partition => {

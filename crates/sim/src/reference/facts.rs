@@ -70,7 +70,7 @@ fn subject_of(query: &Query) -> Ino {
         Query::GetAttr { node, .. } | Query::ReadLink { node } => node,
         Query::GetXattr { node, .. } | Query::ListXattrs { node } => node,
         Query::Extents { file, .. } | Query::TestLock { file, .. } => file,
-        Query::Usage | Query::Rows { .. } => Ino::ROOT,
+        _ => Ino::ROOT,
     }
 }
 

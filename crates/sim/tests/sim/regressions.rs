@@ -1,8 +1,16 @@
 //! Bugs that random runs found, each cut down to a script. journal/15 tells their stories.
 
 use rankfs_client::machine::{Call, Read, Value};
-use rankfs_proto::{Caller, Kind, Name, Timestamp, content::{Data, Extent}, control::Action, ops::{Change, Outcome, SetTime, Write}};
-use rankfs_sim::{cluster::Fault, dice::{millis, seconds}};
+use rankfs_proto::{
+    Caller, Kind, Name, Timestamp,
+    content::{Data, Extent},
+    control::Action,
+    ops::{Change, Outcome, SetTime, Write},
+};
+use rankfs_sim::{
+    cluster::Fault,
+    dice::{millis, seconds},
+};
 
 use crate::scene::*;
 
@@ -60,7 +68,10 @@ fn a_write_that_is_aborted_leaves_the_files_time_alone() {
     let dir = scene.dirs[1];
     let file = scene.by(B).make(dir, "f", Kind::File);
     let reserve = scene.begin(A, Change::ReserveBlocks { rank: 0, count: 1 });
-    let Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }) = scene.answer(reserve) else { panic!() };
+    let Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }) = scene.answer(reserve)
+    else {
+        panic!()
+    };
     let extents = vec![Extent { offset: 0, data: Data::Block { id: first, skip: 0, length: 1 } }];
     let mtime = Some(SetTime::To(Timestamp { seconds: 7, nanos: 0 }));
     let change = Change::Write { file, write: Write { extents, min_size: 0, mtime, if_version: None } };
