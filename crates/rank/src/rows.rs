@@ -119,7 +119,7 @@ impl Key {
             (5, [1]) => Key::Sweep(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
-            (8, txn) => Key::Transaction(decode(txn)?),
+            (8, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
             _ => return None,
         })
     }
@@ -268,6 +268,13 @@ pub enum Purge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_transaction_has_only_one_key() {
+        let key = Key::Transaction(TxnId { coordinator: 1, epoch: 2, serial: 3 });
+        assert_eq!(Key::decode(&[&key.encode()[..], &[0]].concat()), None);
+        assert_eq!(Key::decode(&key.encode()), Some(key));
+    }
 
     #[test]
     fn every_key_decodes_to_itself() {
