@@ -27,6 +27,7 @@ rankfs_fuzz::target!(|script: &[u8]| {
                 client,
                 attempt: 1,
                 new: true,
+                label: Default::default(),
                 sent: Instant(0),
             }),
         );
