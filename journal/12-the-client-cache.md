@@ -46,3 +46,10 @@ the halves are revoked apart, and a hit already costs far less than the FUSE cal
 A look-up whose inode is on another rank reads the name and then the attributes, as a kernel does. If the
 inode has meanwhile lost its last name, the name is read again. If it has others, the attributes may be
 slightly newer than the name.
+
+## Topics collided, and only a count showed it
+A topic was XXH3 of the name, seeded with the directory's inode number. A test that holds 400 renames open got
+only 280 of them prepared: the rest waited for locks on names that nobody had touched. XXH3 merely xors its seed into
+a short input, so the names `0` to `1999` in 100 neighbouring directories had 119,720 topics among 200,000. Nothing
+gave a wrong answer, because each value has its real key beside it, so no check of answers could have found it. But
+such names evicted each other from caches, and a name in doubt blocked others. The seed is now hashed first: 200,000.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub type RankId = u16;
 
@@ -57,7 +57,9 @@ pub struct Topic(#[serde(with = "postcard::fixint::le")] pub u64);
 impl Topic {
     /// One name in a directory, present or absent.
     pub fn name(dir: Ino, name: &[u8]) -> Topic {
-        Topic(xxh3_64_with_seed(name, dir.0))
+        // XXH3 only xors its seed into a short input, so with a plain inode number as the seed, similar
+        // names in neighbouring directories would collide.
+        Topic(xxh3_64_with_seed(name, xxh3_64(&dir.0.to_le_bytes())))
     }
 
     /// An inode's [`Core`](crate::Core), extended attributes, link target and extents.
@@ -68,5 +70,19 @@ impl Topic {
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
     pub fn counts(ino: Ino) -> Topic {
         Topic::name(ino, b"/counts")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn short_names_in_neighbouring_directories_have_topics_of_their_own() {
+        let pairs = (1..=100).flat_map(|dir| (0..2000).map(move |name: u32| (Ino(dir), name.to_string())));
+        let topics: BTreeSet<_> = pairs.map(|(dir, name)| Topic::name(dir, name.as_bytes())).collect();
+        assert_eq!(topics.len(), 200_000);
     }
 }
