@@ -9,6 +9,7 @@ mod bench;
 mod commands;
 mod exactly_once;
 mod fencing;
+mod library;
 mod monitors;
 mod mount;
 mod rados;

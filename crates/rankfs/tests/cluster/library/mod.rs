@@ -1,0 +1,9 @@
+//! The file system as a program sees it through the client library, on real processes.
+
+mod coherence;
+mod cross_rank;
+mod locks;
+mod outages;
+mod posix;
+mod rig;
+mod subtrees;
