@@ -46,12 +46,10 @@ pub async fn a_retry_gets_the_original_result_after_takeovers_and_a_checkpoint(c
     assert_eq!(cluster.run("fs ls /retries"), "kept\n");
 }
 
+/// Once the newest object has gone, no replay reads an older one, though a crash may have leaked some.
 async fn write_until_the_journal_is_trimmed(cluster: &Harness) {
-    let journal = async || cluster.journal().await.1;
-    let before = journal().await;
-    assert!(!before.is_empty());
+    let newest = cluster.journal().await.1.pop().unwrap();
     let load = Load::start(cluster.dir(), "/retries-load").await;
-    eventually("the journal is trimmed", async || journal().await.iter().all(|name| !before.contains(name)))
-        .await;
+    eventually("the journal is trimmed", async || !cluster.journal().await.1.contains(&newest)).await;
     load.finish().await;
 }
