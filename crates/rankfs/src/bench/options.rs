@@ -15,7 +15,7 @@ pub struct Options {
     pub target: Target,
     #[command(flatten)]
     pub store: StoreArgs,
-    /// Give CephFS a 3 s beacon grace and standbys that follow the journals
+    /// Give CephFS a 3 s beacon grace, a 1 s tick and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
     /// Chooses the names, modes and traffic [default: random]
@@ -40,6 +40,9 @@ pub struct Options {
     /// How many times a server fails
     #[arg(long, help_heading = "Sizes")]
     pub faults: Option<u32>,
+    /// How many seconds the load runs on after each recovery
+    #[arg(long, help_heading = "Sizes", default_value_t = 2.0, value_parser = positive)]
+    pub calm: f64,
     /// How many capabilities each client holds before a storm
     #[arg(long, help_heading = "Sizes")]
     pub capabilities: Option<u32>,

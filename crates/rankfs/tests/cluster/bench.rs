@@ -81,7 +81,7 @@ fn failover_reports_its_stall_and_can_be_plotted() {
     let saved = dir.path().join("result.json");
     fs::write(&saved, result.to_string()).unwrap();
     let plot = rankfs("bench plot").arg(saved).output().unwrap();
-    assert!(String::from_utf8_lossy(&plot.stdout).contains("jobs stall for"));
+    assert!(String::from_utf8_lossy(&plot.stdout).contains("the longest wait is"));
 }
 
 #[test]

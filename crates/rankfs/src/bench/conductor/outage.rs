@@ -17,9 +17,6 @@ use crate::bench::{
     worker::orders::Order,
 };
 
-/// How long the load runs on after a recovery, so that what comes late is seen too.
-const CALM_S: f64 = 2.0;
-
 pub struct Outage {
     holders: Vec<Holder>,
     began: Micros,
@@ -125,7 +122,7 @@ impl Outage {
         let memory_before = successor.pid.map(|pid| conductor.meter.last(pid).memory_mib);
         self.await_calls(conductor)?;
         self.resume();
-        conductor.wait(CALM_S)?;
+        conductor.wait(conductor.options.calm)?;
         self.await_calls(conductor)?;
 
         let peak = successor.pid.and_then(Reading::of).map(|reading| reading.peak_memory_mib);

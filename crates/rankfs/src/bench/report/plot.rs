@@ -55,7 +55,7 @@ impl Curve {
             )
         };
         Ok(Curve {
-            title: format!("{}: jobs stall for {:.2} s", record.target, fault.stall_s),
+            title: format!("{}: the longest wait is {:.2} s", record.target, fault.stall_s),
             stall_s: fault.stall_s,
             points: (first + 1..last).map(point).filter(|&(time, _)| time >= -BEFORE_S).collect(),
         })
@@ -79,7 +79,6 @@ impl Curve {
             .y_labels(4)
             .y_label_formatter(&|&rate| HumanCount(rate as u64).to_string())
             .draw()?;
-        chart.draw_series([Rectangle::new([(0.0, 0.0), (self.stall_s, top)], BLACK.mix(0.08).filled())])?;
         chart.draw_series(
             AreaSeries::new(points(), 0.0, colour.mix(0.25)).border_style(colour.stroke_width(2)),
         )?;
