@@ -22,6 +22,12 @@ clients would cause 90,000 handshakes. A running job already has a session with 
 other ranks are tried only after 4 s, one every 100 to 200 ms, and never for a mere `stat`. A new client that
 cannot reach the owner at all starts after 200 ms.
 
+That was not enough. When `rankfs bench kestrel` first started 12,000 clients at once on a busy machine, rank 0's
+handshakes took more than 4 s, so every client went on to dial every other rank. That made all handshakes slower
+still: 110,000 connections, workers out of descriptors, live clients evicted, and no call answered for two minutes.
+Now, while the map shows a holder, the next rank is tried only when the last has answered, or after 4 to 8 s. The
+generator got room for more connections in the same change, and the same start then took 11 s.
+
 ## Monitors
 Subscribing to all three whenever a session breaks would triple the handshakes of every reconnect storm, to
 guard against a monitor failing in the same moment. So a broken session gives its monitor 100 ms, an

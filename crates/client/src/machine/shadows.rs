@@ -30,6 +30,9 @@ const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
 const STRANGERS_AFTER: Duration = Duration::from_secs(4);
 const STRANGERS_AFTER_IF_UNREACHED: Duration = Duration::from_millis(200);
 const BETWEEN_STRANGERS: Duration = Duration::from_millis(200);
+/// If the owner has a holder and the last stranger is silent too, the likely cause is overload, which
+/// every further handshake makes worse.
+const AFTER_SILENT_STRANGER: Duration = Duration::from_secs(8);
 
 /// How long to wait for one rank. It doubles whenever the rank turns out to have been merely slow.
 #[derive(Default)]
@@ -115,7 +118,9 @@ impl ClientMachine {
         {
             mark!("client: opened a session to look for a shadow");
             ranks.push(strangers[self.env.client as usize % strangers.len()]);
-            let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS);
+            let has_holder = map.ranks.get(usize::from(open.rank)).is_some_and(|slot| slot.holder.is_some());
+            let gap = if has_holder { AFTER_SILENT_STRANGER } else { BETWEEN_STRANGERS };
+            let next_at = self.env.now + self.env.jitter(gap);
             self.sessions.entry(open.rank).and_modify(|owner| owner.patience.next_stranger_at = next_at);
             self.env.wake_by(next_at);
         }
@@ -136,6 +141,13 @@ impl ClientMachine {
             self.lenders.push(rank);
         }
         let Some(open) = self.reads.get(&ticket) else { return };
+        if open.hedge.asked.last() == Some(&rank)
+            && let Some(owner) = self.sessions.get_mut(&open.rank)
+        {
+            let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS);
+            owner.patience.next_stranger_at = owner.patience.next_stranger_at.min(next_at);
+            self.env.wake_by(next_at);
+        }
         let result = match answer {
             Answer::Error(Errno::Denied) if !matches!(open.read, Read::Core { .. }) => {
                 Err(Errno::Denied.into())

@@ -115,6 +115,21 @@ fn a_rank_that_is_merely_slow_sets_off_few_shadow_queries_and_no_sessions() {
 }
 
 #[test]
+fn a_swamped_cluster_is_not_dialed_all_over_in_search_of_a_shadow() {
+    let mut stage = Stage::new(16);
+    let strangers =
+        |stage: &Stage| (1..16).filter(|&rank| stage.connection(rank).is_some()).collect::<Vec<_>>();
+    stage.read(step("a"));
+    stage.pass(7900);
+    let [first] = strangers(&stage)[..] else { panic!("dialed {:?}", strangers(&stage)) };
+
+    stage.welcome(first);
+    stage.answer(first, Answer::NoShadow);
+    stage.pass(210);
+    assert_eq!(strangers(&stage).len(), 2, "an answer shows that there is room to ask the next");
+}
+
+#[test]
 fn usage_counts_a_silent_rank_with_its_last_figure() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     let usage = |inodes| Answer::Usage { inodes, exporting: false };
