@@ -20,8 +20,8 @@ use crate::bench::{
     workload::Workload,
 };
 
-/// Well under the 20,000 that a process may be allowed.
-const SOCKETS_PER_WORKER: usize = 12_000;
+/// Under the 20,000 that a process may be allowed.
+const SOCKETS_PER_WORKER: usize = 16_000;
 const EXIT_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Crew {
@@ -42,8 +42,8 @@ impl Crew {
     ) -> Result<Crew> {
         let survivors = workload.teams() - workload.doomed_teams();
         let teams: Vec<_> = (part.index..survivors).step_by(part.of).collect();
-        // A monitor, rank 0 and its own rank; and one client in four roams over all ranks.
-        let sockets = teams.len() * workload.team_size() * (4 + usize::from(layout.ranks) / 4);
+        // A client that cannot reach rank 0 may try every other, and more than one monitor.
+        let sockets = teams.len() * workload.team_size() * (2 + usize::from(layout.ranks));
         let count = workers.max(sockets.div_ceil(SOCKETS_PER_WORKER)).min(teams.len());
         let shares =
             (0..count).map(|first| (teams.iter().copied().skip(first).step_by(count).collect(), false));
