@@ -2,6 +2,7 @@
 
 pub mod admin;
 mod bench;
+mod chaos;
 pub mod check;
 pub mod cluster;
 pub mod commands;

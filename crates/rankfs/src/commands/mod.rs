@@ -23,7 +23,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::bench;
+use crate::{bench, chaos};
 
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
@@ -59,6 +59,8 @@ enum Command {
     Rank(rank::Args),
     /// Measure speed and takeovers, on a cluster of its own unless --cluster names one
     Bench(Box<bench::Args>),
+    /// Check every promise under load and faults, on a cluster of its own unless --cluster names one
+    Chaos(chaos::Args),
     /// Run one monitor in the foreground
     Mon(mon::Args),
     /// Run one server in the foreground; on SIGTERM it hands its rank over and exits
@@ -89,6 +91,7 @@ impl Cli {
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
+            Command::Chaos(args) => chaos::run(args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),
             Command::Server(args) => server::run(dir, args),
         }

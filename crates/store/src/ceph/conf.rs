@@ -30,6 +30,7 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
     }
     let local = include_str!("local.conf")
         .replace("{fsid}", &random_uuid())
+        .replace("{host}", &options.host.to_string())
         .replace("{port}", &free_port()?.to_string())
         .replace("{osd_bytes}", &options.osd_bytes.to_string())
         .replace("{dir}", &dir);

@@ -8,6 +8,7 @@ mod osd;
 
 use std::{
     fs,
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -41,6 +42,8 @@ type Result<T> = std::result::Result<T, SetupError>;
 /// These take effect when the cluster is first made.
 #[derive(Debug, Clone)]
 pub struct Options {
+    /// The address of this machine on which every daemon listens.
+    pub host: Ipv4Addr,
     /// Of each OSD's sparse file. The pools can hold a little less than this together.
     pub osd_bytes: u64,
     /// Lines for the end of `ceph.conf`, in `[global]` unless they say otherwise.
@@ -49,7 +52,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { osd_bytes: 8 << 30, extra_conf: String::new() }
+        Self { host: Ipv4Addr::LOCALHOST, osd_bytes: 8 << 30, extra_conf: String::new() }
     }
 }
 

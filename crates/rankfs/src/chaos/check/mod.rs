@@ -1,0 +1,89 @@
+//! Judges a history. It knows only what clients know, and what was done to the cluster.
+//! docs/promises.md has the reasoning.
+
+mod answers;
+mod calls;
+mod model;
+mod search;
+mod service;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{calls::Call, timeline::Timeline};
+use super::history::{Clock, Event, Fate, History, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    Linearizable,
+    EarlyReplies,
+    Fsync,
+    FreshInodes,
+    Locks,
+    NoErrors,
+    Intact,
+    NoCrashes,
+    LiveClients,
+    Takeover,
+    OtherRanks,
+    HealthyServers,
+    /// Not the file system's promise but the checker's: that it came to a verdict, on some work.
+    Checked,
+}
+
+impl Promise {
+    /// Whether a few seconds without a processor are enough to break it.
+    pub fn is_timely(self) -> bool {
+        matches!(self, Promise::OtherRanks | Promise::HealthyServers)
+    }
+}
+
+pub struct Finding {
+    pub promise: Promise,
+    pub time: Time,
+    pub what: String,
+}
+
+pub struct Evidence<'a> {
+    pub history: &'a History,
+    pub clock: Clock,
+    /// In the order of sending.
+    pub calls: Vec<Call<'a>>,
+    pub timeline: Timeline<'a>,
+}
+
+impl Evidence<'_> {
+    pub fn of(history: &History) -> Evidence<'_> {
+        let mut calls: Vec<_> = history.logs.iter().flat_map(calls::of).collect();
+        calls.sort_by_key(|call| call.sent);
+        Evidence { history, clock: history.clock(), calls, timeline: Timeline::of(history) }
+    }
+
+    /// Every breach, oldest first.
+    pub fn findings(&self) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        answers::check(self, &mut findings);
+        answers::check_locks(self, &mut findings);
+        service::check(self, &mut findings);
+        findings.extend(self.history.events().filter_map(|(_, time, event)| match event {
+            Event::Broken(promise, what) => Some(Finding { promise: *promise, time, what: what.clone() }),
+            _ => None,
+        }));
+        findings.extend(self.gap().map(|what| {
+            let time = self.history.events().map(|(_, time, _)| time).max().unwrap_or_default();
+            Finding { promise: Promise::Checked, time, what: what.to_owned() }
+        }));
+        findings.sort_by_key(|finding| finding.time);
+        findings
+    }
+
+    fn gap(&self) -> Option<&'static str> {
+        if !self.calls.iter().any(|call| call.fate == Some(Fate::Safe)) {
+            return Some("no change became safe");
+        }
+        let audited = self.history.events().any(|(_, _, event)| matches!(event, Event::Audited));
+        (!audited).then_some("the history ends without an audit: see `rankfs chaos audit`")
+    }
+}

@@ -1,0 +1,110 @@
+//! Doing harm. Several lanes each inflict one fault after another, so faults overlap with each other and
+//! with the recoveries that they cause, while directories keep moving between ranks.
+//!
+//! A fault claims its victims, records itself, does its harm, and heals it. It returns `Ok(false)` if it
+//! found no victim free.
+
+mod clients;
+mod kind;
+mod nodes;
+mod partitions;
+mod stage;
+mod store;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tokio::{
+    select,
+    time::{Instant, sleep, sleep_until},
+};
+
+pub use self::{kind::Kind, stage::Stage};
+use self::{nodes::Role, partitions::Style};
+
+pub struct Schedule {
+    pub kinds: Vec<Kind>,
+    pub lanes: usize,
+    pub seed: u64,
+    /// No fault begins after this.
+    pub end: Instant,
+}
+
+/// Returns once the last fault is healed.
+pub async fn inflict(stage: &Stage<'_>, schedule: &Schedule) -> Result<()> {
+    let mut seeds = StdRng::seed_from_u64(schedule.seed);
+    let mut lane = || Lane { stage, random: StdRng::from_rng(&mut seeds) };
+    let lanes: Vec<_> = (0..schedule.lanes).map(|_| lane().run(schedule)).collect();
+    let lanes = async { try_join_all(lanes).await.map(drop) };
+    select! {
+        (result, ()) = async { tokio::join!(lanes, sleep_until(schedule.end)) } => result,
+        never = lane().keep_migrating() => never,
+    }
+}
+
+struct Lane<'a> {
+    stage: &'a Stage<'a>,
+    random: StdRng,
+}
+
+impl Lane<'_> {
+    async fn run(mut self, schedule: &Schedule) -> Result<()> {
+        self.wait(1.0, 3.0).await;
+        while Instant::now() < schedule.end {
+            let Ok(&kind) = schedule.kinds.choose_weighted(&mut self.random, |kind| kind.weight()) else {
+                break;
+            };
+            let rest = if self.strike(kind).await? { 3.0 } else { 0.2 };
+            self.wait(0.0, rest).await;
+        }
+        Ok(())
+    }
+
+    async fn strike(&mut self, kind: Kind) -> Result<bool> {
+        match kind {
+            Kind::KillHolder => self.kill(kind, Role::Holder, 1).await,
+            Kind::KillTwoHolders => self.kill(kind, Role::Holder, 2).await,
+            Kind::KillStandby => self.kill(kind, Role::Standby, 1).await,
+            Kind::KillMonitor => self.kill(kind, Role::Monitor, 1).await,
+            Kind::KillWithStandbys => self.kill_with_standbys().await,
+            Kind::KillEverything => self.kill_everything().await,
+            Kind::KillSuccessor => self.kill_successor().await,
+            Kind::KillMigrating => self.kill_migrating().await,
+            Kind::RestartHolder => self.restart_holder().await,
+            Kind::PauseHolder => self.pause(kind, Role::Holder).await,
+            Kind::PauseStandby => self.pause(kind, Role::Standby).await,
+            Kind::PauseMonitor => self.pause(kind, Role::Monitor).await,
+            Kind::KillClient => self.kill_client().await,
+            Kind::PauseClient => self.pause_client().await,
+            Kind::EvictClient => self.evict_client().await,
+            Kind::JumpClock => self.jump_clock().await,
+            Kind::Partition => self.partition(kind, Style::Full).await,
+            Kind::OneWayPartition => self.partition(kind, Style::OneWay).await,
+            Kind::FlappingPartition => self.partition(kind, Style::Flapping).await,
+            Kind::Zombie => self.zombie().await,
+            Kind::KillOsd | Kind::PauseOsd | Kind::WipeOsd | Kind::PauseStore | Kind::FillStore => {
+                self.hinder_store(kind).await
+            }
+        }
+    }
+
+    async fn keep_migrating(mut self) -> Result<()> {
+        let directories = self.stage.layout.movable();
+        loop {
+            self.wait(0.5, 3.0).await;
+            let directory = self.pick(&directories).expect("there are directories");
+            self.stage.migrate(&directory, self.random.random_range(0..self.stage.layout.ranks)).await;
+        }
+    }
+
+    /// Between these numbers of seconds.
+    async fn wait(&mut self, least: f64, most: f64) {
+        sleep(Duration::from_secs_f64(self.random.random_range(least..=most))).await;
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> Option<T> {
+        choices.choose(&mut self.random).cloned()
+    }
+}

@@ -1,0 +1,94 @@
+//! Faults of the network.
+
+use anyhow::Result;
+use rand::{Rng, seq::SliceRandom};
+
+use super::{Kind, Lane, nodes::Role};
+use crate::chaos::{
+    history::Fault,
+    load::client_name,
+    testbed::network::{Path, STORE},
+};
+
+/// Claimed by whoever cuts a monitor off. Two that hear nothing may fairly depose any server.
+const A_MONITORS_LINKS: &str = "a monitor's links";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Style {
+    Full,
+    OneWay,
+    Flapping,
+}
+
+impl Lane<'_> {
+    pub(super) async fn partition(&mut self, kind: Kind, style: Style) -> Result<bool> {
+        let cluster = &self.stage.testbed.cluster;
+        let (monitors, servers, clients) = (cluster.monitors(), cluster.servers(), self.clients());
+        let candidates = match self.random.random_range(0..6) {
+            0 => self.free(Role::Monitor),
+            1 => clients.clone(),
+            2 => self.free(Role::Standby),
+            _ => self.free(Role::Holder),
+        };
+        let Some(victim) = self.pick(&candidates) else { return Ok(false) };
+        let mut groups = vec![monitors.clone(), servers.clone(), clients, vec![STORE.to_owned()]];
+        groups.shuffle(&mut self.random);
+        groups.truncate(self.random.random_range(1..=groups.len()));
+        let others: Vec<_> = groups.concat().into_iter().filter(|name| *name != victim).collect();
+
+        let mut claims = vec![victim.clone()];
+        claims.extend(monitors.contains(&victim).then(|| A_MONITORS_LINKS.to_owned()));
+        let victim = [victim];
+        let (paths, arrow) = match (style, self.random.random()) {
+            (Style::OneWay, true) => (one_way(&victim, &others), "to"),
+            (Style::OneWay, false) => (one_way(&others, &victim), "from"),
+            _ => (both_ways(&victim, &others), "and"),
+        };
+        let is_server = servers.contains(&victim[0]);
+        let silenced = self.stage.seats_among(if is_server { &others } else { &victim });
+        let what = format!("{} {arrow} {}", victim[0], others.join(" "));
+        let fault =
+            Fault { kind, what, servers: victim.into_iter().filter(|_| is_server).collect(), silenced };
+        let Some(_harm) = self.stage.begin(fault, &claims) else { return Ok(false) };
+        if style != Style::Flapping {
+            return self.cut(&paths, 1.0, 7.0).await;
+        }
+        for _ in 0..self.random.random_range(3..7) {
+            self.cut(&paths, 0.1, 1.5).await?;
+            self.wait(0.05, 0.6).await;
+        }
+        Ok(true)
+    }
+
+    /// The holder is deposed, and neither it nor its followers are told.
+    pub(super) async fn zombie(&mut self) -> Result<bool> {
+        let Some(holder) = self.pick(&self.free(Role::Holder)) else { return Ok(false) };
+        let mut side = self.clients();
+        side.retain(|_| self.random.random());
+        let silenced = self.stage.seats_among(&side);
+        side.insert(0, holder.clone());
+        let fault =
+            Fault { kind: Kind::Zombie, what: side.join(" "), servers: vec![holder.clone()], silenced };
+        let _harm = self.stage.begin(fault, &[holder]);
+        self.cut(&both_ways(&side, &self.stage.testbed.cluster.monitors()), 3.0, 7.0).await
+    }
+
+    async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {
+        let network = self.stage.testbed.network.as_ref().expect("it was checked");
+        network.set_cut(paths, true)?;
+        self.wait(least, most).await;
+        network.set_cut(paths, false).map(|()| true)
+    }
+
+    fn clients(&self) -> Vec<String> {
+        self.stage.seats().into_iter().map(client_name).collect()
+    }
+}
+
+fn one_way(from: &[String], to: &[String]) -> Vec<Path> {
+    from.iter().flat_map(|from| to.iter().map(|to| (from.clone(), to.clone()))).collect()
+}
+
+fn both_ways(side: &[String], other: &[String]) -> Vec<Path> {
+    [one_way(side, other), one_way(other, side)].concat()
+}

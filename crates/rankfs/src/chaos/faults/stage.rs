@@ -1,0 +1,137 @@
+//! What the lanes share.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use parking_lot::Mutex;
+use rankfs_client::Paths;
+use rankfs_proto::{
+    RankId,
+    control::{ClusterStatus, Phase},
+};
+use tokio::time::{sleep, timeout};
+
+use super::Kind;
+use crate::{
+    chaos::{
+        history::{Event, Fault, Recorder},
+        layout::{Layout, Seat},
+        load::{Crew, client_name},
+        testbed::Testbed,
+    },
+    subtree,
+};
+
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Stage<'a> {
+    pub testbed: &'a Testbed,
+    pub crew: &'a Crew,
+    pub layout: &'a Layout,
+    recorder: &'a Recorder,
+    admin: Paths,
+    status: Mutex<ClusterStatus>,
+    claimed: Mutex<BTreeSet<String>>,
+}
+
+/// A fault in force. Dropping it records that it is healed, and frees its victims.
+pub struct Harm<'a> {
+    stage: &'a Stage<'a>,
+    id: u32,
+    victims: Vec<String>,
+}
+
+impl Drop for Harm<'_> {
+    fn drop(&mut self) {
+        self.stage.recorder.record(Event::Healed(self.id));
+        self.stage.claimed.lock().retain(|name| !self.victims.contains(name));
+    }
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(
+        testbed: &'a Testbed,
+        crew: &'a Crew,
+        layout: &'a Layout,
+        recorder: &'a Recorder,
+        admin: Paths,
+    ) -> Self {
+        Stage { testbed, crew, layout, recorder, admin, status: Mutex::default(), claimed: Mutex::default() }
+    }
+
+    /// Keeps the status fresh, and records who serves.
+    pub async fn watch(&self) -> Infallible {
+        loop {
+            if let Ok(status) = self.testbed.cluster.status().await
+                && status.map_version >= self.status.lock().map_version
+            {
+                for rank in status.ranks.iter().filter(|rank| rank.phase == Some(Phase::Active)) {
+                    let server = rank.server.clone().unwrap_or_default();
+                    self.recorder.record(Event::Serving { rank: rank.rank, epoch: rank.epoch, server });
+                }
+                *self.status.lock() = status;
+            }
+            sleep(WATCH_EVERY).await;
+        }
+    }
+
+    pub fn status(&self) -> ClusterStatus {
+        self.status.lock().clone()
+    }
+
+    pub fn holder(&self, rank: RankId) -> Option<String> {
+        self.status.lock().ranks.get(usize::from(rank))?.server.clone()
+    }
+
+    /// A migration may be given up when a rank fails, which breaks no promise.
+    pub async fn migrate(&self, directory: &str, rank: RankId) {
+        if subtree::pin(&self.admin, directory, rank).await.is_ok() {
+            self.recorder.record(Event::Migrated);
+        }
+    }
+
+    /// The rank that has the directory, unless that takes long to find out.
+    pub async fn rank_of(&self, directory: &str) -> Option<RankId> {
+        let locate = async {
+            let handle = self.admin.resolve(directory, false).await.ok()?.handle;
+            Some(subtree::locate(self.admin.client(), handle).await.ok()?.rank)
+        };
+        timeout(Duration::from_secs(1), locate).await.ok()?
+    }
+
+    pub async fn close(self) {
+        _ = self.admin.client().close().await;
+    }
+
+    pub fn is_free(&self, name: &str) -> bool {
+        !self.claimed.lock().contains(name)
+    }
+
+    pub fn seats(&self) -> Vec<Seat> {
+        (0..self.layout.seats).collect()
+    }
+
+    pub fn seats_among(&self, names: &[String]) -> Vec<Seat> {
+        self.seats().into_iter().filter(|&seat| names.contains(&client_name(seat))).collect()
+    }
+
+    /// A fault that stops its victims. None if another fault has one of them.
+    pub fn harm(&'a self, kind: Kind, victims: &[String]) -> Option<Harm<'a>> {
+        let servers =
+            self.testbed.cluster.servers().into_iter().filter(|name| victims.contains(name)).collect();
+        let silenced = self.seats_among(victims);
+        self.begin(Fault { kind, what: victims.join(", "), servers, silenced }, victims)
+    }
+
+    pub fn begin(&'a self, fault: Fault, victims: &[String]) -> Option<Harm<'a>> {
+        if !victims.iter().all(|name| self.is_free(name)) {
+            return None;
+        }
+        self.claimed.lock().extend(victims.iter().cloned());
+        eprintln!("{}: {}", fault.kind, fault.what);
+        Some(Harm {
+            stage: self,
+            id: self.recorder.begin(|id| Event::Began(id, fault)),
+            victims: victims.to_vec(),
+        })
+    }
+}

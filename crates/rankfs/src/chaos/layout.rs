@@ -1,0 +1,124 @@
+//! The names that the load works on. They come in cells of four, and no call touches two cells, so the
+//! history of each cell can be checked by itself.
+
+use std::fmt;
+
+use rankfs_proto::RankId;
+use serde::{Deserialize, Serialize};
+
+pub const SLOTS: usize = 4;
+const SHARED_CELLS: u8 = 24;
+const PRIVATE_CELLS: u8 = 6;
+
+/// One of a cell's names.
+pub type Slot = usize;
+/// A client's number. The process that replaces a killed one has the same.
+pub type Seat = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cell {
+    /// One name in each of the shared directories, which are on different ranks. Everyone changes it.
+    Shared(u8),
+    /// In a directory that only one client changes, so that it gets early replies. Others look now and then.
+    Private(Seat, u8),
+    /// In a directory that stays on its rank, where one untroubled client measures the service.
+    Probe(RankId),
+}
+
+/// What a cell's names are used for, and so what their values are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// Files come, go, move and get links. A value is an inode number.
+    Files,
+    /// The same for empty directories.
+    Directories,
+    /// Lasting files. A value is the owner's user id.
+    Owners,
+    /// Lasting files. A value is the first eight bytes.
+    Contents,
+}
+
+impl Cell {
+    pub fn usage(self) -> Use {
+        let (Cell::Shared(index) | Cell::Private(_, index)) = self else { return Use::Files };
+        match index % 6 {
+            2 => Use::Directories,
+            3 => Use::Owners,
+            5 => Use::Contents,
+            _ => Use::Files,
+        }
+    }
+
+    pub fn name(self, slot: Slot) -> String {
+        match self {
+            Cell::Shared(index) => format!("n{index}"),
+            Cell::Private(_, index) => format!("n{index}.{slot}"),
+            Cell::Probe(_) => format!("n.{slot}"),
+        }
+    }
+}
+
+impl Use {
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Use::Owners | Use::Contents)
+    }
+}
+
+impl fmt::Display for Cell {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Cell::Shared(index) => write!(f, "shared*/n{index}"),
+            Cell::Private(seat, index) => write!(f, "private{seat}/n{index}.*"),
+            Cell::Probe(rank) => write!(f, "probe{rank}/n.*"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// A directory in the file system's root, which holds all the others.
+    pub root: String,
+    pub ranks: RankId,
+    pub seats: Seat,
+}
+
+impl Layout {
+    pub fn shared_cells() -> Vec<Cell> {
+        (0..SHARED_CELLS).map(Cell::Shared).collect()
+    }
+
+    pub fn private_cells(seat: Seat) -> Vec<Cell> {
+        (0..PRIVATE_CELLS).map(|index| Cell::Private(seat, index)).collect()
+    }
+
+    pub fn cells(&self) -> Vec<Cell> {
+        let private = (0..self.seats).flat_map(Layout::private_cells);
+        Layout::shared_cells().into_iter().chain(private).chain((0..self.ranks).map(Cell::Probe)).collect()
+    }
+
+    pub fn directory(&self, cell: Cell, slot: Slot) -> String {
+        match cell {
+            Cell::Shared(_) => format!("{}/shared{slot}", self.root),
+            Cell::Private(seat, _) => format!("{}/private{seat}", self.root),
+            Cell::Probe(rank) => format!("{}/probe{rank}", self.root),
+        }
+    }
+
+    pub fn path(&self, cell: Cell, slot: Slot) -> String {
+        format!("{}/{}", self.directory(cell, slot), cell.name(slot))
+    }
+
+    pub fn shared_directories(&self) -> impl Iterator<Item = String> {
+        (0..SLOTS).map(|slot| self.directory(Cell::Shared(0), slot))
+    }
+
+    /// The directories that may move from rank to rank.
+    pub fn movable(&self) -> Vec<String> {
+        let private = (0..self.seats).map(|seat| self.directory(Cell::Private(seat, 0), 0));
+        self.shared_directories().chain(private).collect()
+    }
+
+    pub fn lock_file(&self, slot: Slot) -> String {
+        format!("{}/lock", self.directory(Cell::Shared(0), slot))
+    }
+}

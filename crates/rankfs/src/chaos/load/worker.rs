@@ -1,0 +1,153 @@
+//! One client's process: the jobs that it runs side by side until its standard input ends.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand_distr::Zipf;
+use rankfs_proto::ops::RenameMode;
+use tokio::time::sleep;
+
+use super::{
+    library::Library,
+    posix::Posix,
+    session::{Door, Session, connect},
+};
+use crate::chaos::{
+    history::{Event, History, Op, Recorder},
+    layout::{Cell, Layout, SLOTS, Seat, Use},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    history: PathBuf,
+    seed: u64,
+    /// Without one, this is the client that probes each rank
+    seat: Option<Seat>,
+    mount: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy)]
+enum Job {
+    Contend,
+    WorkAlone(Seat),
+    Peek,
+    Sync(Seat),
+    Lock,
+    Probe(Cell),
+}
+
+impl Job {
+    /// The longest rest between two turns.
+    fn rest(self) -> Duration {
+        Duration::from_millis(match self {
+            Job::WorkAlone(_) => 2,
+            Job::Contend => 6,
+            Job::Probe(_) | Job::Lock => 50,
+            Job::Peek => 400,
+            Job::Sync(_) => 1000,
+        })
+    }
+}
+
+pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> Result<()> {
+    let layout = History::layout(&history)?;
+    let kind = if mount.is_some() { "mount" } else { "library" };
+    let recorder = Recorder::create(&history, &seat.map_or("probe".into(), |seat| format!("{kind}{seat}")))?;
+    seat.into_iter().for_each(|seat| recorder.record(Event::Seated(seat)));
+    let jobs = match seat {
+        Some(seat) => {
+            [&[Job::Contend; 3][..], &[Job::WorkAlone(seat), Job::Peek, Job::Sync(seat), Job::Lock]].concat()
+        }
+        None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
+    };
+    let door = match mount {
+        Some(mount) => Door::Mount(Arc::new(Posix { mount, layout: layout.clone() })),
+        None => Door::Library(Library::new(connect(cluster, "client").await?, layout.clone())),
+    };
+    let session = Session::new(door, layout, recorder);
+    let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    let mut seeds = StdRng::seed_from_u64(seed);
+    let workers =
+        jobs.into_iter().map(|job| (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds) }));
+    join_all(workers.map(async |(job, mut worker)| {
+        while !input.is_finished() {
+            worker.take_turn(job).await;
+            sleep(job.rest().mul_f64(worker.random.random())).await;
+        }
+    }))
+    .await;
+    if let Some(seat) = seat {
+        session.sync(seat).await;
+    }
+    session.close().await;
+    Ok(())
+}
+
+struct Worker<'a> {
+    session: &'a Session,
+    random: StdRng,
+}
+
+impl Worker<'_> {
+    async fn take_turn(&mut self, job: Job) {
+        let slot = self.random.random_range(0..SLOTS);
+        match job {
+            Job::Contend => self.work(&Layout::shared_cells(), 0.45).await,
+            Job::WorkAlone(seat) => self.work(&Layout::private_cells(seat), 0.8).await,
+            Job::Peek => {
+                let seat = self.random.random_range(0..self.session.layout.seats);
+                self.work(&Layout::private_cells(seat), 0.0).await;
+            }
+            Job::Sync(seat) => self.session.sync(seat).await,
+            Job::Lock => {
+                self.session
+                    .hold_lock(slot, self.random.random_range(Duration::ZERO..Duration::from_secs(1)))
+                    .await
+            }
+            Job::Probe(cell) => {
+                for op in [Op::Make(slot), Op::Read(slot), Op::Remove(slot)] {
+                    if let Some(settled) = self.session.call(cell, op).await {
+                        _ = settled.await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// One call to one of the cells, the first of which are the busiest.
+    async fn work(&mut self, cells: &[Cell], changes: f64) {
+        let skew = Zipf::new(cells.len() as f64, 0.8).expect("there are cells");
+        let cell = cells[self.random.sample(skew) as usize - 1];
+        let slot = self.random.random_range(0..SLOTS);
+        let other = (slot + self.random.random_range(1..SLOTS)) % SLOTS;
+        let (change, usage) = (self.random.random_bool(changes), cell.usage());
+        let op = match self.random.random_range(0..10) {
+            0 if !change && !usage.is_lasting() => Op::List(slot),
+            _ if !change => Op::Read(slot),
+            _ if usage.is_lasting() => Op::Set(slot, self.random.random_range(1..1 << 31)),
+            0 if usage == Use::Files => return drop(self.session.link(cell, slot, other).await),
+            0..4 => Op::Make(slot),
+            4..6 => Op::Remove(slot),
+            _ => Op::Rename(slot, other, self.rename_mode(cell)),
+        };
+        self.session.call(cell, op).await;
+    }
+
+    fn rename_mode(&mut self, cell: Cell) -> RenameMode {
+        // Linux looks the two names up in turn, and if it finds one inode it reports success without asking
+        // the file system. Against other clients' renames, that is not one step.
+        if matches!((&self.session.door, cell), (Door::Mount(_), Cell::Shared(_))) {
+            return RenameMode::NoReplace;
+        }
+        let modes = [RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
+        *modes.choose(&mut self.random).expect("there are modes")
+    }
+}

@@ -1,0 +1,71 @@
+//! `rankfs chaos`: checks the promises of docs/promises.md from outside.
+//!
+//! ```text
+//! testbed ─▶ load ──┬─▶ history ─▶ check ─▶ report
+//!        ╰─▶ faults ╯
+//! ```
+
+mod check;
+mod faults;
+mod history;
+mod layout;
+mod load;
+mod report;
+mod run;
+mod testbed;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+
+use crate::{commands::block_on, daemon::StopRequests};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Option<Part>,
+    #[command(flatten)]
+    run: run::Args,
+    #[command(flatten)]
+    report: report::Args,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    /// Only load the cluster that --cluster names, while something else inflicts faults
+    Load {
+        /// A new folder for the history
+        history: PathBuf,
+        #[command(flatten)]
+        load: run::LoadArgs,
+    },
+    /// End a history with an audit of the cluster that --cluster names, on the machine that ran the load
+    Audit { history: PathBuf },
+    /// Check a saved history
+    Check { history: PathBuf },
+    #[command(hide = true)]
+    Client(load::worker::Args),
+}
+
+pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
+    let named = || cluster.context("name a running cluster with --cluster");
+    match args.part {
+        None => until_stopped(run::whole(&args.run, cluster, &args.report)),
+        Some(Part::Load { history, load }) => until_stopped(run::load_only(&load, named()?, &history)),
+        Some(Part::Audit { history }) => block_on(load::audit(named()?, &history)),
+        Some(Part::Check { history }) => report::judge(&history, &args.report),
+        Some(Part::Client(client)) => block_on(load::worker::run(named()?, client)),
+    }
+}
+
+/// A signal drops the work, which stops all that it has started.
+fn until_stopped(work: impl Future<Output = Result<()>>) -> Result<()> {
+    block_on(async {
+        let mut stop = StopRequests::new()?;
+        tokio::select! {
+            result = work => result,
+            () = stop.next() => bail!("interrupted"),
+        }
+    })
+}

@@ -1,0 +1,39 @@
+//! A run as root happens in namespaces of its own. However it ends, the kernel takes away its processes,
+//! mounts and links, and none of its packets can leave it.
+
+use std::{env, path::Path, process::Stdio};
+
+use anyhow::{Result, ensure};
+use tokio::process::Command;
+
+/// Tells the process inside where to keep its files.
+const FOLDER: &str = "RANKFS_CHAOS_SANDBOX";
+const ENTER: &str = "setpriv --pdeathsig KILL unshare --net --mount --pid --mount-proc --kill-child";
+
+/// The run's folder, if this process is inside.
+pub fn folder() -> Option<std::path::PathBuf> {
+    env::var_os(FOLDER).map(Into::into)
+}
+
+pub async fn is_possible() -> bool {
+    let mut trial = enter();
+    trial
+        .args(["sh", "-c", "ip link add name trial type veth && nft add table ip trial"])
+        .stderr(Stdio::null());
+    trial.status().await.is_ok_and(|status| status.success())
+}
+
+/// Runs this very command again inside.
+pub async fn run_inside(folder: &Path) -> Result<()> {
+    let mut command = enter();
+    command.arg(env::current_exe()?).args(env::args_os().skip(1)).env(FOLDER, folder);
+    ensure!(command.status().await?.success(), "the run could not be completed");
+    Ok(())
+}
+
+fn enter() -> Command {
+    let mut words = ENTER.split(' ');
+    let mut command = Command::new(words.next().expect("there are words"));
+    command.args(words).kill_on_drop(true);
+    command
+}
