@@ -121,7 +121,8 @@ impl Cluster {
         let purged =
             matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
         // These name a second inode, which may be what is stale.
-        let alone = !matches!(record.call, Call::Change { change: Change::Link { .. } | Change::Rename { .. }, .. });
+        let alone =
+            !matches!(record.call, Call::Change { change: Change::Link { .. } | Change::Rename { .. }, .. });
         if alone
             && self.open.get(&(client, file)).is_some_and(|&since| since <= id)
             && !self.history.is_evictable(client, self.now())

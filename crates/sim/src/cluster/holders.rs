@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_proto::{
     Epoch, RankId,
-    control::{Phase, RankMap, Service},
+    control::{Phase, RankMap, ServerId, Service},
 };
 use rankfs_rank::server::Server;
 
@@ -31,6 +31,7 @@ pub struct Holders {
     checked: Arc<RankMap>,
     /// An administrator asked for these to end.
     excused: Vec<(RankId, Epoch)>,
+    pub stopping: Vec<ServerId>,
 }
 
 impl Holders {
@@ -131,7 +132,8 @@ impl Cluster {
             let Some(holder) = &before.holder else { continue };
             let stays = after.holder.as_ref() == Some(holder) && after.epoch == before.epoch;
             let planned = matches!(after.service, Service::Retired { .. })
-                || self.holders.excused.contains(&(rank, before.epoch));
+                || self.holders.excused.contains(&(rank, before.epoch))
+                || self.holders.stopping.contains(holder);
             let troubled = self
                 .server_named(&holder.name)
                 .is_some_and(|node| self.faults.has_troubled(node, self.now()));

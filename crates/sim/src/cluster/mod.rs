@@ -12,12 +12,14 @@ use faults::Faults;
 pub use faults::{Fault, FaultId, Ways};
 use holders::Holders;
 use operator::Operator;
-use rankfs_client::machine::{ClientMachine, Config};
+use rankfs_client::machine::{Call, ClientMachine, Config, Read};
 use rankfs_database::Tuning;
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_proto::{
-    Handle, Identity, Instant, RankId, Role,
+    Caller, Handle, Identity, Instant, RankId, Role,
     control::{Action, ServerId},
+    manage::Manage,
+    ops::Query,
 };
 use rankfs_rank::server::{Server, ServerConfig};
 use rankfs_store::MemoryStore;
@@ -151,6 +153,28 @@ impl Cluster {
         self.world.with(self.operator, |operator: &mut Operator, _, _| operator.actions.push_back(action));
     }
 
+    /// Has the first client ask a rank to evict this one.
+    pub fn expel(&mut self, node: NodeId, rank: RankId) {
+        let victim = self.clients.iter().position(|&client| client == node);
+        if let (Some(victim), Some(&client)) = (victim, self.world.watcher.client_ids.get(&node)) {
+            self.history.allow_eviction(victim, self.now());
+            let read = Read::Raw { rank, query: Query::Manage(Manage::Evict { client }) };
+            self.submit(0, Call::Read { caller: Caller::root(), read });
+        }
+    }
+
+    /// Asks a server to exit, as an upgrade would.
+    pub fn ask_to_stop(&mut self, node: NodeId) {
+        if self.world.is_up(node) && !self.world.is_paused(node) {
+            self.world.note(node, format_args!("is asked to stop"));
+            let id = self.world.with(node, |server: &mut Server, _, _| {
+                server.stop();
+                server.status().server
+            });
+            self.holders.stopping.push(id);
+        }
+    }
+
     pub fn orders_are_answered(&self) -> bool {
         self.world.machine::<Operator>(self.operator).is_some_and(|operator| operator.actions.is_empty())
     }
@@ -187,6 +211,10 @@ impl Cluster {
             self.check_map();
         } else if node != self.operator {
             self.inspect_server(node);
+            if self.world.machine(node).is_some_and(Server::is_stopped) {
+                let exit = self.inflict(Fault::Kill(node));
+                self.lift(exit);
+            }
         }
     }
 

@@ -59,7 +59,7 @@ impl Plan {
             blows: swarm(dice, Blow::WEIGHTS),
             episodes: dice.within(1..=6) as usize,
             most_blows_at_once: dice.one_of(&[1, 1, 2, 3, 6]),
-            burst: dice.one_of(&[6, 15, 30]),
+            burst: dice.one_of(&[8, 20, 50]),
             think: dice.one_of(&[micros(100), millis(2), millis(30)]),
             names: dice.one_of(&[2, 3, 4, 8, 24]),
             focus: dice.one_of(&[2, 4, 10]),

@@ -6,7 +6,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::{history::CallId, wire::CueKind},
-    cluster::{Fault, FaultId, make},
+    cluster::{Fault, FaultId, Shape, make},
     dice::{millis, seconds},
 };
 
@@ -209,4 +209,23 @@ pub fn crash_with_the_journal_stalled() {
 #[test]
 fn nothing_is_called_safe_before_the_store_has_it() {
     crash_with_the_journal_stalled();
+}
+
+/// An inode number holds 16 bits of its request's id, so a session needs a new range after that many.
+#[test]
+fn a_full_window_of_early_replies_is_replayed_across_the_end_of_an_inode_range() {
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(1, 1) }, 0);
+    let own = scene.own_dir(A, 0);
+    for _ in 0..65 {
+        let batch: Vec<_> =
+            (0..1000).map(|_| scene.begin(A, Change::ReserveBlocks { rank: 0, count: 0 })).collect();
+        scene.finish(batch[999]);
+    }
+    scene.by(A).change(create(own, "renews the grant"));
+    scene.stall_journal(0);
+    let calls: Vec<_> = (0..1200).map(|number| scene.begin(A, create(own, &format!("f{number}")))).collect();
+    scene.run_for(millis(100));
+    assert!(scene.history.records[calls[500]].was_early());
+    scene.fail_over(0);
+    scene.end();
 }

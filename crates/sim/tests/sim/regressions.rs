@@ -8,6 +8,7 @@ use rankfs_proto::{
     ops::{Change, Outcome, SetTime, Write},
 };
 use rankfs_sim::{
+    check::wire::CueKind,
     cluster::Fault,
     dice::{millis, seconds},
 };
@@ -118,5 +119,28 @@ fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
     scene.world.weather.store = millis(60);
     scene.promptly(A, rename((d1, "moved"), (deep, "moved")), seconds(30));
     scene.world.weather.store = millis(1);
+    scene.end();
+}
+
+/// The file's last name goes while a link is prepared. That link aborts, and another must not count on it.
+#[test]
+fn a_link_in_flight_does_not_let_another_revive_a_deleted_file() {
+    let mut scene = Scene::new(2, 1);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    let doomed = scene.begin(A, link(file, d1, "g"));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    let (coordinator, participant, client) = (scene.server(1), scene.server(0), scene.clients[A]);
+    scene.inflict(Fault::Death(client));
+    scene.block(participant, &[coordinator]);
+    scene.block(coordinator, &[participant]);
+    assert!(scene.run_to_step(0, |cue| cue.kind == CueKind::PeerSends, |_| false));
+    scene.by(B).change(unlink(d0, "f"));
+    scene.begin(B, link(file, d0, "again"));
+    scene.run_for(seconds(1));
+    scene.fail_over(1);
+    scene.run_for(seconds(50));
+    scene.heal();
+    scene.finish(doomed);
     scene.end();
 }

@@ -1,0 +1,310 @@
+//! The kinds of fault, and whom each one hits.
+
+use std::time::Duration;
+
+use rankfs_proto::{Instant, RankId, control::Action};
+
+use super::{Due, Storm};
+use crate::{
+    cluster::{Cluster, Fault, Ways},
+    dice::{millis, seconds},
+    world::{NodeId, STORE},
+};
+
+/// Enough to make every cache lease end, and every session.
+const PAST_CACHE_LEASE: Duration = seconds(14);
+const PAST_EVICTION: Duration = seconds(55);
+const MOST_RANKS: usize = 7;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    Server(ToServer),
+    Network(ToNetwork),
+    Store(ToStore),
+    Monitor(ToMonitor),
+    Client(ToClient),
+    Admin(ByAdmin),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToServer {
+    Kill,
+    /// Its journal stalls first, so that it dies with many early replies unsafe.
+    StallAndKill,
+    PowerCut,
+    Pause,
+    WallJump,
+    KillEverything,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToNetwork {
+    Isolate,
+    /// A holder loses the monitors, but perhaps not the store or some clients.
+    Depose,
+    /// A holder and a client are left behind together, with nobody to tell them.
+    Strand,
+    /// A holder loses some of the others, which leaves transactions in doubt.
+    Estrange,
+    Partition,
+    Flap,
+    Reset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToStore {
+    Unreachable,
+    Pause,
+    Full,
+    /// A manifest is unreadable just when it is needed, until an administrator repairs it.
+    Rot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToMonitor {
+    Kill,
+    Upset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToClient {
+    Pause,
+    ReturnsLate,
+    Dies,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ByAdmin {
+    HandOver,
+    Restart,
+    Fail,
+    Grow,
+    Drain,
+    Evict,
+    Revoke,
+}
+
+impl Blow {
+    pub const WEIGHTS: &[(Blow, u32)] = &[
+        (Blow::Server(ToServer::Kill), 30),
+        (Blow::Server(ToServer::StallAndKill), 30),
+        (Blow::Server(ToServer::PowerCut), 10),
+        (Blow::Server(ToServer::Pause), 16),
+        (Blow::Server(ToServer::WallJump), 3),
+        (Blow::Server(ToServer::KillEverything), 3),
+        (Blow::Network(ToNetwork::Isolate), 12),
+        (Blow::Network(ToNetwork::Depose), 12),
+        (Blow::Network(ToNetwork::Strand), 10),
+        (Blow::Network(ToNetwork::Estrange), 12),
+        (Blow::Network(ToNetwork::Partition), 8),
+        (Blow::Network(ToNetwork::Flap), 6),
+        (Blow::Network(ToNetwork::Reset), 20),
+        (Blow::Store(ToStore::Unreachable), 8),
+        (Blow::Store(ToStore::Pause), 4),
+        (Blow::Store(ToStore::Full), 3),
+        (Blow::Store(ToStore::Rot), 1),
+        (Blow::Monitor(ToMonitor::Kill), 6),
+        (Blow::Monitor(ToMonitor::Upset), 8),
+        (Blow::Client(ToClient::Pause), 14),
+        (Blow::Client(ToClient::ReturnsLate), 2),
+        (Blow::Client(ToClient::Dies), 4),
+        (Blow::Admin(ByAdmin::HandOver), 8),
+        (Blow::Admin(ByAdmin::Restart), 4),
+        (Blow::Admin(ByAdmin::Fail), 4),
+        (Blow::Admin(ByAdmin::Grow), 4),
+        (Blow::Admin(ByAdmin::Drain), 8),
+        (Blow::Admin(ByAdmin::Evict), 3),
+        (Blow::Admin(ByAdmin::Revoke), 1),
+    ];
+}
+
+/// Whom a blow hits if it needs a node of that kind, in which directions, and for how long.
+#[derive(Clone, Copy)]
+struct Target {
+    server: NodeId,
+    client: NodeId,
+    monitor: NodeId,
+    ways: Ways,
+    lasts: Duration,
+}
+
+impl Target {
+    fn cut(&self, node: NodeId, from: Vec<NodeId>) -> Fault {
+        Fault::Isolate { node, from, ways: self.ways }
+    }
+}
+
+impl Storm {
+    /// `near` have just taken part in something.
+    pub(super) fn strike(&mut self, cluster: &mut Cluster, blow: Blow, near: [NodeId; 2]) {
+        let lengths = [self.dice.evenly(seconds(1), seconds(4)), self.dice.any_scale(millis(2), seconds(8))];
+        let target = Target {
+            server: self.victim(&cluster.servers, near),
+            client: self.victim(&cluster.clients, near),
+            monitor: self.victim(&cluster.monitors, [cluster.leader().unwrap_or(STORE); 2]),
+            ways: self.dice.one_of(&[Ways::Both, Ways::Both, Ways::Out, Ways::In]),
+            lasts: self.dice.one_of(&lengths),
+        };
+        match blow {
+            Blow::Server(blow) => self.strike_server(cluster, blow, target),
+            Blow::Network(blow) => self.strike_network(cluster, blow, target),
+            Blow::Store(blow) => self.strike_store(cluster, blow, target),
+            Blow::Monitor(blow) => self.strike_monitor(cluster, blow, target),
+            Blow::Client(blow) => self.strike_client(cluster, blow, target),
+            Blow::Admin(blow) => self.administer(cluster, blow, target),
+        }
+    }
+
+    fn strike_server(&mut self, cluster: &mut Cluster, blow: ToServer, target: Target) {
+        let Target { server, lasts, .. } = target;
+        match blow {
+            ToServer::Kill => self.inflict(cluster, Fault::Kill(server), lasts),
+            ToServer::PowerCut => self.inflict(cluster, Fault::PowerCut(server), lasts),
+            ToServer::Pause => self.inflict(cluster, Fault::Pause(server), lasts),
+            ToServer::StallAndKill => {
+                let stall = self.dice.any_scale(millis(5), millis(400));
+                self.inflict(cluster, target.cut(server, vec![STORE]), stall + lasts);
+                self.agenda.add(cluster.now() + stall, Due::Inflict(Fault::Kill(server), lasts));
+            }
+            ToServer::WallJump => {
+                cluster.world.jump_wall_clock(server, self.dice.one_of(&[-100_000, -30, -1, 1, 100_000]))
+            }
+            ToServer::KillEverything => {
+                for node in [cluster.servers.clone(), cluster.monitors.clone()].concat() {
+                    let lasts = self.dice.any_scale(millis(2), seconds(2));
+                    self.inflict(cluster, Fault::Kill(node), lasts);
+                }
+            }
+        }
+    }
+
+    fn strike_network(&mut self, cluster: &mut Cluster, blow: ToNetwork, target: Target) {
+        let Target { server, client, monitor, ways, mut lasts } = target;
+        let (anyone, with_store) = (self.dice.one_of(&[server, server, client]), self.dice.chance(0.5));
+        let fault = match blow {
+            ToNetwork::Isolate => target.cut(anyone, cluster.others(anyone, with_store)),
+            ToNetwork::Depose => {
+                let more = self.some_of(cluster.clients.iter().copied().chain([STORE]));
+                target.cut(server, [cluster.monitors.clone(), more].concat())
+            }
+            ToNetwork::Strand => {
+                let target = Target { ways: Ways::Both, ..target };
+                lasts = self.dice.one_of(&[lasts, PAST_CACHE_LEASE]);
+                self.inflict(cluster, target.cut(client, cluster.monitors.clone()), lasts);
+                target.cut(
+                    server,
+                    cluster.others(server, true).into_iter().filter(|&node| node != client).collect(),
+                )
+            }
+            ToNetwork::Estrange => target.cut(server, self.some_of(cluster.servers.clone())),
+            ToNetwork::Partition => {
+                let nodes = cluster.world.nodes().filter(|node| !self.spared.contains(node));
+                let (one, other): (Vec<_>, Vec<_>) = nodes.partition(|_| self.dice.chance(0.4));
+                Fault::Partition(one, self.some_of(other), ways)
+            }
+            ToNetwork::Flap => {
+                let node = self.dice.one_of(&[server, client, monitor]);
+                return self.flap(cluster.now(), target.cut(node, cluster.others(node, with_store)));
+            }
+            ToNetwork::Reset => {
+                lasts = Duration::ZERO;
+                let choices = [vec![server, client], cluster.servers.clone(), cluster.others(anyone, false)];
+                Fault::Reset { node: anyone, with: self.dice.one_of(&choices) }
+            }
+        };
+        self.inflict(cluster, fault, lasts);
+    }
+
+    fn flap(&mut self, mut time: Instant, fault: Fault) {
+        let period = self.dice.any_scale(millis(40), millis(1600));
+        for _ in 0..self.dice.within(2..=6) {
+            let lasts = self.dice.evenly(period / 4, period);
+            self.agenda.add(time, Due::Inflict(fault.clone(), lasts));
+            time = time + lasts + self.dice.evenly(millis(1), period / 2);
+        }
+    }
+
+    fn strike_store(&mut self, cluster: &mut Cluster, blow: ToStore, target: Target) {
+        let Target { server, monitor, ways, lasts, .. } = target;
+        let fault = match blow {
+            ToStore::Unreachable => target.cut(self.dice.one_of(&[server, server, monitor]), vec![STORE]),
+            ToStore::Pause => Fault::StorePause(ways),
+            ToStore::Full => Fault::StoreFull,
+            ToStore::Rot => {
+                let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
+                self.inflict(cluster, Fault::Kill(holder), lasts / 2);
+                self.agenda.add(cluster.now() + lasts + seconds(2), Due::Retry(0));
+                // Servers that have yet to start may read it too.
+                let readers =
+                    cluster.servers.iter().copied().chain(cluster.world.nodes().end..STORE).collect();
+                Fault::Rot { object: "rank.0.manifest".into(), readers }
+            }
+        };
+        self.inflict(cluster, fault, lasts);
+    }
+
+    fn strike_monitor(&mut self, cluster: &mut Cluster, blow: ToMonitor, target: Target) {
+        let (monitor, with_store) = (target.monitor, self.dice.chance(0.5));
+        let fault = self.dice.one_of(&match blow {
+            ToMonitor::Kill => [Fault::Kill(monitor), Fault::PowerCut(monitor)],
+            ToMonitor::Upset => {
+                [Fault::Pause(monitor), target.cut(monitor, cluster.others(monitor, with_store))]
+            }
+        });
+        self.inflict(cluster, fault, target.lasts);
+    }
+
+    /// Often together with the server that it was talking to, which is when it has most to lose.
+    fn strike_client(&mut self, cluster: &mut Cluster, blow: ToClient, target: Target) {
+        let Target { client, lasts: brief, .. } = target;
+        let cut_off = Fault::Isolate { node: client, from: cluster.others(client, false), ways: Ways::Both };
+        let fault = self.dice.one_of(&[Fault::Pause(client), Fault::Death(client), cut_off]);
+        let lasts = match blow {
+            ToClient::Pause => self.dice.one_of(&[brief, brief, PAST_CACHE_LEASE]),
+            ToClient::ReturnsLate => self.dice.one_of(&[seconds(40), seconds(44), seconds(46)]),
+            ToClient::Dies => PAST_EVICTION,
+        };
+        let mut time = cluster.now();
+        if let Some(blow) = self.dice.one_of(&[None, Some(ToServer::Kill), Some(ToServer::StallAndKill)]) {
+            self.strike_server(cluster, blow, target);
+            if blow == ToServer::StallAndKill {
+                time = time + self.dice.any_scale(millis(1), millis(20));
+            }
+        }
+        self.agenda.add(time, Due::Inflict(fault, lasts));
+    }
+
+    fn administer(&mut self, cluster: &mut Cluster, blow: ByAdmin, Target { server, client, .. }: Target) {
+        let serving: Vec<RankId> = cluster.map().serving().collect();
+        let held = serving.iter().copied().find(|&rank| cluster.holder(rank) == Some(server));
+        let rank = held.unwrap_or_else(|| self.dice.one_of(&serving));
+        let epoch = cluster.epoch(rank);
+        match blow {
+            _ if self.plan.spared == Some(rank)
+                || self.spared.contains(&server)
+                || self.spared.contains(&client) => {}
+            ByAdmin::HandOver => cluster.order(Action::HandOver { rank, epoch }),
+            ByAdmin::Restart => cluster.ask_to_stop(server),
+            ByAdmin::Fail => cluster.order(Action::Fail { rank, epoch }),
+            ByAdmin::Grow if cluster.map().ranks.len() >= MOST_RANKS => {}
+            ByAdmin::Grow => cluster.order(Action::Grow { serving: serving.len() as u16 + 1 }),
+            ByAdmin::Drain => cluster.order(Action::Drain { rank, heir: self.dice.one_of(&serving) }),
+            ByAdmin::Evict => cluster.expel(client, rank),
+            ByAdmin::Revoke => {
+                let stranger = cluster.add_client(0);
+                let credential = cluster.world.name(cluster.clients[stranger]).to_owned();
+                cluster.order(Action::Revoke { credential });
+            }
+        }
+    }
+
+    /// Mostly one of those that took part.
+    fn victim(&mut self, among: &[NodeId], near: [NodeId; 2]) -> NodeId {
+        let near: Vec<_> = near.into_iter().filter(|node| among.contains(node)).collect();
+        self.dice.pick(&near).filter(|_| self.dice.chance(0.85)).unwrap_or_else(|| self.dice.one_of(among))
+    }
+
+    fn some_of(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        nodes.into_iter().filter(|_| self.dice.chance(0.5)).collect()
+    }
+}
