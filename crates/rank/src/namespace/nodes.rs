@@ -1,7 +1,7 @@
 //! Inodes and directory entries on top of rows.
 
 use rankfs_proto::{
-    Attr, Caller, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId,
+    Attr, Caller, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Topic,
     access::{EXECUTE, WRITE},
     attr::STICKY,
     ids::MAX_RANKS,
@@ -11,7 +11,10 @@ use rankfs_proto::{
 };
 
 use super::{Adjust, Claim, Mode, Step, Stop, View, never_negative, require, shadows};
-use crate::rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table};
+use crate::{
+    rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table},
+    tasks::Wait,
+};
 
 /// More stubs in a row than this are a loop, made of rows that were fetched at different times.
 const MAX_FORWARDS: usize = 64;
@@ -164,10 +167,31 @@ impl View<'_> {
             return self.put(rank, key, &StoredCounts::from(counts));
         }
         if rank == self.rank {
+            if adjust.links > 0 {
+                self.require_a_sure_link(adjust.ino)?;
+            }
             let scope = self.scope(&key)?;
             self.claim(Claim { topic: key.topic(), mode: Mode::Intent, scope, revokes: true })?;
         }
         self.part(rank).adjusts.push(adjust);
+        Ok(())
+    }
+
+    /// Waits if all of a local inode's links may be ones that are only prepared. Should those abort, a new
+    /// link would have brought a deleted file back.
+    fn require_a_sure_link(&mut self, ino: Ino) -> Step<()> {
+        let (key, topic) = (Key::Counts(ino), Topic::counts(ino));
+        let holders = self.locks.holders(topic) as i64;
+        if holders == 0 {
+            return Ok(());
+        }
+        let stored: StoredCounts = self.peek(self.rank, &key)?.ok_or(Stop::Retry)?;
+        let links = i64::from(Counts::from(stored).links.cast_signed());
+        let prepared = || self.db.ledger().prepared.values().map(|txn| txn.links_added(ino)).sum();
+        if links <= holders && links <= prepared() {
+            mark!("rank: a link waits to learn whether its file still has a name");
+            return Err(Wait::Unlock(topic).into());
+        }
         Ok(())
     }
 

@@ -38,6 +38,10 @@ impl Locks {
         self.held.contains_key(&topic)
     }
 
+    pub fn holders(&self, topic: Topic) -> usize {
+        self.held.get(&topic).map_or(0, |lock| lock.holders.len())
+    }
+
     pub fn is_exclusive(&self, topic: Topic) -> bool {
         self.held.get(&topic).is_some_and(|lock| lock.has(Mode::Exclusive))
     }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_proto::{Counts, Instant, Timestamp, Topic, machine::Conn, mark};
+use rankfs_proto::{Counts, Ino, Instant, Timestamp, Topic, machine::Conn, mark};
 use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, TxnId};
@@ -32,6 +32,14 @@ pub struct Prepared {
     on_commit: Part,
     /// Counts were adjusted with the vote, so that nobody has to wait to read them.
     on_abort: Part,
+}
+
+impl Prepared {
+    /// How many of an inode's links an abort would take back.
+    pub fn links_added(&self, ino: Ino) -> i64 {
+        let undone = self.on_abort.adjusts.iter().filter(|adjust| adjust.ino == ino && adjust.links < 0);
+        undone.map(|adjust| -i64::from(adjust.links)).sum()
+    }
 }
 
 impl Rank {
