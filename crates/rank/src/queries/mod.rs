@@ -10,8 +10,9 @@ mod rank;
 use std::sync::Arc;
 
 use rankfs_proto::{
-    Caller, Identity,
+    Caller, Errno, Identity,
     machine::Conn,
+    manage::Manage,
     mark,
     ops::{Answer, Query},
     session::{ToClient, WINDOW},
@@ -60,7 +61,12 @@ impl Rank {
             return Ok(());
         }
         let allowed = authority::check_query(&task.identity, &task.query);
+        let asker = || self.db.ledger().sessions.get(&task.session).map(|record| record.client);
         let report = match (&allowed, &task.query) {
+            // It would never hear the answer, and would ask again from each new session.
+            (Ok(()), Query::Manage(Manage::Evict { client })) if Some(*client) == asker() => {
+                Some(Answer::Error(Errno::Invalid))
+            }
             (Ok(()), Query::Manage(request)) => Some(Answer::Report(self.manage(*request))),
             _ => None,
         };

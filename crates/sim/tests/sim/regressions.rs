@@ -122,6 +122,15 @@ fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
     scene.end();
 }
 
+#[test]
+fn a_client_cannot_evict_itself() {
+    let mut scene = Scene::new(1, 0);
+    scene.own_dir(A, 0);
+    let node = scene.clients[A];
+    scene.expel(node, 0);
+    scene.end();
+}
+
 /// The file's last name goes while a link is prepared. That link aborts, and another must not count on it.
 #[test]
 fn a_link_in_flight_does_not_let_another_revive_a_deleted_file() {
