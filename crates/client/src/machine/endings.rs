@@ -7,13 +7,14 @@ use rankfs_proto::{Errno, Handle, Instant, RankId, mark, ops::Outcome, session::
 use super::{
     Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
     changes::fate_of_early,
-    parting::GOODBYE_PATIENCE,
     session::{Asked, Purpose, Session},
     syncs::verdict,
     window::Window,
 };
 use crate::{Error, Lost};
 
+/// How long a client that is closing waits for farewells: enough for the takeover of a silent holder.
+const GOODBYE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often to see whether a session that should leave has finished its work.
 const LEAVE_CHECK: Duration = Duration::from_millis(50);
 
@@ -139,8 +140,11 @@ impl ClientMachine {
 
     /// Says goodbye, unless the rank should keep the results of changes that are still undecided.
     fn hang_up(&mut self, session: &mut Session, why: &Ending) {
-        let done_with_it =
-            *why == Ending::Evicted || (session.link.is_welcomed() && session.window.is_empty());
+        let done_with_it = match why {
+            Ending::Evicted => true,
+            Ending::Refused(_) => false,
+            Ending::Retired | Ending::Closed => !session.new && session.window.is_empty(),
+        };
         if done_with_it {
             self.parting.start(session.host, session.token, mem::take(&mut session.link), &mut self.env);
         } else {

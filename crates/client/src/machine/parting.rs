@@ -1,20 +1,16 @@
 //! Saying goodbye to a rank. A session that the rank still has keeps its write grants through a takeover,
 //! and blocks others until it is evicted, so a goodbye that may have been lost is said again.
 
-use std::time::Duration;
-
 use rankfs_proto::{
     Instant, RankId,
     control::RankMap,
     machine::Conn,
     mark,
     session::{SessionToken, ToRank},
+    time::EVICT_AFTER,
 };
 
 use super::{env::Env, link::Link};
-
-/// Enough for the takeover of a holder that has gone silent.
-pub(super) const GOODBYE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Partings(Vec<Parting>);
@@ -33,8 +29,8 @@ impl Partings {
 
     pub fn start(&mut self, rank: RankId, token: SessionToken, link: Link, env: &mut Env) {
         link.send(ToRank::Goodbye, env);
-        self.0.push(Parting { rank, token, link, deadline: env.now + GOODBYE_PATIENCE });
-        env.wake_by(env.now + GOODBYE_PATIENCE);
+        self.0.push(Parting { rank, token, link, deadline: env.now + EVICT_AFTER });
+        env.wake_by(env.now);
     }
 
     pub fn on_farewell(&mut self, conn: Conn, env: &mut Env) {
@@ -53,6 +49,8 @@ impl Partings {
             map.resolve(parting.rank) != parting.rank || env.is_due(parting.deadline)
         });
         for Parting { rank, token, link, .. } in &mut self.0 {
+            // It has nothing to renew, but must give up a connection that has gone silent.
+            link.tick(env);
             if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
                 mark!("client: said goodbye again");
                 link.say_hello(*rank, *token, false, env);

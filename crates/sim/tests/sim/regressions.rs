@@ -153,3 +153,19 @@ fn a_link_in_flight_does_not_let_another_revive_a_deleted_file() {
     scene.finish(doomed);
     scene.end();
 }
+
+/// The rank asks it to leave and dies at once, and no successor comes for a while.
+#[test]
+fn a_client_that_leaves_a_draining_rank_says_goodbye_however_late() {
+    let mut scene = Scene::new(2, 0);
+    let (dir, holder, client) = (scene.dirs[1], scene.server(1), scene.clients[A]);
+    scene.exists(A, dir, "opens the session");
+    let deaf = scene.block(client, &[holder]);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.run_for(seconds(14));
+    let killed = scene.kill(1);
+    scene.run_for(seconds(5));
+    [deaf, killed].into_iter().for_each(|fault| scene.lift(fault));
+    scene.expect("the rank retires", seconds(20), |cluster| cluster.live_ranks() == [0]);
+    scene.end();
+}
