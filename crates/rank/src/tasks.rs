@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankfs_database::Cold;
-use rankfs_proto::{Instant, RankId, Timestamp, Topic, machine::Conn, probe::Breach};
+use rankfs_proto::{Instant, RankId, Timestamp, Topic, machine::Conn, mark, probe::Breach};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -22,6 +22,8 @@ use crate::{
 
 /// How many tasks run before the driver gets its turn again.
 const BATCH: usize = 1024;
+/// A task that has waited for more blocks than this may be losing them as fast as it gets them.
+const USUAL_MISSES: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Wait {
@@ -53,6 +55,8 @@ pub struct Task {
     /// Kept across retries. Of two transactions in each other's way, the older waits and the younger gives up.
     pub born: Timestamp,
     pub retries: u32,
+    /// How often it has waited for a block.
+    pub misses: u32,
 }
 
 #[derive(Default)]
@@ -119,7 +123,13 @@ impl Tasks {
 
 impl Rank {
     pub(crate) fn spawn(&mut self, goal: Goal) {
-        self.tasks.push(Task { goal, remote: RemoteRows::default(), born: self.now.wall, retries: 0 });
+        self.tasks.push(Task {
+            goal,
+            remote: RemoteRows::default(),
+            born: self.now.wall,
+            retries: 0,
+            misses: 0,
+        });
     }
 
     pub(crate) fn run_tasks(&mut self) {
@@ -150,9 +160,16 @@ impl Rank {
         }
     }
 
-    pub(crate) fn suspend(&mut self, task: Task, stop: Stop) {
+    pub(crate) fn suspend(&mut self, mut task: Task, stop: Stop) {
         match stop {
             Stop::Wait(wait) => {
+                if let Wait::Block(block) = wait {
+                    task.misses = task.misses.saturating_add(1);
+                    if task.misses > USUAL_MISSES {
+                        mark!("rank: a task that keeps missing the cache holds it still");
+                        self.db.insist(block);
+                    }
+                }
                 if let Wait::Unlock(topic) = wait
                     && let Some(reopens) = self.locks.close_gate(topic, self.now.instant)
                 {

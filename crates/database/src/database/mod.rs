@@ -222,6 +222,12 @@ impl<L: Ledger> Database<L> {
         self.handing_over = true;
     }
 
+    /// Evicts nothing that is in use until this piece has come. For an operation that keeps missing: a try
+    /// that stops early does not touch the blocks that an earlier one went on to read.
+    pub fn insist(&mut self, cold: Cold) {
+        self.rows.fetcher.insist(cold, self.rows.tables.tick);
+    }
+
     /// Every [`Cold`] that was handed out comes back here.
     pub fn take_warmed(&mut self) -> Vec<Cold> {
         self.rows.fetcher.take_warmed()

@@ -68,6 +68,13 @@ impl Fetcher {
         cold
     }
 
+    /// Makes the wait for a piece look old, which stops the cache's clock until it is over.
+    pub fn insist(&mut self, cold: Cold, now: Tick) {
+        if let Some(waited) = self.wanted.get_mut(&cold) {
+            *waited = Some(now.wrapping_sub(1));
+        }
+    }
+
     pub fn warm_like(&mut self, manifest: &Manifest) {
         let roots = manifest.layers.iter().map(|layer| Cold { layer: layer.id, piece: Piece::Root });
         self.hot = roots.chain(manifest.hot.iter().filter_map(|hot| hot.cold(&manifest.layers))).collect();
