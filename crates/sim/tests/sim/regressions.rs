@@ -2,7 +2,7 @@
 
 use rankfs_client::machine::{Call, Read, Value};
 use rankfs_proto::{
-    Caller, Kind, Name, Timestamp,
+    Caller, Handle, Kind, Name, Timestamp,
     content::{Data, Extent},
     control::Action,
     ops::{Change, Outcome, SetTime, Write},
@@ -168,4 +168,62 @@ fn a_client_that_leaves_a_draining_rank_says_goodbye_however_late() {
     [deaf, killed].into_iter().for_each(|fault| scene.lift(fault));
     scene.expect("the rank retires", seconds(20), |cluster| cluster.live_ranks() == [0]);
     scene.end();
+}
+
+fn stays_open(mut scene: Scene, file: Handle) {
+    scene.run_for(seconds(30));
+    scene.promptly(A, chmod(file, 0o600), seconds(1));
+    scene.end();
+}
+
+/// `A` has a session with the first rank only, so no census at the second hears of the file.
+#[test]
+fn an_open_file_can_be_followed_through_two_moves() {
+    let mut scene = Scene::new(3, 0);
+    let [d0, d1, d2] = scene.dirs[..] else { unreachable!() };
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.by(B).change(rename((d1, "f"), (d2, "f")));
+    stays_open(scene, file);
+}
+
+/// `A` answers the census that the first departure calls for, and only then opens the file.
+#[test]
+fn the_purge_of_an_old_forward_spares_a_new_one() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    [A, C].into_iter().for_each(|client| _ = scene.exists(client, Handle::ROOT, "opens the session"));
+    let slow = scene.cut_off(C);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.run_for(seconds(10));
+    scene.by(B).change(rename((d1, "f"), (d0, "f")));
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.lift(slow);
+    stays_open(scene, file);
+}
+
+/// `A` has never had a session with the heir, nor with the rank that the file may have moved on to.
+#[test]
+fn an_open_file_outlives_its_name_and_the_rank_where_it_was_opened() {
+    for moves_on in [false, true] {
+        let mut scene = Scene::new(4, 0);
+        let (mut dir, d3) = (scene.dirs[1], scene.dirs[3]);
+        let file = scene.by(B).make(dir, "f", Kind::File);
+        scene.exists(A, Handle::ROOT, "opens a session");
+        let file = scene.by(A).open(file);
+        if moves_on {
+            scene.by(B).change(rename((dir, "f"), (d3, "f")));
+            dir = d3;
+        }
+        scene.by(B).change(unlink(dir, "f"));
+        let away = scene.cut_off(A);
+        scene.order(Action::Drain { rank: 1, heir: 2 });
+        scene.run_for(seconds(35));
+        scene.lift(away);
+        scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&1));
+        stays_open(scene, file);
+    }
 }
