@@ -148,12 +148,23 @@ pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
     Here(Inode),
-    /// A stub that forwards old handles. Unless `lasting`, it is purged once nobody has the inode open.
+    /// A stub that forwards old handles. One that `expires` is purged once nobody has the inode open.
     Moved {
         to: RankId,
-        lasting: bool,
+        expires: Option<Expiry>,
     },
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// Tells the stub from one that the inode left here earlier, whose purge may still be queued.
+    pub stamp: Stamp,
+    /// Ranks whose stubs may lead here. Their clients may have no session with this rank.
+    pub came_from: SmallVec<[RankId; 2]>,
+}
+
+/// The rank that wrote a stub, and how far its journal had come.
+pub type Stamp = (RankId, Seq);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inode {
@@ -261,7 +272,7 @@ pub struct HeldLock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purge {
     Orphan(Ino),
-    Stub(Ino),
+    Stub(Ino, Stamp),
     Block(BlockId),
 }
 

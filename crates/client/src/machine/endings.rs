@@ -2,7 +2,9 @@
 
 use std::{mem, time::Duration};
 
-use rankfs_proto::{Errno, Handle, Instant, RankId, mark, ops::Outcome, session::RequestId};
+use rankfs_proto::{
+    Errno, Handle, Instant, RankId, control::Service, mark, ops::Outcome, session::RequestId,
+};
 
 use super::{
     Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
@@ -125,13 +127,15 @@ impl ClientMachine {
         }
     }
 
-    /// Whatever we hold open must stay known to some rank throughout. And a drain is in no hurry, so it
+    /// Whatever we hold open must stay known to the rank that has it, which is about to be the heir. And a drain is in no hurry, so it
     /// waits for the session's file locks rather than take them from a running job.
     fn try_to_leave(&mut self, rank: RankId) {
-        let stays_known = self.sessions.values().any(|other| !other.leaving && !other.new);
-        if !stays_known && !self.held.is_empty() && rank != Handle::ROOT.rank {
-            self.session(Handle::ROOT.rank);
-        } else if self.sessions[&rank].is_idle() && !self.locks.any_through(self.sessions[&rank].id) {
+        let stays_known = self.held.is_empty()
+            || match self.routes.map.service(rank) {
+                Some(Service::Draining { heir }) => !self.session(heir).0.new,
+                _ => false,
+            };
+        if stays_known && self.sessions[&rank].is_idle() && !self.locks.any_through(self.sessions[&rank].id) {
             mark!("client: left a retiring rank");
             return self.end_session(rank, Ending::Retired, None);
         }

@@ -98,11 +98,13 @@ fn work_that_never_reached_a_retired_rank_goes_to_its_heir() {
 }
 
 #[test]
-fn leaving_waits_for_open_changes_and_for_another_rank_to_know_what_is_held() {
+fn leaving_waits_for_open_changes_and_for_the_heir_to_know_what_is_held() {
     let mut stage = Stage::new(2).joined(&[1]);
     stage.machine.hold(Ino(5));
     stage.change(create(handle(5, 1), "a"));
     stage.request(1);
+    stage.map.ranks[1].service = Service::Draining { heir: 0 };
+    stage.publish();
     stage.tell(1, ToClient::Leave);
     stage.reply(1, 0, Outcome::Done);
     stage.pass(100);

@@ -83,7 +83,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Purge(..) => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
-            Purge::Stub(_) | Purge::Block(_) => return Some(Facts::new()),
+            Purge::Stub(..) | Purge::Block(_) => return Some(Facts::new()),
         },
         Key::Session(..) => return Some(Facts::new()),
         Key::Transaction(txn) => {

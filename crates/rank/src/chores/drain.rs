@@ -165,7 +165,7 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
             if view.exact_counts(&node)?.links == 0 {
                 view.part(heir).purges.push(Purge::Orphan(ino));
             }
-            view.relocate(&mut node, heir, true)?;
+            view.relocate(&mut node, heir, None)?;
         }
     }
     Ok(())
@@ -179,14 +179,19 @@ pub fn bequeath(view: &mut View, sessions: &[SessionNo], heir: RankId) {
 
 /// The heir's stub must point straight at the inode: a chain that led back through this rank would be a loop.
 fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
-    let to = match view.node(Handle { ino, rank: view.rank }) {
+    let node = match view.node(Handle { ino, rank: view.rank }) {
         Ok(node) if node.rank == heir => return Ok(()),
-        Ok(node) => Some(node.rank),
+        Ok(node) => Some(node),
         Err(Stop::Fail(_)) => None,
         Err(stop) => return Err(stop),
     };
     if let Some(Place::Here(_)) = view.get(heir, Key::Inode(ino))? {
         return Ok(());
     }
-    view.write(heir, Key::Inode(ino), to.map(|to| rows::encode(&Place::Moved { to, lasting: true })))
+    // A file's stub is what keeps it from being purged while one of this rank's clients has it open.
+    let stub = node.map(|node| Place::Moved {
+        to: node.rank,
+        expires: (!node.is_directory()).then(|| view.expiry(heir, &node)),
+    });
+    view.write(heir, Key::Inode(ino), stub.as_ref().map(rows::encode))
 }

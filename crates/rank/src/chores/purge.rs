@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     BlockId, Ino, Instant, RankId,
+    control::Service,
     machine::{Effect, Job},
     mark,
     session::ToClient,
@@ -18,7 +19,7 @@ use super::{Chore, patrol::Patrol};
 use crate::{
     Rank, RankDone,
     namespace::{Node, Step, View, blocks_in},
-    rows::{self, Key, Place, Purge, SessionNo, Table},
+    rows::{self, Key, Place, Purge, SessionNo, Stamp, Table},
     sessions::Stage,
     tasks::Goal,
 };
@@ -93,7 +94,10 @@ impl Purger {
 impl Rank {
     pub(super) fn purge(&mut self) {
         let (now, purger) = (self.now.instant, &mut self.chores.purge);
+        let inheriting = Service::Draining { heir: self.id };
         match &purger.state {
+            // Files arrive from a draining rank before the clients that have them open do.
+            State::Ripening { .. } if self.map.ranks.iter().any(|slot| slot.service == inheriting) => {}
             State::Resting { until } if *until <= now => self.choose_round(),
             State::Ripening { until } if *until <= now => self.start_census(),
             State::Counting { awaited } if awaited.is_empty() => {
@@ -144,7 +148,9 @@ impl Rank {
         for (key, item) in rows.into_iter().filter_map(|(key, value)| Some((key, rows::decode(&value)?))) {
             match item {
                 Purge::Block(block) => blocks.push((key, block)),
-                Purge::Orphan(ino) | Purge::Stub(ino) => inodes.push((key, item, purger.held.contains(&ino))),
+                Purge::Orphan(ino) | Purge::Stub(ino, _) => {
+                    inodes.push((key, item, purger.held.contains(&ino)))
+                }
             }
         }
         if !blocks.is_empty() {
@@ -182,7 +188,7 @@ async fn delete_blocks(data: SharedStore, blocks: Vec<(Key, BlockId)>) -> Blocks
 pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> Step<()> {
     let here = view.rank;
     for (_, item, _) in items {
-        if let Purge::Orphan(ino) | Purge::Stub(ino) = *item {
+        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = *item {
             view.prefetch(here, Key::Inode(ino));
         }
     }
@@ -191,16 +197,12 @@ pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> S
         view.delete(here, key.clone())?;
         match *item {
             // A rank that is draining passes its stubs to its heir.
-            Purge::Stub(_) if draining => {}
+            Purge::Stub(..) if draining => {}
             _ if *held => {
                 mark!("rank: keeps an inode or a stub that is still open");
                 view.plan.local.purges.push(*item);
             }
-            Purge::Stub(ino) => {
-                if let Some(Place::Moved { lasting: false, .. }) = view.get(here, Key::Inode(ino))? {
-                    view.delete(here, Key::Inode(ino))?;
-                }
-            }
+            Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp)?,
             Purge::Orphan(ino) => orphans.extend(view.local(ino)?),
             Purge::Block(_) => {}
         }
@@ -208,18 +210,35 @@ pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> S
     orphans.sort_unstable_by_key(|orphan| orphan.ino);
     orphans.dedup_by_key(|orphan| orphan.ino);
     for orphan in &orphans {
-        former_ranks(view, orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
+        former_ranks(view, &orphan.inode.came_from)
+            .into_iter()
+            .for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
     }
     orphans.iter().try_for_each(|orphan| purge_orphan(view, orphan))
 }
 
-fn former_ranks(view: &View, node: &Node) -> Vec<RankId> {
-    node.inode
-        .came_from
-        .iter()
-        .map(|&rank| view.map.resolve(rank))
-        .filter(|&rank| rank != view.rank)
-        .collect()
+fn former_ranks(view: &View, came_from: &[RankId]) -> Vec<RankId> {
+    came_from.iter().map(|&rank| view.map.resolve(rank)).filter(|&rank| rank != view.rank).collect()
+}
+
+fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
+    let (here, key) = (view.rank, Key::Inode(ino));
+    let Some(Place::Moved { expires: Some(expiry), .. }) = view.get(here, key.clone())? else {
+        return Ok(());
+    };
+    if expiry.stamp != stamp {
+        mark!("rank: spares a stub that is newer than its purge");
+        return Ok(());
+    }
+    for rank in former_ranks(view, &expiry.came_from) {
+        if let Some(Place::Moved { to, expires: Some(_) }) = view.peek(rank, &key)?
+            && view.map.resolve(to) == here
+        {
+            view.plan.local.purges.push(Purge::Stub(ino, stamp));
+            return Ok(());
+        }
+    }
+    view.delete(here, key)
 }
 
 fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
@@ -228,8 +247,8 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
         return Ok(());
     }
     // A client that opened it on another rank may have no session here. That rank's stub lasts until it lets go.
-    for rank in former_ranks(view, orphan) {
-        if let Some(Place::Moved { lasting: false, .. }) = view.peek(rank, &Key::Inode(ino))? {
+    for rank in former_ranks(view, &orphan.inode.came_from) {
+        if let Some(Place::Moved { expires: Some(_), .. }) = view.peek(rank, &Key::Inode(ino))? {
             view.plan.local.purges.push(Purge::Orphan(ino));
             return Ok(());
         }

@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 
 use super::{Node, Step, View};
-use crate::rows::{self, Key, Place, Purge};
+use crate::rows::{self, Expiry, Key, Place, Purge};
 
 /// A point read can skip tables by their filters, and a scan cannot.
 const MAX_POINT_READS: u64 = 4;
@@ -84,12 +84,19 @@ impl View<'_> {
             file.inode.came_from.push(self.rank);
         }
         file.inode.came_from.retain(|rank| *rank != to);
-        self.plan.local.purges.push(Purge::Stub(file.ino));
-        self.relocate(file, to, false)
+        let expiry = self.expiry(self.rank, file);
+        self.relocate(file, to, Some(expiry))
+    }
+
+    /// Queues the purge of a stub for `file` that is about to be written on `rank`.
+    pub fn expiry(&mut self, rank: RankId, file: &Node) -> Expiry {
+        let stamp = (self.rank, self.db.submitted());
+        self.part(rank).purges.push(Purge::Stub(file.ino, stamp));
+        Expiry { stamp, came_from: file.inode.came_from.clone() }
     }
 
     /// Moves a local inode's rows, and leaves a stub.
-    pub fn relocate(&mut self, node: &mut Node, to: RankId, lasting: bool) -> Step<()> {
+    pub fn relocate(&mut self, node: &mut Node, to: RankId, expires: Option<Expiry>) -> Step<()> {
         let (chunks, _) = self.chunks(node, 0, usize::MAX)?;
         let chunks =
             chunks.iter().map(|(index, extents)| (Key::Chunk(node.ino, *index), rows::encode(extents)));
@@ -97,7 +104,7 @@ impl View<'_> {
             self.delete(self.rank, key.clone())?;
             self.write(to, key, Some(value))?;
         }
-        self.put(self.rank, Key::Inode(node.ino), &Place::Moved { to, lasting })?;
+        self.put(self.rank, Key::Inode(node.ino), &Place::Moved { to, expires })?;
         self.plan.local.inodes_added -= 1;
         self.part(to).inodes_added += 1;
         node.rank = to;
