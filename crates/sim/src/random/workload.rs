@@ -1,6 +1,6 @@
 //! Workers that make one call after another, in bursts.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     check::history::{CallId, ClientId},
     cluster::{Cluster, change, make},
-    dice::{Dice, micros},
+    dice::{Dice, micros, seconds},
     world::Agenda,
 };
 
@@ -214,9 +214,16 @@ impl Workload {
         }
     }
 
+    /// Uses each once more, often after the ranks have had time to purge it.
     pub fn close_files(&mut self, cluster: &mut Cluster) {
+        if self.clients.iter().any(|client| !client.open.is_empty()) {
+            cluster.run_for(self.dice.one_of(&[Duration::ZERO, seconds(14)]));
+        }
         for (id, client) in self.clients.iter_mut().enumerate() {
-            client.open.drain(..).for_each(|file| cluster.close(id, file.ino));
+            for file in client.open.drain(..) {
+                _ = cluster.by(id).read(Read::Extents { file, first_chunk: 0 });
+                cluster.close(id, file.ino);
+            }
         }
     }
 }
