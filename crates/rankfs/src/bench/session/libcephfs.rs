@@ -107,7 +107,10 @@ impl CephMount {
             check((api.ceph_mount)(mount, c"/".as_ptr())).context("cannot mount CephFS")?;
         }
         let mounted = CephMount { api, mount };
-        FIRST.get_or_init(|| mounted.clone());
+        FIRST.get_or_init(|| {
+            skip_destructors_at_exit();
+            mounted.clone()
+        });
         Ok(mounted)
     }
 
@@ -181,6 +184,19 @@ impl CephMount {
         names.retain(|name| name != "." && name != "..");
         check(status).map(|_| Reply::Names(names))
     }
+}
+
+/// The library's threads are still running then, and abort if its static objects go from under them.
+fn skip_destructors_at_exit() {
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    extern "C" fn leave(status: c_int, _: *mut c_void) {
+        // SAFETY: Rust has flushed its own output by now.
+        unsafe { libc::_exit(status) }
+    }
+    // SAFETY: the handler is a plain function. Being the latest, it runs first.
+    unsafe { on_exit(leave, ptr::null_mut()) };
 }
 
 fn check(status: c_int) -> io::Result<c_int> {
