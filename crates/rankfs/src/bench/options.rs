@@ -15,7 +15,7 @@ pub struct Options {
     pub target: Target,
     #[command(flatten)]
     pub store: StoreArgs,
-    /// Give CephFS a 3 s beacon grace, a 1 s tick and standbys that follow the journals
+    /// Give CephFS a 3 s beacon grace and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
     /// Chooses the names, modes and traffic [default: random]

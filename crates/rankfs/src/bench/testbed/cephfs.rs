@@ -19,8 +19,7 @@ use crate::bench::{
 
 /// For a minute after it starts, a monitor replaces no server, which would be unfair to a new cluster.
 const AS_IF_OLD: &str = "mds_beacon_mon_down_grace = 0";
-/// A request that waits for a lock behind an early reply may wait for the next tick.
-const TUNED_TIMERS: &str = "mds_beacon_grace = 3\nmds_beacon_interval = 1\nmds_tick_interval = 1";
+const TUNED_TIMERS: &str = "mds_beacon_grace = 3\nmds_beacon_interval = 1";
 const PIN_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct CephFs {
