@@ -26,7 +26,8 @@ That was not enough. When `rankfs bench kestrel` first started 12,000 clients at
 handshakes took more than 4 s, so every client went on to dial every other rank. That made all handshakes slower
 still: 110,000 connections, workers out of descriptors, live clients evicted, and no call answered for two minutes.
 Now, while the map shows a holder, the next rank is tried only when the last has answered, or after 4 to 8 s. The
-generator got room for more connections in the same change, and the same start then took 11 s.
+generator got room for more connections in the same change, and the same start then took 11 s. It is not a cure: once
+the load began, `kestrel` still collapsed on that machine (see `docs/benchmarks.md`).
 
 ## Monitors
 Subscribing to all three whenever a session breaks would triple the handshakes of every reconnect storm, to

@@ -30,6 +30,9 @@ been held up by the dead rank would blame its next call, to a healthy one.
 - The first tuned run stalled for over 20 s with a 3 s beacon grace. The log showed that the monitor did nothing until it
   was 60 s old: `mds_beacon_mon_down_grace` protects a young quorum. Every benchmark cluster is young, so that
   setting is now 0, and the same run stalls for 3.6 s.
+- CephFS's long waits without a fault looked like waits for its 5 s tick, so `mds_tick_interval = 1` was tried. The jobs
+  wound down sooner after the load, but throughput and stalls were no better (worst stalls of 16.5 and 11.9 s, watched
+  for longer, against 8.4, 8.2 and 13.6 s), so `--tuned` leaves it alone.
 - A blocking client gets a thread of its own and runs the workload on it, so it pays for no hand-off that the library's
   clients are spared.
 - CephFS moves a pinned directory only if it is not empty, and several seconds later. The benchmark asks each server for
