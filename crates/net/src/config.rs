@@ -25,7 +25,8 @@ pub struct ClusterConfig {
     pub version: u32,
     /// Each as `host:port`. They are named a, b, c and so on, in this order.
     pub monitors: Vec<String>,
-    /// Where the monitors serve metrics and the status page, as `host:port`.
+    /// Where the monitors serve metrics and the status page, as `host:port`. Each that can listens
+    /// there, and the others keep trying, so `0.0.0.0` means every monitor's machine.
     pub web: Option<String>,
     /// How many ranks a new file system starts with.
     pub initial_ranks: RankId,
@@ -62,11 +63,13 @@ impl ClusterConfig {
 
     pub fn load(dir: impl AsRef<Path>) -> Result<ClusterConfig, ConfigError> {
         let path = ClusterConfig::path(dir.as_ref());
-        match fs::read_to_string(&path) {
+        let mut config = match fs::read_to_string(&path) {
             Ok(text) => ClusterConfig::parse(&text).map_err(|why| ConfigError::Wrong(path, why)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(ConfigError::Missing(path)),
             Err(error) => Err(ConfigError::Io(path, error)),
-        }
+        }?;
+        config.store.anchor(dir.as_ref());
+        Ok(config)
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), ConfigError> {

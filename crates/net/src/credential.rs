@@ -40,6 +40,8 @@ pub enum CredentialError {
     Exists(PathBuf),
     #[error("\"{0}\" cannot name a credential: use up to 64 letters, digits, '-' and '_'")]
     BadName(String),
+    #[error("{0} lacks the authority's key: use the folder that `rankfs init` or `rankfs up` made")]
+    NoAuthority(PathBuf),
     #[error("cannot use {0}: {1}")]
     Unusable(PathBuf, Cause),
 }
@@ -59,6 +61,14 @@ impl Authority {
             write_new(&key_path, &key, 0o600)?;
             write_new(&certificate_path, &certificate, 0o644)?;
         }
+        Authority::open(dir)
+    }
+
+    pub fn open(dir: &Path) -> Result<Authority, CredentialError> {
+        let (certificate_path, key_path) = authority_paths(dir);
+        if !key_path.exists() {
+            return Err(CredentialError::NoAuthority(dir.to_owned()));
+        }
         let key = KeyPair::from_pem(&read(&key_path)?).map_err(unusable(&key_path))?;
         let issuer =
             Issuer::from_ca_cert_pem(&read(&certificate_path)?, key).map_err(unusable(&certificate_path))?;
@@ -70,6 +80,24 @@ impl Authority {
         let path = credential_path(&self.dir, &identity.name)?;
         write_new(&path, &self.sign(identity).map_err(unusable(&path))?, 0o600)?;
         Ok(path)
+    }
+
+    /// Gives another cluster folder the credential `name`, under `alias`, and the authority's certificate.
+    pub fn export(&self, name: &str, to: &Path, alias: &str) -> Result<(), CredentialError> {
+        write_new(&authority_paths(to).0, &read(&authority_paths(&self.dir).0)?, 0o644)?;
+        write_new(&credential_path(to, alias)?, &read(&credential_path(&self.dir, name)?)?, 0o600)
+    }
+
+    /// Every credential in the authority's folder, by name.
+    pub fn issued(&self) -> Result<Vec<Identity>, CredentialError> {
+        let folder = self.dir.join("credentials");
+        let mut identities = Vec::new();
+        for entry in fs::read_dir(&folder).map_err(unusable(&folder))? {
+            let certificate = CertificateDer::from_pem_file(entry.map_err(unusable(&folder))?.path());
+            identities.extend(certificate.ok().and_then(|certificate| identity_in(&certificate)));
+        }
+        identities.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(identities)
     }
 
     fn sign(&self, identity: &Identity) -> Result<String, Cause> {

@@ -20,6 +20,20 @@ pub enum Role {
     Client,
 }
 
+impl Role {
+    pub const ALL: [Role; 4] = [Role::Monitor, Role::Server, Role::Admin, Role::Client];
+
+    /// Also the name under which a machine in this role looks for its credential.
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Monitor => "monitor",
+            Role::Server => "server",
+            Role::Admin => "admin",
+            Role::Client => "client",
+        }
+    }
+}
+
 /// What a connection's certificate says of its holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

@@ -91,6 +91,11 @@ pub enum Phase {
     Active,
 }
 
+impl Phase {
+    pub const ALL: [Phase; 6] =
+        [Phase::Replay, Phase::Resolve, Phase::Reconnect, Phase::Rejoin, Phase::ClientReplay, Phase::Active];
+}
+
 /// What a holder says of its rank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankStatus {

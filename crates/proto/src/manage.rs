@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 pub enum Manage {
     Clients,
     Blocked,
-    /// Cuts the client's session off, and evicts it once its cache lease has ended. A takeover in between
-    /// forgets this, so repeat it until the answer, a list of clients, is empty.
+    /// Cuts the session off, and evicts it once its cache lease has ended. A takeover in between forgets
+    /// this, so repeat it until the answer, a list of clients, is empty. It names a session and not a
+    /// client, or a repeat would also evict the new session that a live client opens at once.
     Evict {
-        client: u64,
+        session: u64,
     },
 }
 
@@ -25,6 +26,7 @@ pub const MAX_LABEL_BYTES: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientInfo {
+    pub session: u64,
     pub client: u64,
     /// What the client calls itself: its host and process.
     pub label: String,

@@ -33,7 +33,12 @@ impl Admin {
         Admin::open_as(dir, "admin")
     }
 
-    /// Any credential may ask for the status.
+    /// With whichever credential the folder has, since any may ask for the status.
+    pub fn open_to_watch(dir: &Path) -> Result<Admin> {
+        let other = || Role::ALL.into_iter().find_map(|role| Admin::open_as(dir, role.name()).ok());
+        Admin::open(dir).or_else(|error| other().ok_or(error))
+    }
+
     pub fn open_as(dir: &Path, credential: &str) -> Result<Admin> {
         let monitors = ClusterConfig::load(dir)?.monitors;
         Ok(Admin {

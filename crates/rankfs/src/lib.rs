@@ -7,5 +7,8 @@ pub mod check;
 pub mod cluster;
 pub mod commands;
 mod daemon;
+mod health;
+mod kit;
 pub mod report;
 pub mod subtree;
+mod web;

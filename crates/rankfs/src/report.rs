@@ -5,6 +5,8 @@ use std::fmt::{self, Display};
 use comfy_table::{Table, presets::NOTHING};
 use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
 
+use crate::health::{self, Warning};
+
 const TAKEOVERS_SHOWN: usize = 3;
 
 pub struct Report<'a>(pub &'a ClusterStatus);
@@ -13,15 +15,15 @@ impl Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let status = self.0;
         let mut sections = vec![ranks(status), standbys(status), monitors(status), takeovers(status)];
-        sections.push(status.ranks.iter().flat_map(waits).collect::<Vec<_>>().join("\n"));
+        sections.push(health(status));
         sections.retain(|section| !section.is_empty());
         f.write_str(&sections.join("\n\n"))
     }
 }
 
 fn ranks(status: &ClusterStatus) -> String {
-    let living = status.ranks.iter().filter(|rank| !matches!(rank.service, Service::Retired { .. }));
-    let rows = living.map(|rank| {
+
+    let rows = health::living_ranks(status).map(|rank| {
         let counters = rank.status.as_ref().map(|status| status.counters);
         [
             rank.rank.to_string(),
@@ -38,7 +40,7 @@ fn ranks(status: &ClusterStatus) -> String {
     table(["RANK", "PHASE", "EPOCH", "SERVER", "PID", "ADDRESS", "CLIENTS", "INODES", "TAKEOVER (ms)"], rows)
 }
 
-fn state(rank: &RankInfo) -> String {
+pub(crate) fn state(rank: &RankInfo) -> String {
     let phase = match rank.phase {
         _ if rank.damage.is_some() => "damaged".to_owned(),
         Some(phase) => phase_name(phase),
@@ -51,12 +53,11 @@ fn state(rank: &RankInfo) -> String {
     }
 }
 
-fn waits(rank: &RankInfo) -> impl Iterator<Item = String> {
-    let waits =
-        rank.status.iter().flat_map(|status| &status.waiting_for).map(|what| format!("waits for {what}"));
-    let trouble = rank.trouble.iter().map(|trouble| format!("is in trouble: {trouble}"));
-    let damage = rank.damage.iter().map(|damage| format!("is damaged: {damage}"));
-    waits.chain(trouble).chain(damage).map(|line| format!("rank {} {line}", rank.rank))
+pub(crate) fn health(status: &ClusterStatus) -> String {
+    let describe =
+        |warning: &Warning| format!("WARNING: {}\n         {}", printable(&warning.cause), warning.remedy);
+    let lines: Vec<_> = health::warnings(status).iter().map(describe).collect();
+    if lines.is_empty() { "healthy".to_owned() } else { lines.join("\n") }
 }
 
 fn standbys(status: &ClusterStatus) -> String {
@@ -101,18 +102,23 @@ fn phases(micros: &[(Phase, u64)]) -> String {
     times.collect::<Vec<_>>().join(", ")
 }
 
-fn phase_name(phase: Phase) -> String {
+pub(crate) fn phase_name(phase: Phase) -> String {
     format!("{phase:?}").to_lowercase()
 }
 
-fn or_dash(value: Option<impl Display>) -> String {
+pub(crate) fn or_dash(value: Option<impl Display>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+/// Any user chooses file names, and a terminal would obey the control characters in them.
+fn printable(text: &str) -> String {
+    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }
 
 /// Aligned columns, or nothing if there are no rows.
 pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
-    table.load_preset(NOTHING).set_header(header).add_rows(rows);
+    table.load_preset(NOTHING).set_header(header).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     if table.is_empty() { String::new() } else { table.trim_fmt() }
 }

@@ -1,6 +1,6 @@
 //! Which store a cluster uses: the `[store]` table of its configuration file.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::{Path, PathBuf}, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,17 @@ impl StoreConfig {
             metadata_pool: pool.to_owned(),
             data_pool: pool.to_owned(),
         }
+    }
+
+    /// Makes relative paths start from `base`, so that a folder with its own keys can be copied anywhere.
+    pub fn anchor(&mut self, base: &Path) {
+        let paths = match self {
+            Self::Local { dir } => vec![dir],
+            Self::Rados { ceph_conf, keyring, data_keyring, .. } => {
+                [ceph_conf].into_iter().chain(keyring).chain(data_keyring).collect()
+            }
+        };
+        paths.into_iter().for_each(|path| *path = base.join(&path));
     }
 
     /// Journals, tables, manifests and the rank map. Blocks.

@@ -19,9 +19,10 @@ impl Rank {
         match request {
             Manage::Clients => Report::Clients(self.clients()),
             Manage::Blocked => Report::Blocked(self.blocked()),
-            Manage::Evict { client } => {
-                self.expel_where(|_, record| record.client == client);
-                Report::Clients(self.clients().into_iter().filter(|info| info.client == client).collect())
+            Manage::Evict { session } => {
+                let token = self.db.ledger().sessions.get(&session).map(|record| record.token);
+                self.expel_where(|_, record| Some(record.token) == token);
+                Report::Clients(self.clients().into_iter().filter(|info| info.session == session).collect())
             }
         }
     }
@@ -33,6 +34,7 @@ impl Rank {
         let clients = self.sessions.iter().filter_map(|(no, session)| {
             let record = ledger.sessions.get(no)?;
             Some(ClientInfo {
+                session: *no,
                 client: record.client,
                 label: record.label.clone(),
                 credential: record.credential.clone(),

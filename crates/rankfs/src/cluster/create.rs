@@ -51,13 +51,8 @@ impl LocalCluster {
 
 fn issue_credentials(dir: &Path) -> Result<()> {
     let authority = Authority::open_or_create(dir)?;
-    for (role, name) in [
-        (Role::Monitor, "monitor"),
-        (Role::Server, "server"),
-        (Role::Admin, "admin"),
-        (Role::Client, "client"),
-    ] {
-        match authority.issue(&Identity::unrestricted(role, name)) {
+    for role in Role::ALL {
+        match authority.issue(&Identity::unrestricted(role, role.name())) {
             Ok(_) | Err(CredentialError::Exists(_)) => {}
             Err(error) => return Err(error.into()),
         }

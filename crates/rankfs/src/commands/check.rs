@@ -3,17 +3,10 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use rankfs_proto::Caller;
 
-use super::{say, session};
+use super::{Format, say, session};
 use crate::check::{Verdict, check};
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-pub async fn run(dir: &Path, Args { json }: Args) -> Result<()> {
+pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::run(dir, "admin", Caller::root(), async |paths| {
         let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
         let damage: Vec<_> = damage.iter().map(ToString::to_string).collect();

@@ -1,6 +1,15 @@
 //! The command line: one module for each command, each with its `Args` and its `run`.
 
+mod balancer;
+mod blocked;
 mod check;
+mod client;
+mod credential;
+mod init;
+mod journal;
+mod manuals;
+mod survey;
+mod top;
 mod down;
 mod fs;
 mod mon;
@@ -42,8 +51,12 @@ enum Command {
     Up(up::Args),
     /// Unmount and stop all that `up` started; the data stays
     Down,
-    /// Show the ranks, standbys and monitors
-    Status(status::Args),
+    /// Show the ranks, standbys and monitors, and what is wrong
+    Status(Format),
+    /// Watch each rank's load and the busiest subtrees
+    Top(top::Args),
+    /// List the requests that wait, and what each waits for
+    Blocked(Format),
     /// Mount the file system as a new client; `fusermount3 -u PATH` ends it
     Mount(mount::Args),
     /// Work on the namespace without a mount; a change returns once it is safe
@@ -53,10 +66,26 @@ enum Command {
     /// Place each new child of a directory on a rank chosen by its name
     Spread(spread::Args),
     /// Verify the whole namespace; the exit status is not 0 on any damage
-    Check(check::Args),
+    Check(Format),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
+    /// List or evict clients
+    #[command(subcommand)]
+    Client(client::Args),
+    /// Let busy ranks move subtrees to idle ones, or stop them
+    Balancer(balancer::Args),
+    /// Read or verify what a rank has stored, without any daemon
+    #[command(subcommand)]
+    Journal(journal::Args),
+    /// Prepare a cluster of several machines, on existing Ceph pools
+    Init(init::Args),
+    /// Issue, list or revoke credentials
+    #[command(subcommand)]
+    Credential(credential::Args),
+    /// Write the man pages and shell completions
+    #[command(hide = true)]
+    Manuals(manuals::Args),
     /// Measure speed and takeovers, on a cluster of its own unless --cluster names one
     Bench(Box<bench::Args>),
     /// Check every promise under load and faults, on a cluster of its own unless --cluster names one
@@ -90,6 +119,14 @@ impl Cli {
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
+            Command::Top(args) => block_on(top::run(dir, args)),
+            Command::Blocked(args) => block_on(blocked::run(dir, args)),
+            Command::Client(args) => block_on(client::run(dir, args)),
+            Command::Balancer(args) => block_on(balancer::run(dir, args)),
+            Command::Journal(args) => block_on(journal::run(dir, args)),
+            Command::Init(args) => init::run(dir, args),
+            Command::Credential(args) => block_on(credential::run(dir, args)),
+            Command::Manuals(args) => manuals::run(args),
             Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
             Command::Chaos(args) => chaos::run(args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),
@@ -123,6 +160,14 @@ pub struct OutputClosed;
 /// Prints a line. Unlike `println!`, it does not panic on a closed pipe.
 pub(crate) fn say(line: impl fmt::Display) -> Result<()> {
     say_bytes(line.to_string().as_bytes())
+}
+
+/// The option of each command that can report to a script.
+#[derive(clap::Args)]
+pub struct Format {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
 }
 
 pub(crate) fn say_bytes(line: &[u8]) -> Result<()> {

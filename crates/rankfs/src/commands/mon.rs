@@ -1,10 +1,10 @@
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
 
-use crate::daemon::{self, DaemonArgs, StopRequests};
+use crate::{daemon::{self, DaemonArgs, StopRequests}, web};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
-    let ClusterConfig { monitors, initial_ranks, store, tuning, .. } = ClusterConfig::load(dir)?;
+    let ClusterConfig { monitors, initial_ranks, store, tuning, web, .. } = ClusterConfig::load(dir)?;
     let index = ('a'..).take(monitors.len()).position(|name| name == args.name).with_context(|| {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
     })?;
@@ -39,7 +39,12 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     };
     super::block_on(async {
         let mut stop = StopRequests::new()?;
-        let _driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
+        let driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
+        let driver = Arc::new(driver);
+        if let Some(address) = web {
+            let driver = driver.clone();
+            tokio::spawn(web::serve(address, move || driver.read(|monitor, now| monitor.status(now.instant))));
+        }
         stop.next().await;
         daemon::exit()
     })

@@ -10,12 +10,14 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use rankfs_client::Client;
 use rankfs_mount::{Mount, Options};
+use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
 use crate::daemon::{DaemonArgs, StopRequests, usual_threads};
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";
+const CREDENTIAL: &str = "credential=";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -92,12 +94,16 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (mut client, mut options) =
         (rankfs_client::Options::default(), Options::new(dir.display().to_string()));
     options.allow_other = rustix::process::geteuid().is_root();
-    for option in &args.options {
-        match option.strip_prefix("credential=") {
-            Some(name) => client.credential = name.to_owned(),
-            None => options.set(option).map_err(|error| anyhow!(error))?,
-        }
+    let (credentials, others): (Vec<_>, Vec<_>) =
+        args.options.iter().partition(|option| option.starts_with(CREDENTIAL));
+    if let Some(option) = credentials.last() {
+        client.credential = option[CREDENTIAL.len()..].to_owned();
     }
+    // A confined credential could not even list the file system's root.
+    if let Some(path) = &Credential::load(dir, &client.credential)?.identity().path {
+        options.root = path.clone();
+    }
+    others.into_iter().try_for_each(|option| options.set(option)).map_err(|error| anyhow!(error))?;
     args.daemon.prepare_process();
     let runtime = Builder::new_multi_thread().worker_threads(usual_threads()).enable_all().build()?;
     let served = runtime.block_on(async {

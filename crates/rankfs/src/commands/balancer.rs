@@ -1,0 +1,16 @@
+use std::path::Path;
+
+use anyhow::Result;
+use rankfs_proto::control::Action;
+
+use crate::admin::Admin;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_parser = ["on", "off"])]
+    state: String,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    Admin::open(dir)?.act(Action::Balancer { on: args.state == "on" }).await
+}

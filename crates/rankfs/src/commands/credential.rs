@@ -1,0 +1,106 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use rankfs_net::Authority;
+use rankfs_proto::{Identity, Role, control::Action};
+
+use super::{Format, say};
+use crate::{admin::Admin, kit, report::table};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Make a credential, and a folder with all that a machine needs to use it
+    Issue(Issue),
+    /// Show the credentials that were issued from this folder
+    List(Format),
+    /// Cut a credential off for good, even where it is connected
+    Revoke { name: String },
+}
+
+#[derive(clap::Args)]
+pub struct Issue {
+    /// Unique for ever; letters, digits, '-' and '_'
+    name: String,
+    #[arg(long, default_value = "client", value_parser = role_parser())]
+    role: Role,
+    /// The folder to make, and then to copy to the machine [default: NAME]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Confine a client to this directory of the file system
+    #[arg(long, value_parser = plain_path)]
+    path: Option<String>,
+    /// Let a client change nothing
+    #[arg(long)]
+    read_only: bool,
+    /// Treat a client's root as the user nobody
+    #[arg(long)]
+    root_squash: bool,
+    /// The Ceph user as whom a client reaches file contents, instead of the cluster's usual one
+    #[arg(long, value_name = "NAME", requires = "data_keyring")]
+    data_user: Option<String>,
+    /// Has that user's key
+    #[arg(long, value_name = "FILE", requires = "data_user")]
+    data_keyring: Option<PathBuf>,
+}
+
+fn role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(Role::ALL.map(Role::name))
+        .try_map(|name| Role::ALL.into_iter().find(|role| role.name() == name).ok_or("no such role"))
+}
+
+fn plain_path(path: &str) -> Result<String> {
+    let plain = path.starts_with('/') && !path.split('/').any(|part| matches!(part, "." | ".."));
+    ensure!(plain, "write it from the root of the file system, without `.` or `..`");
+    Ok(path.to_owned())
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    match args {
+        Args::Issue(args) => issue(dir, args),
+        Args::List(format) => list(dir, format).await,
+        Args::Revoke { name } => revoke(dir, name).await,
+    }
+}
+
+fn issue(dir: &Path, args: Issue) -> Result<()> {
+    let Issue { name, role, out, path, read_only, root_squash, data_user, data_keyring } = args;
+    let limited = path.is_some() || read_only || root_squash || data_user.is_some();
+    ensure!(role == Role::Client || !limited, "only a client's credential can be limited");
+    let out = out.unwrap_or_else(|| name.clone().into());
+    let identity = Identity { role, name, path, read_only, root_squash };
+    let own_data_user = data_user.is_some();
+    kit::issue(dir, &identity, &out, data_user.zip(data_keyring))?;
+    if read_only && !own_data_user {
+        eprintln!("rankfs: it can still write to the data pool: --data-user takes a Ceph user who cannot");
+    }
+    say(format_args!("copy {} to the machine, and name it there with --cluster", out.display()))
+}
+
+async fn list(dir: &Path, Format { json }: Format) -> Result<()> {
+    let issued = Authority::open(dir)?.issued()?;
+    let status = Admin::open(dir)?.status().await;
+    let status = status.inspect_err(|error| eprintln!("rankfs: revocations are unknown: {error}"));
+    let revoked = status.ok().map(|status| status.revoked);
+    if json {
+        return say(format_args!("{:#}", serde_json::json!({ "issued": issued, "revoked": revoked })));
+    }
+    let rows = issued.into_iter().map(|identity| {
+        let is_revoked = revoked.iter().flatten().any(|name| *name == identity.name);
+        let flags =
+            [(identity.read_only, "read-only"), (identity.root_squash, "root squash"), (is_revoked, "REVOKED")];
+        let flags: Vec<_> = flags.into_iter().filter_map(|(set, word)| set.then_some(word)).collect();
+        [identity.name, identity.role.name().into(), identity.path.unwrap_or_default(), flags.join(", ")]
+    });
+    say(table(["NAME", "ROLE", "PATH", "LIMITS"], rows))
+}
+
+async fn revoke(dir: &Path, name: String) -> Result<()> {
+    // Only the issuer's folder can catch a misspelt name, which would leave the real one working.
+    if let Ok(authority) = Authority::open(dir) {
+        let known = authority.issued()?.iter().any(|identity| identity.name == name);
+        ensure!(known, "no credential is called {name}: see `rankfs credential list`");
+    }
+    Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
+    say(format_args!("{name} is revoked; its Ceph key works until you change that in Ceph"))
+}

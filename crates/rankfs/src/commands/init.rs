@@ -1,0 +1,88 @@
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use rankfs_net::{Authority, ClusterConfig};
+use rankfs_proto::{Identity, Role, control::MAP_OBJECT};
+use rankfs_store::{Login, RadosStore, Store, StoreConfig, StoreError};
+
+use super::say;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the monitors a, b, c and so on will listen
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    monitors: Vec<String>,
+    /// Where each monitor serves the page and the metrics, to anyone who can reach it [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    web: Option<String>,
+    /// How many ranks to start with
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    ranks: u16,
+    #[arg(long, default_value = "/etc/ceph/ceph.conf", value_name = "FILE")]
+    ceph_conf: PathBuf,
+    /// Has the keys of both Ceph users
+    #[arg(long, value_name = "FILE")]
+    keyring: PathBuf,
+    /// For journals and tables; nothing else may use it
+    #[arg(long, default_value = "rankfs-metadata", value_name = "NAME")]
+    metadata_pool: String,
+    /// For file contents; nothing else may use it
+    #[arg(long, default_value = "rankfs-data", value_name = "NAME")]
+    data_pool: String,
+    /// The Ceph user of monitors and servers, who may use both pools
+    #[arg(long, default_value = "rankfs-server", value_name = "NAME")]
+    server_user: String,
+    /// The Ceph user of clients, who may use the data pool alone
+    #[arg(long, default_value = "rankfs-client", value_name = "NAME")]
+    data_user: String,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    ensure!(!ClusterConfig::path(dir).exists(), "{} already holds a cluster", dir.display());
+    let (ceph_conf, keyring) = (path::absolute(&args.ceph_conf)?, Some(path::absolute(&args.keyring)?));
+    let login = |user: &str| Login { ceph_conf: ceph_conf.clone(), user: Some(user.into()), keyring: keyring.clone() };
+    check_access(&args, &login(&args.server_user), &login(&args.data_user))?;
+
+    let config = ClusterConfig {
+        version: ClusterConfig::VERSION,
+        monitors: args.monitors,
+        web: args.web,
+        initial_ranks: args.ranks,
+        store: StoreConfig::Rados {
+            ceph_conf,
+            user: Some(args.server_user),
+            keyring: keyring.clone(),
+            data_user: Some(args.data_user),
+            data_keyring: keyring,
+            metadata_pool: args.metadata_pool,
+            data_pool: args.data_pool,
+        },
+        tuning: Default::default(),
+    };
+    let authority = Authority::open_or_create(dir)?;
+    config.save(dir)?;
+    authority.issue(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
+    say(format_args!("{} is ready; keep it safe, and give each machine a `rankfs credential issue`", dir.display()))
+}
+
+/// Finds a wrong capability now, rather than in a daemon's log or never.
+fn check_access(args: &Args, server: &Login, client: &Login) -> Result<()> {
+    let probe = |login, pool| -> Result<_> {
+        Ok(futures::executor::block_on(RadosStore::connect(login, pool)?.guard(MAP_OBJECT)))
+    };
+    for (login, pool) in [(server, &args.metadata_pool), (server, &args.data_pool), (client, &args.data_pool)] {
+        let (found, user) = (probe(login, pool)?, login.user.as_deref().unwrap_or_default());
+        ensure!(found.is_err(), "the pool {pool} already holds a file system: use that cluster's folder");
+        ensure!(
+            matches!(found, Err(StoreError::Missing)),
+            "client.{user} cannot use the pool {pool}: give it `allow rw pool={pool}`"
+        );
+    }
+    ensure!(
+        !matches!(probe(client, &args.metadata_pool), Ok(Err(StoreError::Missing))),
+        "client.{} can read the pool {}, and so every client could: limit it to the data pool",
+        args.data_user,
+        args.metadata_pool
+    );
+    Ok(())
+}

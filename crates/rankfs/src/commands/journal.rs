@@ -1,0 +1,85 @@
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use rankfs_database::{
+    Failure,
+    inspect::{Inspector, Record},
+};
+use rankfs_net::ClusterConfig;
+use rankfs_proto::{RankId, ids::MAX_RANKS};
+use rankfs_rank::{Ledger, Note, rows::Key};
+use rankfs_store::SharedStore;
+
+use super::say;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Print the records that a takeover would replay
+    Inspect { rank: RankId },
+    /// Read a rank's checkpoint, tables and journal, and check every checksum; non-zero on any damage
+    Verify {
+        /// [default: every rank]
+        rank: Option<RankId>,
+    },
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let store = ClusterConfig::load(dir)?.store.open_metadata()?;
+    match args {
+        Args::Inspect { rank } => inspect(store, rank).await,
+        Args::Verify { rank: Some(rank) } => verify(&store, rank..=rank).await,
+        Args::Verify { rank: None } => verify(&store, 0..MAX_RANKS).await,
+    }
+}
+
+async fn inspect(store: SharedStore, rank: RankId) -> Result<()> {
+    let inspector = Inspector::open(store, rank).await?.context("that rank has stored nothing")?;
+    let summary = inspector.summary();
+    say(format_args!("rank {rank}, epoch {}, checkpoint at record {}", summary.epoch, summary.checkpoint))?;
+    let mut printed = Ok(());
+    let print = |record| {
+        if printed.is_ok() {
+            printed = print_record(record);
+        }
+    };
+    let end = inspector.journal(print).await;
+    printed?;
+    let end = end?;
+    say(format_args!("ends at byte {} of {}, before {} torn bytes", end.offset, end.object, end.torn_bytes))
+}
+
+fn print_record(record: Record<Note>) -> Result<()> {
+    say(format_args!("record {} of epoch {}", record.seq, record.epoch))?;
+    for (raw, value) in &record.rows {
+        let key = Key::decode(raw).map_or_else(|| format!("{raw:x?}"), |key| format!("{key:?}"));
+        match value {
+            Some(value) => say(format_args!("  put {key}, {} bytes", value.len()))?,
+            None => say(format_args!("  delete {key}"))?,
+        }
+    }
+    record.notes.iter().try_for_each(|note| say(format_args!("  note {note:?}")))
+}
+
+async fn verify(store: &SharedStore, ranks: impl Iterator<Item = RankId>) -> Result<()> {
+    let opened = ranks.map(async |rank| Some((rank, Inspector::open(store.clone(), rank).await.transpose()?)));
+    let opened: Vec<_> = join_all(opened).await.into_iter().flatten().collect();
+    ensure!(!opened.is_empty(), "there is no such rank in the store");
+    let mut sound = true;
+    for (rank, inspector) in opened {
+        let verdict = async { read_everything(&inspector?).await }.await;
+        sound &= verdict.is_ok();
+        say(format_args!("rank {rank}: {}", verdict.unwrap_or_else(|failure| failure.to_string())))?;
+    }
+    ensure!(sound, "not all is sound; if an object is missing from a running rank, a checkpoint may have overtaken this");
+    Ok(())
+}
+
+async fn read_everything(inspector: &Inspector) -> Result<String, Failure> {
+    let (mut rows, mut records) = (0u64, 0u64);
+    inspector.ledger::<Ledger>().await?;
+    // Before the tables, because a running holder trims it soonest.
+    let end = inspector.journal::<Note>(|_| records += 1).await?;
+    inspector.tables(|_, _| rows += 1).await?;
+    Ok(format!("sound: {rows} rows in tables, {records} records to replay, {} torn bytes", end.torn_bytes))
+}

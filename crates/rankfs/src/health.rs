@@ -1,0 +1,110 @@
+//! What is wrong with a cluster, and what to do about it. The command line, the page and the metrics
+//! all show these same warnings.
+
+use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service};
+use serde::Serialize;
+
+use crate::report::phase_name;
+
+#[derive(Debug, Serialize)]
+pub struct Warning {
+    /// For scripts and alerts.
+    pub code: &'static str,
+    pub cause: String,
+    pub remedy: String,
+}
+
+/// What `rankfs status --json` prints, and the page reads.
+#[derive(Serialize)]
+pub struct Overview<'a> {
+    #[serde(flatten)]
+    status: &'a ClusterStatus,
+    warnings: Vec<Warning>,
+    web: Option<String>,
+}
+
+impl Overview<'_> {
+    pub fn new(status: &ClusterStatus, web: Option<String>) -> Overview<'_> {
+        Overview { status, warnings: warnings(status), web }
+    }
+}
+
+const CHECK_STORE: &str = "Check the store with `ceph status`, and that this machine reaches it.";
+const START_SERVER: &str = "Start another `rankfs server`.";
+
+fn warning(code: &'static str, cause: String, remedy: impl Into<String>) -> Warning {
+    Warning { code, cause, remedy: remedy.into() }
+}
+
+/// Those about ranks come first, because they are why a job waits.
+pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
+    let mut warnings: Vec<_> = living_ranks(status).flat_map(|rank| of_rank(status, rank)).collect();
+    warnings.extend(of_standbys(status));
+    warnings.extend(of_monitors(status));
+    warnings
+}
+
+pub fn living_ranks(status: &ClusterStatus) -> impl Iterator<Item = &RankInfo> {
+    status.ranks.iter().filter(|rank| !matches!(rank.service, Service::Retired { .. }))
+}
+
+fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
+    let rank = info.rank;
+    if let Some(damage) = &info.damage {
+        let remedy = format!(
+            "Restore that object, check with `rankfs journal verify {rank}`, then run `rankfs rank fail {rank}`."
+        );
+        return vec![warning("rank_damaged", format!("rank {rank} is damaged: {damage}"), remedy)];
+    }
+    if let Some(trouble) = &info.trouble {
+        return vec![warning("rank_store", format!("rank {rank} is in trouble: {trouble}"), CHECK_STORE)];
+    }
+    let Some(status) = &info.status else {
+        let remedy = match cluster.standbys.len() {
+            0 => START_SERVER,
+            _ => "A standby takes it as soon as a majority of the monitors reach the store and each other.",
+        };
+        return vec![warning("rank_down", format!("rank {rank} has no live holder"), remedy)];
+    };
+    let recovering = (status.phase != Phase::Active).then(|| {
+        let cause = format!("rank {rank} is being taken over, and is in {}", phase_name(status.phase));
+        warning("rank_recovering", cause, "Its jobs wait, and then go on by themselves.")
+    });
+    let remedy = match status.counters.absent_sessions {
+        0 => "`rankfs blocked` shows the requests that are held up.",
+        _ => "`rankfs blocked` shows who is held up. If a client is dead, `rankfs client evict` ends the wait.",
+    };
+    let waits = status.waiting_for.iter();
+    let waits = waits.map(|what| warning("rank_waiting", format!("rank {rank} waits for {what}"), remedy));
+    recovering.into_iter().chain(waits).collect()
+}
+
+fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
+    if status.standbys.is_empty() {
+        let cause = "there is no standby, so a rank whose server dies stays down".to_owned();
+        return vec![warning("no_standby", cause, START_SERVER)];
+    }
+    let troubled = status.standbys.iter().filter_map(|standby| {
+        let cause = format!("standby {} is in trouble: {}", standby.server, standby.trouble.as_ref()?);
+        let remedy = "If it found damage, run `rankfs journal verify`. Otherwise check that it reaches the store.";
+        Some(warning("standby_trouble", cause, remedy))
+    });
+    troubled.collect()
+}
+
+fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
+    let leaderless = (!status.monitors.iter().any(|monitor| monitor.leader)).then(|| {
+        let cause = "no monitor leads, so no rank can be taken over".to_owned();
+        warning("no_leader", cause, "A majority of the monitors must run, and reach the store and each other.")
+    });
+    let unwell = status.monitors.iter().filter_map(|monitor| {
+        let (name, address) = (&monitor.name, &monitor.address);
+        if monitor.pid.is_none() {
+            let remedy = format!("Start `rankfs mon --name {name}` at {address}, or mend its network.");
+            return Some(warning("monitor_down", format!("monitor {name} is down"), remedy));
+        }
+        let cause = format!("monitor {name} is in trouble: {}", monitor.trouble.as_ref()?);
+        Some(warning("monitor_store", cause, CHECK_STORE))
+    });
+    leaderless.into_iter().chain(unwell).collect()
+}

@@ -1,0 +1,107 @@
+//! A kit: the folder that is all that one machine needs, and holds no key that its role should not have.
+
+use std::{
+    fs,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rankfs_net::{Authority, ClusterConfig};
+use rankfs_proto::{Identity, Role};
+use rankfs_store::StoreConfig;
+
+const CEPH_CONF: &str = "ceph.conf";
+/// The settings by which a Ceph client finds and talks to its cluster. Others may be secret, or local paths.
+const CEPH_SETTINGS: [&str; 5] = ["fsid", "mon_host", "mon_dns_srv_name", "auth_", "ms_"];
+
+/// A cephx user, without `client.`, and a keyring that has its key.
+pub type CephUser = (String, PathBuf);
+
+/// Issues the credential, and writes its kit to the new folder `out`. A client reaches file contents as
+/// `data_user`, or else as the cluster's usual one.
+pub fn issue(dir: &Path, identity: &Identity, out: &Path, data_user: Option<CephUser>) -> Result<()> {
+    let (mut config, authority) = (ClusterConfig::load(dir)?, Authority::open(dir)?);
+    let files = carry_store(&mut config.store, identity.role, data_user)?;
+    fs::DirBuilder::new()
+        .mode(0o700)
+        .create(out)
+        .with_context(|| format!("cannot make the new folder {}", out.display()))?;
+    authority.issue(identity).inspect_err(|_| _ = fs::remove_dir(out))?;
+    authority.export(&identity.name, out, identity.role.name())?;
+    files.into_iter().try_for_each(|(name, text)| fs::write(out.join(name), text))?;
+    Ok(config.save(out)?)
+}
+
+/// Points `store` at files inside the kit, and returns their names and contents.
+fn carry_store(
+    store: &mut StoreConfig,
+    role: Role,
+    chosen: Option<CephUser>,
+) -> Result<Vec<(&'static str, String)>> {
+    let StoreConfig::Rados { ceph_conf, user, keyring, data_user, data_keyring, metadata_pool, data_pool } =
+        store
+    else {
+        ensure!(chosen.is_none(), "this cluster does not use Ceph");
+        return Ok(Vec::new());
+    };
+    let usual_data_user = data_user.take().zip(data_keyring.take());
+    let login = if role == Role::Client {
+        ensure!(metadata_pool != data_pool, "this cluster has one pool, so a client's key would open the journals");
+        chosen.or(usual_data_user).context("name a Ceph user for the data pool alone, with --data-user")?
+    } else {
+        let login = user.take().zip(keyring.take());
+        login.context("set `user` and `keyring` under [store] in rankfs.toml: Ceph's own admin key stays here")?
+    };
+    let files = vec![(CEPH_CONF, client_settings(&read(ceph_conf)?)), ("ceph.keyring", key_of(&login)?)];
+    (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(login.0), Some("ceph.keyring".into()));
+    Ok(files)
+}
+
+fn client_settings(conf: &str) -> String {
+    let wanted = |line: &&str| CEPH_SETTINGS.iter().any(|name| line.replace([' ', '-'], "_").starts_with(name));
+    let lines = ["global", "client"].into_iter().flat_map(|name| section(conf, name)).filter(wanted);
+    ["[global]"].into_iter().chain(lines).flat_map(|line| [line, "\n"]).collect()
+}
+
+/// A keyring with this user's key alone.
+fn key_of((user, keyring): &CephUser) -> Result<String> {
+    let (entity, keys) = (format!("client.{user}"), read(keyring)?);
+    match section(&keys, &entity).find(|line| line.starts_with("key")) {
+        Some(key) => Ok(format!("[{entity}]\n{key}\n")),
+        None => bail!("{} has no key for {entity}", keyring.display()),
+    }
+}
+
+/// The trimmed lines under each `[name]`.
+fn section<'a>(ini: &'a str, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    let (header, mut inside) = (format!("[{name}]"), false);
+    ini.lines().map(str::trim).filter(move |line| {
+        if line.starts_with('[') {
+            inside = line.starts_with(&header);
+            return false;
+        }
+        inside
+    })
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_secret_travels_with_a_kit() {
+        let conf = "[global]\n\tmon host = a\nkey = secret\n[osd]\nms_x = 1\n[client]\nkeyring = /k\nms_y = 2\n";
+        assert_eq!(client_settings(conf), "[global]\nmon host = a\nms_y = 2\n");
+
+        let keyring = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&keyring, "[client.admin]\n\tkey = A\n[client.ad]\n\tkey = B\n[client.x]\nkey = C").unwrap();
+        let key_of = |user: &str| key_of(&(user.into(), keyring.path().into()));
+        assert_eq!(key_of("ad").unwrap(), "[client.ad]\nkey = B\n");
+        assert!(key_of("a").is_err());
+    }
+}
