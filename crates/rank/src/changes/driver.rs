@@ -5,9 +5,10 @@ use std::sync::Arc;
 use rankfs_database::Seq;
 use rankfs_proto::{
     Attr, Errno, Identity, Ino, Kind, Timestamp, Topic,
+    access::WRITE,
     machine::Conn,
     mark,
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, SetAttr},
     probe::Breach,
     session::{Request, ToClient, WINDOW},
 };
@@ -18,7 +19,7 @@ use crate::{
     coherence::Lessor,
     commit::Proposal,
     ledger::Note,
-    namespace::{RemoteRows, Rows, Step, Stop},
+    namespace::{RemoteRows, Rows, Step, Stop, View},
     outbox::Held,
     rows::SessionNo,
     sessions::{Violation, authority, confine},
@@ -97,13 +98,7 @@ impl Rank {
 
         let mut view = self.view(Some(no), remote);
         view.time = task.replay.unwrap_or(view.time);
-        let allowed =
-            authority::check_change(&task.identity, &request.change).and_then(|()| match task.replay {
-                // It must lie within the session's grants, each of which was earned inside its path.
-                Some(_) => Ok(()),
-                None => confine::check_change(&mut view, &task.identity, &request.caller, &request.change),
-            });
-        let ran = allowed.and_then(|()| super::run(&mut view, &author, &request.change));
+        let ran = permit(&mut view, task).and_then(|()| super::run(&mut view, &author, &request.change));
         let mut plan = view.plan;
         let outcome = match ran {
             Ok(outcome) => outcome,
@@ -186,5 +181,21 @@ impl Rank {
         drop(view);
         self.grant_reads(lessor);
         leased
+    }
+}
+
+/// Whether the credential allows the change.
+fn permit(view: &mut View, task: &ChangeTask) -> Step<()> {
+    let ChangeTask { identity, request: Request { caller, change, .. }, .. } = task;
+    authority::check_change(identity, change)?;
+    // A replay must lie within the session's grants, each of which was earned inside its path.
+    if task.replay.is_none() {
+        confine::check_change(view, identity, caller, change)?;
+    }
+    match *change {
+        Change::Write { file, .. } | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => {
+            authority::check_opened(view, identity, caller, file, WRITE)
+        }
+        _ => Ok(()),
     }
 }

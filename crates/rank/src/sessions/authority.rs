@@ -1,12 +1,13 @@
 //! What a credential allows, whatever user its client claims to act for.
 
 use rankfs_proto::{
-    Caller, Errno, Identity, Role,
+    Caller, Errno, Handle, Identity, Role,
+    access::{EXECUTE, READ, WRITE},
     control::RankMap,
     ops::{Change, Query},
 };
 
-use crate::namespace::{Step, require};
+use crate::namespace::{Step, View, require};
 
 const NOBODY: u32 = 65534;
 
@@ -29,6 +30,23 @@ pub fn squash(identity: &Identity, caller: &mut Caller) {
             *id = NOBODY;
         }
     }
+}
+
+/// A rank takes a client's word that it has a file open. A squashed client can claim to be anyone but root,
+/// so for root's files that word is not enough: their mode must allow one of the bits of `wanted`.
+pub fn check_opened(
+    view: &mut View,
+    identity: &Identity,
+    caller: &Caller,
+    file: Handle,
+    wanted: u16,
+) -> Step<()> {
+    if identity.root_squash {
+        let core = *view.node(file)?.core();
+        let allowed = |bit: u16| wanted & bit != 0 && caller.may(bit, &core).is_ok();
+        require(core.uid != 0 || [READ, WRITE, EXECUTE].into_iter().any(allowed), Errno::Denied)?;
+    }
+    Ok(())
 }
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
