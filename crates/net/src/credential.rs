@@ -142,7 +142,8 @@ impl Credential {
     fn parse(pem: &str, roots: Arc<RootCertStore>) -> Result<Credential, Cause> {
         let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
-        let identity = identity_in(&certificate).ok_or("its certificate carries no rankfs identity")?;
+        let identity = identity_in(&certificate)
+            .ok_or("its certificate carries no identity that this version of rankfs understands")?;
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, which would slow a reconnect storm"
@@ -223,4 +224,16 @@ fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), CredentialError> 
 
 fn unusable<E: Into<Cause>>(path: &Path) -> impl FnOnce(E) -> CredentialError {
     move |cause| CredentialError::Unusable(path.to_owned(), cause.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_from_a_later_version_is_not_ignored() {
+        let known = "role=client&name=lab&read_only=false&root_squash=false";
+        assert!(serde_urlencoded::from_str::<Identity>(known).is_ok());
+        assert!(serde_urlencoded::from_str::<Identity>(&format!("{known}&expires=2030")).is_err());
+    }
 }

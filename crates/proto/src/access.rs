@@ -10,6 +10,7 @@ use crate::{Core, Errno, Handle, Kind, Name};
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
+pub const MAX_VIAS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -34,8 +35,10 @@ impl Role {
     }
 }
 
-/// What a connection's certificate says of its holder.
+/// What a connection's certificate says of its holder. One with a limit that this version does not know
+/// is refused, rather than let in without it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Identity {
     pub role: Role,
     /// Unique among the cluster's credentials. Sessions and revocations refer to it.
@@ -58,8 +61,9 @@ pub struct Caller {
     pub uid: u32,
     pub gid: u32,
     pub groups: SmallVec<[u32; 4]>,
-    /// The client library fills this in, for a credential that is confined to a path.
-    pub via: Option<Arc<Via>>,
+    /// The client library fills this in, for a credential that is confined to a path. Any one that still
+    /// names the file will do, and only the first [`MAX_VIAS`] count.
+    pub via: Option<Arc<Vec<Via>>>,
 }
 
 /// A name of the file that a request is about.

@@ -1,6 +1,9 @@
 //! Which store a cluster uses: the `[store]` table of its configuration file.
 
-use std::{path::{Path, PathBuf}, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 

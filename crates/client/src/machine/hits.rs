@@ -47,6 +47,7 @@ impl ClientMachine {
             return Some(Err(errno));
         }
         let entry = self.owned_or_lent(dir, |table| table.entry(dir.ino, name))?;
+        entry.into_iter().for_each(|entry| self.vias.found(dir, name, entry));
         Some(entry.ok_or(Errno::NotFound))
     }
 

@@ -3,6 +3,7 @@
 
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Ino, Name,
+    access::MAX_VIAS,
     ops::{Change, Query},
 };
 
@@ -79,11 +80,16 @@ fn require_inside(view: &mut View, path: &str, caller: &Caller, node: Handle) ->
     if is_inside(view, path, if node.is_directory() { node.handle() } else { node.parent() })? {
         return Ok(false);
     }
-    let via = caller.via.as_ref().filter(|_| !node.is_directory()).ok_or(Errno::Denied)?;
-    require(is_inside(view, path, via.dir)? && via.name.check().is_ok(), Errno::Denied)?;
-    let dir = view.node(via.dir)?;
-    require(view.entry(&dir, &via.name)?.is_some_and(|entry| entry.handle.ino == node.ino), Errno::Denied)?;
-    Ok(true)
+    require(!node.is_directory(), Errno::Denied)?;
+    for via in caller.via.iter().flat_map(|vias| vias.iter()).take(MAX_VIAS) {
+        if is_inside(view, path, via.dir)? && via.name.check().is_ok() {
+            let dir = view.node(via.dir)?;
+            if view.entry(&dir, &via.name)?.is_some_and(|entry| entry.handle.ino == node.ino) {
+                return Ok(true);
+            }
+        }
+    }
+    Err(Errno::Denied.into())
 }
 
 fn is_inside(view: &mut View, path: &str, dir: Handle) -> Step<bool> {

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{Space, StoreError};
 
+const FORMAT: &str = "1";
 /// Names are spread over this many directories, so that millions of blocks leave each one small.
 const SHARDS: u32 = 256;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
@@ -32,6 +33,7 @@ impl Folder {
         fs::create_dir_all(dir)?;
         let root = dir.canonicalize()?;
         let folder = Self { drafts: root.join("drafts"), root };
+        folder.check_format()?;
         if !folder.drafts.exists() {
             folder.lay_out()?;
         }
@@ -39,9 +41,23 @@ impl Folder {
         Ok(folder)
     }
 
+    fn check_format(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.root)? {
+            let name = entry?.file_name();
+            if let Some(found) =
+                name.to_string_lossy().strip_prefix("format.").filter(|found| *found != FORMAT)
+            {
+                let why = format!("it has format {found}, and this program reads only {FORMAT}: upgrade it");
+                return Err(io::Error::other(why));
+            }
+        }
+        Ok(())
+    }
+
     /// `drafts` comes last, so it shows that the rest is durable.
     fn lay_out(&self) -> io::Result<()> {
         self.shards().try_for_each(fs::create_dir_all)?;
+        fs::File::create(self.root.join(format!("format.{FORMAT}")))?;
         sync_dir(&self.root)?;
         // The path may be new too. A directory that we cannot read is not one that we made.
         self.root
