@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 pub enum Manage {
     Clients,
     Blocked,
-    /// Cuts the session off, and evicts it once its cache lease has ended. A takeover in between forgets
-    /// this, so repeat it until the answer, a list of clients, is empty. It names a session and not a
-    /// client, or a repeat would also evict the new session that a live client opens at once.
+    /// Cuts the client's session off, and evicts it once its cache lease has ended. A takeover in between
+    /// forgets this, so repeat it until the answer, a list of clients, is empty.
     Evict {
-        session: u64,
+        client: u64,
+        /// Later ones are spared, or a repeat would evict the new session that a live client opens at once.
+        up_to_session: u64,
     },
 }
 

@@ -276,7 +276,7 @@ impl Rank {
     fn work(&mut self) -> Instant {
         if std::mem::take(&mut self.map_changed) {
             self.follow_map();
-            self.expel_where(|map, record| map.revoked.contains(&record.credential));
+            self.expel_where(|map, _, record| map.revoked.contains(&record.credential));
         }
         if self.next_tick <= self.now.instant {
             self.tick();

@@ -1,8 +1,10 @@
 //! What the monitor's and the server's processes have in common.
 
-use std::{io, net::TcpListener, thread};
+use std::{io, net::TcpListener, path::Path, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rankfs_net::Credential;
+use rankfs_proto::{Identity, Role};
 use tokio::{
     select,
     signal::unix::{Signal, SignalKind, signal},
@@ -39,6 +41,19 @@ impl DaemonArgs {
 /// How many threads to give to clients.
 pub fn usual_threads() -> usize {
     thread::available_parallelism().map_or(1, usize::from).min(USUAL_THREADS)
+}
+
+/// With another role's, the daemon would run and nobody would talk to it.
+pub fn credential(dir: &Path, role: Role) -> Result<Credential> {
+    let credential = Credential::load(dir, role.name())?;
+    let Identity { name, role: found, .. } = credential.identity();
+    ensure!(
+        *found == role,
+        "{name} is a {}'s credential: issue one with --role {}",
+        found.name(),
+        role.name()
+    );
+    Ok(credential)
 }
 
 pub fn listen(address: &str) -> Result<TcpListener> {

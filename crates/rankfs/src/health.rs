@@ -72,7 +72,9 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
     });
     let remedy = match status.counters.absent_sessions {
         0 => "`rankfs blocked` shows the requests that are held up.",
-        _ => "`rankfs blocked` shows who is held up. If a client is dead, `rankfs client evict` ends the wait.",
+        _ => {
+            "`rankfs blocked` shows who is held up. If a client is dead, `rankfs client evict` ends the wait."
+        }
     };
     let waits = status.waiting_for.iter();
     let waits = waits.map(|what| warning("rank_waiting", format!("rank {rank} waits for {what}"), remedy));
@@ -86,7 +88,8 @@ fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
     }
     let troubled = status.standbys.iter().filter_map(|standby| {
         let cause = format!("standby {} is in trouble: {}", standby.server, standby.trouble.as_ref()?);
-        let remedy = "If it found damage, run `rankfs journal verify`. Otherwise check that it reaches the store.";
+        let remedy =
+            "If it found damage, run `rankfs journal verify`. Otherwise check that it reaches the store.";
         Some(warning("standby_trouble", cause, remedy))
     });
     troubled.collect()
@@ -95,7 +98,11 @@ fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
 fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
     let leaderless = (!status.monitors.iter().any(|monitor| monitor.leader)).then(|| {
         let cause = "no monitor leads, so no rank can be taken over".to_owned();
-        warning("no_leader", cause, "A majority of the monitors must run, and reach the store and each other.")
+        warning(
+            "no_leader",
+            cause,
+            "A majority of the monitors must run, and reach the store and each other.",
+        )
     });
     let unwell = status.monitors.iter().filter_map(|monitor| {
         let (name, address) = (&monitor.name, &monitor.address);

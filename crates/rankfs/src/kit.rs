@@ -47,11 +47,16 @@ fn carry_store(
     };
     let usual_data_user = data_user.take().zip(data_keyring.take());
     let login = if role == Role::Client {
-        ensure!(metadata_pool != data_pool, "this cluster has one pool, so a client's key would open the journals");
+        ensure!(
+            metadata_pool != data_pool,
+            "this cluster has one pool, so a client's key would open the journals"
+        );
         chosen.or(usual_data_user).context("name a Ceph user for the data pool alone, with --data-user")?
     } else {
         let login = user.take().zip(keyring.take());
-        login.context("set `user` and `keyring` under [store] in rankfs.toml: Ceph's own admin key stays here")?
+        login.context(
+            "set `user` and `keyring` under [store] in rankfs.toml: Ceph's own admin key stays here",
+        )?
     };
     let files = vec![(CEPH_CONF, client_settings(&read(ceph_conf)?)), ("ceph.keyring", key_of(&login)?)];
     (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(login.0), Some("ceph.keyring".into()));
@@ -59,7 +64,8 @@ fn carry_store(
 }
 
 fn client_settings(conf: &str) -> String {
-    let wanted = |line: &&str| CEPH_SETTINGS.iter().any(|name| line.replace([' ', '-'], "_").starts_with(name));
+    let wanted =
+        |line: &&str| CEPH_SETTINGS.iter().any(|name| line.replace([' ', '-'], "_").starts_with(name));
     let lines = ["global", "client"].into_iter().flat_map(|name| section(conf, name)).filter(wanted);
     ["[global]"].into_iter().chain(lines).flat_map(|line| [line, "\n"]).collect()
 }
@@ -95,11 +101,13 @@ mod tests {
 
     #[test]
     fn no_other_secret_travels_with_a_kit() {
-        let conf = "[global]\n\tmon host = a\nkey = secret\n[osd]\nms_x = 1\n[client]\nkeyring = /k\nms_y = 2\n";
+        let conf =
+            "[global]\n\tmon host = a\nkey = secret\n[osd]\nms_x = 1\n[client]\nkeyring = /k\nms_y = 2\n";
         assert_eq!(client_settings(conf), "[global]\nmon host = a\nms_y = 2\n");
 
         let keyring = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&keyring, "[client.admin]\n\tkey = A\n[client.ad]\n\tkey = B\n[client.x]\nkey = C").unwrap();
+        fs::write(&keyring, "[client.admin]\n\tkey = A\n[client.ad]\n\tkey = B\n[client.x]\nkey = C")
+            .unwrap();
         let key_of = |user: &str| key_of(&(user.into(), keyring.path().into()));
         assert_eq!(key_of("ad").unwrap(), "[client.ad]\nkey = B\n");
         assert!(key_of("a").is_err());

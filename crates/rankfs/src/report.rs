@@ -22,7 +22,6 @@ impl Display for Report<'_> {
 }
 
 fn ranks(status: &ClusterStatus) -> String {
-
     let rows = health::living_ranks(status).map(|rank| {
         let counters = rank.status.as_ref().map(|status| status.counters);
         [
@@ -54,8 +53,7 @@ pub(crate) fn state(rank: &RankInfo) -> String {
 }
 
 pub(crate) fn health(status: &ClusterStatus) -> String {
-    let describe =
-        |warning: &Warning| format!("WARNING: {}\n         {}", printable(&warning.cause), warning.remedy);
+    let describe = |warning: &Warning| format!("WARNING: {}\n         {}", warning.cause, warning.remedy);
     let lines: Vec<_> = health::warnings(status).iter().map(describe).collect();
     if lines.is_empty() { "healthy".to_owned() } else { lines.join("\n") }
 }
@@ -110,15 +108,10 @@ pub(crate) fn or_dash(value: Option<impl Display>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
 }
 
-/// Any user chooses file names, and a terminal would obey the control characters in them.
-fn printable(text: &str) -> String {
-    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
-}
-
 /// Aligned columns, or nothing if there are no rows.
 pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
-    table.load_preset(NOTHING).set_header(header).add_rows(rows.into_iter().map(|row| row.map(|cell| printable(&cell))));
+    table.load_preset(NOTHING).set_header(header).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     if table.is_empty() { String::new() } else { table.trim_fmt() }
 }

@@ -19,10 +19,11 @@ impl Rank {
         match request {
             Manage::Clients => Report::Clients(self.clients()),
             Manage::Blocked => Report::Blocked(self.blocked()),
-            Manage::Evict { session } => {
-                let token = self.db.ledger().sessions.get(&session).map(|record| record.token);
-                self.expel_where(|_, record| Some(record.token) == token);
-                Report::Clients(self.clients().into_iter().filter(|info| info.session == session).collect())
+            Manage::Evict { client, up_to_session } => {
+                let mut doomed = self.clients();
+                doomed.retain(|info| info.client == client && info.session <= up_to_session);
+                self.expel_where(|_, no, _| doomed.iter().any(|info| info.session == no));
+                Report::Clients(doomed)
             }
         }
     }

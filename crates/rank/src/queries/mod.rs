@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Caller, Errno, Identity,
+    access::{EXECUTE, READ, WRITE},
     machine::Conn,
     manage::Manage,
     mark,
@@ -64,7 +65,7 @@ impl Rank {
         let asker = || self.db.ledger().sessions.get(&task.session).map(|record| record.client);
         let report = match (&allowed, &task.query) {
             // It would never hear the answer, and would ask again from each new session.
-            (Ok(()), Query::Manage(Manage::Evict { client })) if Some(*client) == asker() => {
+            (Ok(()), Query::Manage(Manage::Evict { client, .. })) if Some(*client) == asker() => {
                 Some(Answer::Error(Errno::Invalid))
             }
             (Ok(()), Query::Manage(request)) => Some(Answer::Report(self.manage(*request))),
@@ -110,7 +111,11 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
         Query::GetXattr { node, name } => attributes::get_xattr(view, lessor, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
         Query::ReadLink { node } => contents::readlink(view, lessor, *node),
-        Query::Extents { file, first_chunk } => contents::extents(view, lessor, *file, *first_chunk),
+        Query::Extents { file, first_chunk } => {
+            let handle = view.home(*file)?.handle();
+            authority::check_opened(view, &task.identity, caller, handle, READ | WRITE | EXECUTE)?;
+            contents::extents(view, lessor, *file, *first_chunk)
+        }
         Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),
         Query::Usage => rank::usage(view),
         Query::Rows { from } => rank::rows(view, from),

@@ -47,9 +47,11 @@ impl Rank {
     }
 
     /// Cuts sessions off, to be evicted once their cache leases have ended.
-    pub(crate) fn expel_where(&mut self, unwanted: impl Fn(&RankMap, &SessionRecord) -> bool) {
+    pub(crate) fn expel_where(&mut self, unwanted: impl Fn(&RankMap, SessionNo, &SessionRecord) -> bool) {
         let mut conns = Vec::new();
-        for (no, _) in self.db.ledger().sessions.iter().filter(|(_, record)| unwanted(&self.map, record)) {
+        for (no, _) in
+            self.db.ledger().sessions.iter().filter(|(no, record)| unwanted(&self.map, **no, record))
+        {
             if let Some(session) = self.sessions.get_mut(no) {
                 session.expelled = true;
                 conns.extend(session.conn);

@@ -87,7 +87,7 @@ async fn evict(admin: &Client, mut survey: Survey<ClientInfo>, client: u64) -> R
     survey.found.retain(|at| at.item.client == client);
     ensure!(!survey.found.is_empty(), "no rank knows client {id}: see `rankfs client list`");
     let evictions = survey.found.iter().map(async |AtRank { rank, item }| {
-        let order = Manage::Evict { session: item.session };
+        let order = Manage::Evict { client, up_to_session: item.session };
         while !clients(survey::ask(admin, *rank, order).await?).is_empty() {
             tokio::time::sleep(REPEAT_EVERY).await;
         }

@@ -87,8 +87,11 @@ async fn list(dir: &Path, Format { json }: Format) -> Result<()> {
     }
     let rows = issued.into_iter().map(|identity| {
         let is_revoked = revoked.iter().flatten().any(|name| *name == identity.name);
-        let flags =
-            [(identity.read_only, "read-only"), (identity.root_squash, "root squash"), (is_revoked, "REVOKED")];
+        let flags = [
+            (identity.read_only, "read-only"),
+            (identity.root_squash, "root squash"),
+            (is_revoked, "REVOKED"),
+        ];
         let flags: Vec<_> = flags.into_iter().filter_map(|(set, word)| set.then_some(word)).collect();
         [identity.name, identity.role.name().into(), identity.path.unwrap_or_default(), flags.join(", ")]
     });

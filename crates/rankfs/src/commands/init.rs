@@ -40,7 +40,11 @@ pub struct Args {
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     ensure!(!ClusterConfig::path(dir).exists(), "{} already holds a cluster", dir.display());
     let (ceph_conf, keyring) = (path::absolute(&args.ceph_conf)?, Some(path::absolute(&args.keyring)?));
-    let login = |user: &str| Login { ceph_conf: ceph_conf.clone(), user: Some(user.into()), keyring: keyring.clone() };
+    let login = |user: &str| Login {
+        ceph_conf: ceph_conf.clone(),
+        user: Some(user.into()),
+        keyring: keyring.clone(),
+    };
     check_access(&args, &login(&args.server_user), &login(&args.data_user))?;
 
     let config = ClusterConfig {
@@ -62,7 +66,10 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let authority = Authority::open_or_create(dir)?;
     config.save(dir)?;
     authority.issue(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
-    say(format_args!("{} is ready; keep it safe, and give each machine a `rankfs credential issue`", dir.display()))
+    say(format_args!(
+        "{} is ready; keep it safe, and give each machine a `rankfs credential issue`",
+        dir.display()
+    ))
 }
 
 /// Finds a wrong capability now, rather than in a daemon's log or never.
@@ -70,7 +77,8 @@ fn check_access(args: &Args, server: &Login, client: &Login) -> Result<()> {
     let probe = |login, pool| -> Result<_> {
         Ok(futures::executor::block_on(RadosStore::connect(login, pool)?.guard(MAP_OBJECT)))
     };
-    for (login, pool) in [(server, &args.metadata_pool), (server, &args.data_pool), (client, &args.data_pool)] {
+    for (login, pool) in [(server, &args.metadata_pool), (server, &args.data_pool), (client, &args.data_pool)]
+    {
         let (found, user) = (probe(login, pool)?, login.user.as_deref().unwrap_or_default());
         ensure!(found.is_err(), "the pool {pool} already holds a file system: use that cluster's folder");
         ensure!(

@@ -62,7 +62,8 @@ fn print_record(record: Record<Note>) -> Result<()> {
 }
 
 async fn verify(store: &SharedStore, ranks: impl Iterator<Item = RankId>) -> Result<()> {
-    let opened = ranks.map(async |rank| Some((rank, Inspector::open(store.clone(), rank).await.transpose()?)));
+    let opened =
+        ranks.map(async |rank| Some((rank, Inspector::open(store.clone(), rank).await.transpose()?)));
     let opened: Vec<_> = join_all(opened).await.into_iter().flatten().collect();
     ensure!(!opened.is_empty(), "there is no such rank in the store");
     let mut sound = true;
@@ -71,7 +72,10 @@ async fn verify(store: &SharedStore, ranks: impl Iterator<Item = RankId>) -> Res
         sound &= verdict.is_ok();
         say(format_args!("rank {rank}: {}", verdict.unwrap_or_else(|failure| failure.to_string())))?;
     }
-    ensure!(sound, "not all is sound; if an object is missing from a running rank, a checkpoint may have overtaken this");
+    ensure!(
+        sound,
+        "not all is sound; if an object is missing from a running rank, a checkpoint may have overtaken this"
+    );
     Ok(())
 }
 

@@ -5,13 +5,11 @@ mod blocked;
 mod check;
 mod client;
 mod credential;
+mod down;
+mod fs;
 mod init;
 mod journal;
 mod manuals;
-mod survey;
-mod top;
-mod down;
-mod fs;
 mod mon;
 mod mount;
 mod pin;
@@ -20,6 +18,8 @@ mod server;
 mod session;
 mod spread;
 mod status;
+mod survey;
+mod top;
 mod up;
 
 use std::{

@@ -2,9 +2,13 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use rankfs_monitor::{Monitor, MonitorConfig};
-use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
+use rankfs_net::{ClusterConfig, Driver, Threads};
+use rankfs_proto::Role;
 
-use crate::{daemon::{self, DaemonArgs, StopRequests}, web};
+use crate::{
+    daemon::{self, DaemonArgs, StopRequests},
+    web,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +27,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let index = ('a'..).take(monitors.len()).position(|name| name == args.name).with_context(|| {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
     })?;
-    let credential = Credential::load(dir, "monitor")?;
+    let credential = daemon::credential(dir, Role::Monitor)?;
     args.daemon.prepare_process();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let metadata = store.open_metadata()?;
@@ -43,7 +47,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         let driver = Arc::new(driver);
         if let Some(address) = web {
             let driver = driver.clone();
-            tokio::spawn(web::serve(address, move || driver.read(|monitor, now| monitor.status(now.instant))));
+            tokio::spawn(web::serve(address, move || {
+                driver.read(|monitor, now| monitor.status(now.instant))
+            }));
         }
         stop.next().await;
         daemon::exit()

@@ -1,8 +1,8 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
-use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
-use rankfs_proto::control::ServerId;
+use rankfs_net::{ClusterConfig, Driver, Threads};
+use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
@@ -27,7 +27,7 @@ pub struct Args {
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     let ClusterConfig { monitors, store, tuning, .. } = ClusterConfig::load(dir)?;
-    let credential = Credential::load(dir, "server")?;
+    let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let listener = daemon::listen(&args.listen)?;

@@ -64,13 +64,27 @@ fn load(before: &ClusterStatus, now: &ClusterStatus, elapsed: Duration) -> Strin
             level(|counters| counters.blocked_requests),
         ]
     });
-    table(["RANK", "PHASE", "SERVER", "QUERIES/S", "CHANGES/S", "CROSS-RANK/S", "REVOKES/S", "CLIENTS", "BLOCKED"], rows)
+    table(
+        [
+            "RANK",
+            "PHASE",
+            "SERVER",
+            "QUERIES/S",
+            "CHANGES/S",
+            "CROSS-RANK/S",
+            "REVOKES/S",
+            "CLIENTS",
+            "BLOCKED",
+        ],
+        rows,
+    )
 }
 
 fn hot_subtrees(status: &ClusterStatus) -> String {
     let mut subtrees = Vec::new();
     for rank in &status.ranks {
-        subtrees.extend(rank.status.iter().flat_map(|status| &status.hot_subtrees).map(|hot| (rank.rank, hot)));
+        subtrees
+            .extend(rank.status.iter().flat_map(|status| &status.hot_subtrees).map(|hot| (rank.rank, hot)));
     }
     subtrees.sort_by_key(|(_, hot)| Reverse(hot.requests_per_s));
     let rows = subtrees.into_iter().take(SUBTREES_SHOWN);

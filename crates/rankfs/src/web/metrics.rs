@@ -26,7 +26,9 @@ const TOTALS: [Field; 7] = [
     ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
     ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
     ("evictions", "Sessions evicted", |counters| counters.evictions_total),
-    ("directories_exported", "Directories moved to other ranks", |counters| counters.directories_exported_total),
+    ("directories_exported", "Directories moved to other ranks", |counters| {
+        counters.directories_exported_total
+    }),
 ];
 
 const LEVELS: [Field; 9] = [
@@ -56,16 +58,24 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
     let reports = || living_ranks(status).filter_map(|info| Some((info, info.status.as_ref()?)));
     for (name, help, value) in TOTALS {
         let family = Family::<Labels, Counter>::default();
-        reports().for_each(|(info, report)| _ = family.get_or_create(&label(info)).inc_by(value(&report.counters)));
+        reports().for_each(|(info, report)| {
+            _ = family.get_or_create(&label(info)).inc_by(value(&report.counters))
+        });
         registry.register(name, help, family);
     }
     for (name, help, value) in LEVELS {
-        gauge(registry, name, help, reports().map(|(info, report)| (label(info), value(&report.counters) as f64)));
+        gauge(
+            registry,
+            name,
+            help,
+            reports().map(|(info, report)| (label(info), value(&report.counters) as f64)),
+        );
     }
     let epochs = living_ranks(status).map(|info| (label(info), info.epoch as f64));
     gauge(registry, "epoch", "Rises with each takeover", epochs);
-    let phases = living_ranks(status)
-        .flat_map(|info| Phase::ALL.map(|phase| (by_phase(info, phase), f64::from(info.phase == Some(phase)))));
+    let phases = living_ranks(status).flat_map(|info| {
+        Phase::ALL.map(|phase| (by_phase(info, phase), f64::from(info.phase == Some(phase))))
+    });
     gauge(registry, "phase", "1 for the phase that the rank is in, and for none while it is down", phases);
     let times = reports().flat_map(|(info, report)| {
         let recovery = report.phase_micros.iter().filter(|(phase, _)| *phase != Phase::Active);
@@ -80,12 +90,14 @@ fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
         (vec![("warm", warm.to_string())], count as f64)
     });
     gauge(registry, "standbys", "Servers that wait for a rank", standbys);
-    let monitors = || status.monitors.iter().map(|monitor| (vec![("monitor", monitor.name.clone())], monitor));
+    let monitors =
+        || status.monitors.iter().map(|monitor| (vec![("monitor", monitor.name.clone())], monitor));
     let up = monitors().map(|(labels, monitor)| (labels, f64::from(monitor.pid.is_some())));
     gauge(registry, "monitor_up", "1 if this monitor hears that one", up);
     let leader = monitors().map(|(labels, monitor)| (labels, f64::from(monitor.leader)));
     gauge(registry, "monitor_leader", "1 for the monitor that leads", leader);
-    let warnings = health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
+    let warnings =
+        health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
     gauge(registry, "warnings", "How many of each kind `rankfs status` shows", warnings);
 }
 

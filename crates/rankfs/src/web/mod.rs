@@ -8,7 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hyper::{Method, Request, Response, StatusCode, body::Incoming, header, server::conn::http1, service::service_fn};
+use hyper::{
+    Method, Request, Response, StatusCode, body::Incoming, header, server::conn::http1, service::service_fn,
+};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rankfs_proto::control::ClusterStatus;
@@ -34,7 +36,9 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 pub fn url(address: &str, status: &ClusterStatus) -> String {
     let living = status.monitors.iter().find(|monitor| monitor.pid.is_some());
     match (address.rsplit_once(':'), living) {
-        (Some(("0.0.0.0" | "[::]", port)), Some(monitor)) => format!("http://{}:{port}", host(&monitor.address)),
+        (Some(("0.0.0.0" | "[::]", port)), Some(monitor)) => {
+            format!("http://{}:{port}", host(&monitor.address))
+        }
         _ => format!("http://{address}"),
     }
 }
@@ -105,7 +109,9 @@ fn respond(request: &Request<Incoming>, status: &ClusterStatus) -> Response<Stri
         (&Method::GET, "/status.json") => {
             ("application/json", serde_json::to_string(&Overview::new(status, None)).expect("plain data"))
         }
-        (&Method::GET, "/metrics") => ("application/openmetrics-text; version=1.0.0", metrics::render(status)),
+        (&Method::GET, "/metrics") => {
+            ("application/openmetrics-text; version=1.0.0", metrics::render(status))
+        }
         _ => {
             response = response.status(StatusCode::NOT_FOUND);
             ("text/plain", "GET /, /status.json or /metrics\n".into())
@@ -116,7 +122,9 @@ fn respond(request: &Request<Incoming>, status: &ClusterStatus) -> Response<Stri
         let origin = origin.strip_prefix("http://").map(host);
         status.monitors.iter().any(|monitor| Some(host(&monitor.address)) == origin)
     };
-    if let Some(origin) = request.headers().get(header::ORIGIN).filter(|origin| origin.to_str().is_ok_and(is_monitor)) {
+    if let Some(origin) =
+        request.headers().get(header::ORIGIN).filter(|origin| origin.to_str().is_ok_and(is_monitor))
+    {
         response = response.header(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     }
     response

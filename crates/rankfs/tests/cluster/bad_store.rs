@@ -109,7 +109,7 @@ impl Drop for SmallDisk {
     }
 }
 
-async fn overwrite(store: &SharedStore, name: &str, bytes: Vec<u8>) {
+pub async fn overwrite(store: &SharedStore, name: &str, bytes: Vec<u8>) {
     let epoch = store.guard(name).await.unwrap().epoch;
     store.delete(name).await.unwrap();
     store.create(name, epoch, Default::default()).await.unwrap();

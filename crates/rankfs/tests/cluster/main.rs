@@ -3,6 +3,7 @@
 #[macro_use]
 mod harness;
 
+mod access;
 mod bad_input;
 mod bad_store;
 mod bench;
@@ -12,6 +13,7 @@ mod fencing;
 mod library;
 mod monitors;
 mod mount;
+mod operating;
 mod rados;
 mod ranks;
 mod takeover;

@@ -3,7 +3,7 @@
 use rankfs::cluster::{Plan, StoreChoice};
 
 use crate::{
-    bad_input, bad_store, exactly_once, fencing,
+    access, bad_input, bad_store, exactly_once, fencing,
     harness::{Harness, small_plan},
     monitors, ranks, takeover,
 };
@@ -20,6 +20,7 @@ macro_rules! one_after_another {
 async fn every_scenario() {
     let mut cluster = Harness::start(Plan { store: StoreChoice::OwnCeph, ..small_plan() }).await;
     one_after_another!(cluster:
+        access::a_clients_ceph_key_opens_the_data_pool_alone,
         takeover::twenty_kills_in_a_row,
         takeover::killing_the_successor_in_each_phase,
         takeover::killing_every_process_at_once,

@@ -158,7 +158,8 @@ impl Cluster {
         let victim = self.clients.iter().position(|&client| client == node);
         if let (Some(victim), Some(&client)) = (victim, self.world.watcher.client_ids.get(&node)) {
             self.history.allow_eviction(victim, self.now());
-            let read = Read::Raw { rank, query: Query::Manage(Manage::Evict { client }) };
+            let read =
+                Read::Raw { rank, query: Query::Manage(Manage::Evict { client, up_to_session: u64::MAX }) };
             self.submit(0, Call::Read { caller: Caller::root(), read });
         }
     }

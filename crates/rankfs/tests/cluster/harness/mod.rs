@@ -7,7 +7,7 @@ mod raw;
 use std::{
     fs,
     ops::{Deref, DerefMut},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Output},
     time::Duration,
 };
@@ -75,6 +75,13 @@ impl Harness {
     /// A new client, acting as root. Close it, or its grants hold others up until it is evicted.
     pub async fn client(&self) -> Paths {
         connect(self.dir()).await
+    }
+
+    /// Issues a credential with these options, and returns its folder.
+    pub fn issue(&self, name: &str, options: &str) -> PathBuf {
+        let out = self.scratch().join(format!("kit-{name}"));
+        self.run(format!("credential issue {name} --out {} {options}", out.display()).trim_end());
+        out
     }
 
     /// Starts the nodes that are down, and waits until all is well.

@@ -3,9 +3,9 @@
 use rankfs::cluster::LocalCluster;
 use rankfs_net::{Credential, Driver, clock};
 use rankfs_proto::{
-    Caller, Handle, Instant, Kind, Message, Name, Now, Role,
+    Caller, Handle, Instant, Kind, Message, Name, Now, RankId, Role,
     machine::{Conn, Effect, Event, Machine},
-    ops::{Change, NewNode, Outcome},
+    ops::{Answer, Change, NewNode, Outcome, Query},
     session::{Hello, Request, RequestId, SessionToken, ToClient, ToRank},
 };
 use tokio::sync::mpsc;
@@ -17,18 +17,31 @@ const CONN: Conn = Conn::Dialed(0);
 pub struct Raw {
     driver: Driver<Relay>,
     received: mpsc::UnboundedReceiver<ToClient>,
+    /// On whose behalf it asks.
+    pub caller: Caller,
 }
 
 impl Raw {
     /// Joins the holder of rank 0. A session's first `attempt` is 0.
     pub async fn join(cluster: &LocalCluster, token: u128, attempt: u64) -> Raw {
-        cluster.holder(0).await.unwrap();
-        let rank = cluster.status().await.unwrap().ranks.remove(0);
-        let mut raw = Raw::dial(cluster, rank.address.unwrap());
+        Raw::hello(cluster, "client", 0, token, attempt).await.ready().await
+    }
+
+    /// The first step of joining, after which replays may be sent.
+    pub async fn hello(
+        cluster: &LocalCluster,
+        credential: &str,
+        rank: RankId,
+        token: u128,
+        attempt: u64,
+    ) -> Raw {
+        cluster.holder(rank).await.unwrap();
+        let info = cluster.status().await.unwrap().ranks.remove(rank.into());
+        let raw = Raw::dial_as(cluster, credential, info.address.unwrap(), Role::Server);
         let (token, client, sent) = (SessionToken(token), token as u64, clock::instant());
         raw.send(ToRank::Hello(Hello {
-            rank: 0,
-            epoch: rank.epoch,
+            rank,
+            epoch: info.epoch,
             token,
             client,
             label: "raw".into(),
@@ -36,17 +49,25 @@ impl Raw {
             new: attempt == 0,
             sent,
         }));
-        raw.send(ToRank::Ready);
-        raw.until(|message| (message == ToClient::Welcome).then_some(())).await.expect("a welcome");
         raw
     }
 
+    pub async fn ready(mut self) -> Raw {
+        self.send(ToRank::Ready);
+        self.until(|message| (message == ToClient::Welcome).then_some(())).await.expect("a welcome");
+        self
+    }
+
     pub fn dial(cluster: &LocalCluster, address: String) -> Raw {
+        Raw::dial_as(cluster, "client", address, Role::Server)
+    }
+
+    pub fn dial_as(cluster: &LocalCluster, credential: &str, address: String, role: Role) -> Raw {
         let (sender, received) = mpsc::unbounded_channel();
         let driver =
-            Driver::start(Relay(Some(sender)), Credential::load(cluster.dir(), "client").unwrap(), None);
-        driver.with(|_, _, out| out.push(Effect::Dial { conn: CONN, address, role: Role::Server }));
-        Raw { driver, received }
+            Driver::start(Relay(Some(sender)), Credential::load(cluster.dir(), credential).unwrap(), None);
+        driver.with(|_, _, out| out.push(Effect::Dial { conn: CONN, address, role }));
+        Raw { driver, received, caller: Caller::root() }
     }
 
     pub fn send(&self, message: impl Into<Message>) {
@@ -54,14 +75,19 @@ impl Raw {
     }
 
     /// It acknowledges nothing, so the rank must keep every result.
+    pub fn request(&self, id: RequestId, change: Change) -> Request {
+        Request { id, acked: 0, caller: self.caller.clone(), change, released: Default::default() }
+    }
+
     pub fn send_change(&self, id: RequestId, change: Change) {
-        self.send(ToRank::Change(Request {
-            id,
-            acked: 0,
-            caller: Caller::root(),
-            change,
-            released: Default::default(),
-        }));
+        self.send(ToRank::Change(self.request(id, change)));
+    }
+
+    pub async fn query(&mut self, query: Query) -> Answer {
+        self.send(ToRank::Query { id: 0, caller: self.caller.clone(), query });
+        let answer =
+            |message| if let ToClient::Answer { answer, .. } = message { Some(answer) } else { None };
+        self.until(answer).await.expect("an answer")
     }
 
     /// Returns once the outcome is safe.

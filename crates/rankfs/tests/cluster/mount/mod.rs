@@ -2,9 +2,11 @@
 
 mod c_interface;
 mod coherence;
+mod confined;
 mod contents;
 mod jobs;
 mod locks;
+mod upgrade;
 mod users;
 mod waiting;
 

@@ -1,0 +1,239 @@
+//! A credential allows what it says and no more, whatever its holder sends.
+
+mod paths;
+
+use std::{fs, path::Path};
+
+use rankfs::admin::Admin;
+use rankfs_client::{Client, Error, Options, Paths};
+use rankfs_net::{ClusterConfig, Credential};
+use rankfs_proto::{
+    Caller, Errno, Handle, Message, Name, Role,
+    content::{Data, Extent},
+    control::{Action, Beacon, Control, Duty, Reach, ServerId, Standing},
+    manage::Manage,
+    ops::{Answer, Change, Outcome, Query, RenameMode, SetAttr, Write, XattrMode},
+    session::{ToClient, ToRank, WINDOW},
+};
+
+use crate::harness::{Harness, Load, Raw, connect, eventually, fails, make};
+
+on_the_local_store!(
+    a_read_only_client_changes_nothing,
+    a_squashed_root_cannot_touch_roots_files,
+    a_revoked_client_is_cut_off_for_good,
+    nobody_takes_anothers_session_or_role,
+    a_flooding_client_starves_nobody,
+);
+
+fn scribble(file: Handle) -> Change {
+    let extents = vec![Extent { offset: 0, data: Data::Inline("scribble".into()) }];
+    Change::Write { file, write: Write { extents, min_size: 0, mtime: None, if_version: None } }
+}
+
+/// Every way to change `file`, which is `f` in `dir`, or `dir` itself, which also has the directory `d`.
+fn changes_to(dir: Handle, file: Handle) -> Vec<Change> {
+    let name = Name::new;
+    let mut changes = vec![
+        make(dir, "new"),
+        Change::Unlink { dir, name: name("f") },
+        Change::Rmdir { dir, name: name("d") },
+        rename((dir, "f"), (dir, "g"), RenameMode::Replace),
+        Change::Link { file, dir, name: name("g") },
+        scribble(file),
+        Change::SetAttr { node: file, set: SetAttr { size: Some(9), opened: true, ..SetAttr::default() } },
+    ];
+    for node in [dir, file] {
+        changes.push(Change::SetAttr { node, set: SetAttr { mode: Some(0o777), ..SetAttr::default() } });
+        changes.push(Change::SetXattr {
+            node,
+            name: name("user.a"),
+            value: Some("b".into()),
+            mode: XattrMode::Any,
+        });
+    }
+    changes
+}
+
+fn rename((from_dir, from): (Handle, &str), (to_dir, to): (Handle, &str), mode: RenameMode) -> Change {
+    Change::Rename { from_dir, from_name: Name::new(from), to_dir, to_name: Name::new(to), mode }
+}
+
+/// Makes the directory that [`changes_to`] expects, and returns it and its file.
+async fn furnish(fs: &Paths, dir: &str) -> (Handle, Handle) {
+    fs.mkdir_all(format!("{dir}/d"), 0o755).await.unwrap();
+    let file = fs.create(format!("{dir}/f"), 0o600).await.unwrap().outcome.handle;
+    (fs.stat(dir).await.unwrap().handle, file)
+}
+
+async fn join(cluster: &Harness, credential: &str) -> Raw {
+    Raw::hello(cluster, credential, 0, rand::random(), 0).await.ready().await
+}
+
+async fn a_read_only_client_changes_nothing(cluster: &mut Harness) {
+    let (dir, file) = furnish(&cluster.client().await, "/dir").await;
+    let reader = connect(&cluster.issue("reader", "--read-only")).await;
+    assert_eq!(reader.list("/dir", true).await.unwrap().len(), 2);
+
+    let mut raw = join(cluster, "reader").await;
+    let reserve = Change::ReserveBlocks { rank: 0, count: 1 };
+    for (id, change) in (0..).zip(changes_to(dir, file).into_iter().chain([reserve])) {
+        assert_eq!(raw.change(id, change.clone()).await, Outcome::Error(Errno::ReadOnly), "{change:?}");
+    }
+}
+
+async fn a_squashed_root_cannot_touch_roots_files(cluster: &mut Harness) {
+    let root = cluster.client().await;
+    let (dir, file) = furnish(&root, "/dir").await;
+    root.mkdir("/tmp", 0o1777).await.unwrap();
+    let squashed = connect(&cluster.issue("guest", "--root-squash")).await;
+    let own = squashed.create("/tmp/own", 0o000).await.unwrap().outcome;
+    assert_eq!((own.core.uid, own.core.gid), (65534, 65534));
+    // As through a descriptor that was opened before a chmod.
+    squashed.client().change(&Caller::root(), scribble(own.handle)).await.unwrap();
+
+    let mut raw = join(cluster, "guest").await;
+    let give_away = Change::SetAttr { node: own.handle, set: SetAttr { uid: Some(0), ..SetAttr::default() } };
+    for (id, change) in (0..).zip(changes_to(dir, file).into_iter().chain([give_away])) {
+        let outcome = raw.change(id, change.clone()).await;
+        assert!(
+            matches!(outcome, Outcome::Error(Errno::Denied | Errno::NotPermitted)),
+            "{change:?}: {outcome:?}"
+        );
+    }
+    assert_eq!(
+        raw.query(Query::Extents { file: file.ino, first_chunk: 0 }).await,
+        Answer::Error(Errno::Denied)
+    );
+}
+
+async fn a_revoked_client_is_cut_off_for_good(cluster: &mut Harness) {
+    let kit = cluster.issue("laptop", "");
+    let (laptop, mut raw) = (connect(&kit).await, join(cluster, "laptop").await);
+    laptop.create("/before", 0o644).await.unwrap().into_safe().await.unwrap();
+    cluster.refuses("credential revoke lapdog", "no credential is called lapdog");
+    cluster.refuses("credential revoke admin", "would lock out");
+    cluster.run("credential revoke laptop");
+    assert!(
+        cluster
+            .run("credential list")
+            .lines()
+            .any(|line| line.starts_with("laptop") && line.ends_with("REVOKED"))
+    );
+
+    assert_eq!(raw.until(Some).await, None);
+    let late = crate::harness::within("the client learns", laptop.create("/after", 0o644)).await;
+    assert!(matches!(late, Err(Error::Refused(_) | Error::Lost(_))), "{:?}", late.err());
+    cluster.kill_all().await;
+    cluster.heal().await;
+    let answer = Raw::hello(cluster, "laptop", 0, rand::random(), 0).await.until(Some).await;
+    assert!(
+        matches!(&answer, Some(ToClient::Refused { reason }) if reason.contains("revoked")),
+        "{answer:?}"
+    );
+    fails(&kit, "fs ls", "revoked");
+    assert_eq!(cluster.run("fs ls"), "before\n");
+}
+
+async fn nobody_takes_anothers_session_or_role(cluster: &mut Harness) {
+    let kit = cluster.issue("thief", "");
+    let mut victim = Raw::join(cluster, 7, 0).await;
+    let answer = Raw::hello(cluster, "thief", 0, 7, 1).await.until(Some).await;
+    assert!(matches!(answer, Some(ToClient::Refused { .. })), "{answer:?}");
+    assert!(matches!(victim.change(0, make(Handle::ROOT, "mine")).await, Outcome::Node(_)));
+
+    let mut thief = join(cluster, "thief").await;
+    for query in [
+        Query::Rows { from: Default::default() },
+        Query::Manage(Manage::Evict { client: 7, up_to_session: u64::MAX }),
+    ] {
+        assert_eq!(thief.query(query).await, Answer::Error(Errno::NotPermitted));
+    }
+    let spread = Change::Spread { dir: Handle::ROOT, on: true };
+    assert_eq!(thief.change(0, spread).await, Outcome::Error(Errno::NotPermitted));
+
+    let before = cluster.status().await.unwrap();
+    for credential in ["thief", "server"] {
+        let act =
+            Admin::open_as(cluster.dir(), credential).unwrap().act(Action::Fail { rank: 0, epoch: 1 }).await;
+        assert!(act.unwrap_err().to_string().contains("not an administrator's"));
+    }
+    let gossip = || Control::Gossip("?".into());
+    for (credential, message) in
+        [("thief", beacon()), ("admin", beacon()), ("thief", gossip()), ("server", gossip())]
+    {
+        let mut raw = Raw::dial_as(cluster, credential, before.monitors[0].address.clone(), Role::Monitor);
+        raw.send(message);
+        assert_eq!(raw.until(Some).await, None);
+    }
+    // A file's name gives no role.
+    fs::copy(kit.join("credentials/client.pem"), kit.join("credentials/server.pem")).unwrap();
+    fails(&kit, "server --listen 127.0.0.1:0", "is a client's credential");
+    fails(&kit, "credential issue another", "lacks the authority's key");
+    let after = cluster.status().await.unwrap();
+    assert_eq!((after.ranks[0].epoch, after.standbys.len()), (before.ranks[0].epoch, before.standbys.len()));
+}
+
+fn beacon() -> Control {
+    let duty = Duty::Standby { following: Some(0), warm: true };
+    Control::Beacon(Box::new(Beacon {
+        server: ServerId { name: "impostor".into(), incarnation: 1, address: "127.0.0.1:1".into() },
+        pid: 1,
+        serial: 1,
+        standing: Standing { duty, store: Reach::Steady, hears_monitors: true, stopping: false },
+        status: None,
+        progress: String::new(),
+        trouble: None,
+    }))
+}
+
+async fn a_flooding_client_starves_nobody(cluster: &mut Harness) {
+    let mut load = Load::start(cluster.dir(), "/flood").await;
+    let flooding = async {
+        loop {
+            // Far past its window, and never waiting for an answer.
+            let mut raw = join(cluster, "client").await;
+            for id in 0..4 * WINDOW {
+                let query = Query::List {
+                    dir: Handle::ROOT.ino,
+                    after: Name::default(),
+                    limit: u32::MAX,
+                    attrs: true,
+                };
+                raw.send(Message::from(ToRank::Query { id, caller: Caller::root(), query }));
+                raw.send_change(id, make(Handle::ROOT, &id.to_string()));
+            }
+            raw.until(|_| None::<()>).await;
+        }
+    };
+    let both_get_on = async {
+        let requests = async || {
+            cluster.status().await.unwrap().ranks[0].status.as_ref().map_or(0, |s| s.counters.queries_total)
+        };
+        eventually("the flood is under way", async || requests().await > 4 * WINDOW).await;
+        load.advance(20).await;
+    };
+    tokio::select! { () = flooding => {}, () = both_get_on => {} }
+    load.finish().await;
+    assert_eq!(cluster.status().await.unwrap().ranks[0].epoch, 1);
+}
+
+pub async fn a_clients_ceph_key_opens_the_data_pool_alone(cluster: &mut Harness) {
+    let reads = async |kit: &Path| {
+        let store = ClusterConfig::load(kit).unwrap().store;
+        let block = store
+            .open_data()
+            .unwrap()
+            .create(&format!("trial.{}", rand::random::<u64>()), 0, "x".into())
+            .await;
+        let map = store.open_metadata().unwrap().load(rankfs_proto::control::MAP_OBJECT).await;
+        (block.is_ok(), map.is_ok())
+    };
+    let kit = cluster.issue("node", "");
+    assert_eq!(reads(&kit).await, (true, false));
+    assert_eq!(reads(&cluster.issue("machine", "--role server")).await, (true, true));
+    assert_eq!(fs::read_to_string(kit.join("ceph.keyring")).unwrap().matches("key").count(), 1);
+    assert_eq!(fs::read_dir(kit.join("credentials")).unwrap().count(), 2);
+    assert_eq!(Credential::load(&kit, "client").unwrap().identity().name, "node");
+    Client::connect(&kit, Options::default()).await.unwrap().close().await.unwrap();
+}
