@@ -205,17 +205,33 @@ pub struct StoredCounts {
     ctime: Timestamp,
     mtime: Option<Timestamp>,
     atime: Option<Timestamp>,
+    /// It has had three links at once, so more will come and go, though it may be down to one just now.
+    popular: bool,
+}
+
+impl StoredCounts {
+    pub fn changed(self, change: impl FnOnce(&mut Counts)) -> StoredCounts {
+        let mut counts = self.into();
+        change(&mut counts);
+        StoredCounts { popular: self.popular || counts.links.cast_signed() >= 3, ..counts.into() }
+    }
+
+    /// Whether clients may cache them. If not, a link waits for no revoke, and for no absent client.
+    pub fn are_steady(&self, is_directory: bool) -> bool {
+        is_directory || (self.links <= 1 && !self.popular)
+    }
 }
 
 impl From<Counts> for StoredCounts {
     fn from(Counts { links, entries, atime, mtime, ctime }: Counts) -> StoredCounts {
         let unless_ctime = |time| (time != ctime).then_some(time);
-        StoredCounts { links, entries, ctime, mtime: unless_ctime(mtime), atime: unless_ctime(atime) }
+        let (mtime, atime) = (unless_ctime(mtime), unless_ctime(atime));
+        StoredCounts { links, entries, ctime, mtime, atime, popular: false }
     }
 }
 
 impl From<StoredCounts> for Counts {
-    fn from(StoredCounts { links, entries, ctime, mtime, atime }: StoredCounts) -> Counts {
+    fn from(StoredCounts { links, entries, ctime, mtime, atime, .. }: StoredCounts) -> Counts {
         Counts { links, entries, ctime, mtime: mtime.unwrap_or(ctime), atime: atime.unwrap_or(ctime) }
     }
 }

@@ -16,7 +16,6 @@ use rankfs_proto::{
 use super::Author;
 use crate::{
     Rank,
-    coherence::Lessor,
     commit::Proposal,
     ledger::Note,
     namespace::{RemoteRows, Rows, Step, Stop, View},
@@ -175,9 +174,11 @@ impl Rank {
         };
         let (mut lessor, mut remote) = (self.lessor(session), RemoteRows::default());
         let mut view = self.view(Some(session), &mut remote);
+        let steady = name.is_some()
+            || view.stored_counts(attr.handle).is_ok_and(|counts| counts.are_steady(scope == ino));
         let mut topics = name.into_iter().chain([(Topic::core(ino), scope), (Topic::counts(ino), scope)]);
-        let leased = Lessor::counts_are_steady(&attr.core, &attr.counts)
-            && topics.all(|(topic, scope)| lessor.lease(&mut view, topic, scope, ()).cacheable);
+        let leased =
+            steady && topics.all(|(topic, scope)| lessor.lease(&mut view, topic, scope, ()).cacheable);
         drop(view);
         self.grant_reads(lessor);
         leased

@@ -1,6 +1,6 @@
 //! Deciding whether an answer comes with a capability.
 
-use rankfs_proto::{Core, Counts, Ino, Kind, Topic, ops::Leased};
+use rankfs_proto::{Ino, Topic, ops::Leased};
 use smallvec::SmallVec;
 
 use super::{CacheId, Grant, revokes::vacating};
@@ -19,11 +19,6 @@ pub struct Lessor {
 }
 
 impl Lessor {
-    /// Caching the counts of a file with several names would make each link revoke them.
-    pub fn counts_are_steady(core: &Core, counts: &Counts) -> bool {
-        core.kind == Kind::Directory || counts.links <= 1
-    }
-
     pub fn lease<T>(&mut self, view: &mut View, topic: Topic, scope: Ino, value: T) -> Leased<T> {
         // An answer that is held back could be overtaken by its own revoke.
         let cacheable = self.cache.is_some_and(|cache| {

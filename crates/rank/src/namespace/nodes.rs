@@ -139,10 +139,13 @@ impl View<'_> {
         shadows::refresh(self, node)
     }
 
+    pub fn stored_counts(&mut self, Handle { ino, rank }: Handle) -> Step<StoredCounts> {
+        self.peek(rank, &Key::Counts(ino))?.ok_or(Stop::Retry)
+    }
+
     /// The counts as they were a moment ago, with this operation's own adjustments.
     pub fn rough_counts(&mut self, node: &Node) -> Step<Counts> {
-        let stored: StoredCounts = self.peek(node.rank, &Key::Counts(node.ino))?.ok_or(Stop::Retry)?;
-        let mut counts = Counts::from(stored);
+        let mut counts = Counts::from(self.stored_counts(node.handle())?);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
         Ok(never_negative(counts))
@@ -160,18 +163,21 @@ impl View<'_> {
     }
 
     pub fn adjust(&mut self, rank: RankId, adjust: Adjust) -> Step<()> {
-        let key = Key::Counts(adjust.ino);
+        let (key, handle) = (Key::Counts(adjust.ino), Handle { ino: adjust.ino, rank });
         if self.planned(rank).is_some_and(|part| part.writes.contains_key(&key)) {
-            let mut counts = self.peek::<StoredCounts>(rank, &key)?.ok_or(Stop::Retry)?.into();
-            adjust.apply(&mut counts);
-            return self.put(rank, key, &StoredCounts::from(counts));
+            let counts = self.stored_counts(handle)?.changed(|counts| adjust.apply(counts));
+            return self.put(rank, key, &counts);
         }
         if rank == self.rank {
             if adjust.links > 0 {
                 self.require_a_sure_link(adjust.ino)?;
             }
             let scope = self.scope(&key)?;
-            self.claim(Claim { topic: key.topic(), mode: Mode::Intent, scope, revokes: true })?;
+            // With nobody absent, revoking what no one holds is cheaper than finding that out.
+            let revokes = self.inherited.is_empty()
+                || scope == Some(adjust.ino)
+                || self.stored_counts(handle)?.are_steady(false);
+            self.claim(Claim { topic: key.topic(), mode: Mode::Intent, scope, revokes })?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())

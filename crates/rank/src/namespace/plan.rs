@@ -164,14 +164,12 @@ impl Part {
                 Some(value) => value.as_deref(),
                 None => db.get(&key)?,
             };
-            let Some(mut counts) = stored.and_then(rows::decode::<StoredCounts>).map(Counts::from) else {
-                continue;
-            };
-            adjust.apply(&mut counts);
-            if adjust.links != 0 && counts.links == 0 {
+            let Some(counts) = stored.and_then(rows::decode::<StoredCounts>) else { continue };
+            let counts = counts.changed(|counts| adjust.apply(counts));
+            if adjust.links != 0 && Counts::from(counts).links == 0 {
                 purges.push(Purge::Orphan(adjust.ino));
             }
-            rows.push((key, Some(rows::encode(&StoredCounts::from(counts)))));
+            rows.push((key, Some(rows::encode(&counts))));
         }
         rows.extend(self.writes.iter().map(|(key, value)| (key.encode(), value.clone())));
         let seq = db.submitted() + 1;

@@ -1,7 +1,7 @@
 //! getattr and extended attributes.
 
 use rankfs_proto::{
-    Caller, Counts, Entry, Errno, Ino, Name, Topic,
+    Caller, Entry, Errno, Ino, Name, Topic,
     access::READ,
     ops::{self, Answer, Leased},
 };
@@ -9,19 +9,19 @@ use rankfs_proto::{
 use crate::{
     changes::{Xattrs, check_namespace},
     coherence::Lessor,
-    namespace::{Node, Step, View},
-    rows::Key,
+    namespace::{Node, Step, View, never_negative},
+    rows::{Key, StoredCounts},
 };
 
 /// An inode's attributes, read and not yet leased.
 pub struct Stat {
     node: Node,
-    counts: Option<Counts>,
+    counts: Option<StoredCounts>,
 }
 
 impl Stat {
     fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
-        Ok(Stat { counts: counts.then(|| view.rough_counts(&node)).transpose()?, node })
+        Ok(Stat { counts: counts.then(|| view.stored_counts(node.handle())).transpose()?, node })
     }
 
     pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {
@@ -33,9 +33,12 @@ impl Stat {
 
     pub fn lease(self, view: &mut View, lessor: &mut Lessor) -> ops::Node {
         let (ino, scope, core) = (self.node.ino, self.node.scope(), *self.node.core());
-        let counts = self.counts.map(|counts| match Lessor::counts_are_steady(&core, &counts) {
-            true => lessor.lease(view, Topic::counts(ino), scope, counts),
-            false => Leased { value: counts, cacheable: false },
+        let counts = self.counts.map(|stored| {
+            let value = never_negative(stored.into());
+            match stored.are_steady(self.node.is_directory()) {
+                true => lessor.lease(view, Topic::counts(ino), scope, value),
+                false => Leased { value, cacheable: false },
+            }
         });
         ops::Node { core: lessor.lease(view, Topic::core(ino), scope, core), counts }
     }

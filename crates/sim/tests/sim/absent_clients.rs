@@ -93,6 +93,30 @@ fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at
     scene.end();
 }
 
+/// The file's link count keeps coming back to one, as a reference's does between jobs.
+#[test]
+fn a_dead_reader_does_not_hold_up_links_to_a_popular_file() {
+    let mut scene = Scene::new(1, 1);
+    let (references, work) = (scene.own_dir(C, 0), scene.dirs[0]);
+    let genome = scene.by(C).make(references, "genome", Kind::File);
+    for change in [link(genome, work, "a"), link(genome, work, "b"), unlink(work, "a"), unlink(work, "b")] {
+        scene.by(C).change(change);
+    }
+    cache_absence(&mut scene, A, references, "f");
+    scene.exists(A, references, "genome");
+    scene.run_for(seconds(3));
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+
+    scene.promptly(B, link(genome, work, "a"), seconds(1));
+    scene.promptly(B, unlink(work, "a"), seconds(1));
+    let beside = scene.begin(B, create(references, "f"));
+    scene.stays_blocked(beside, seconds(5));
+    scene.finish(beside);
+    scene.end();
+}
+
 pub fn return_at_40_seconds() {
     for seed in 0..4 {
         let mut scene = Scene::with(Shape::new(1, 1), seed);
