@@ -136,6 +136,9 @@ impl Rank {
         {
             self.grant_new_directory(no, made.handle.ino, &mut plan);
         }
+        if matches!(request.change, Change::Move { .. }) {
+            self.chores.move_ordered(self.now.instant);
+        }
         plan.notes.push(Note::Result { session: no, request: id, outcome });
         if self.db.ledger().sessions.get(&no).is_some_and(|record| record.acked < request.acked) {
             plan.notes.push(Note::Ack { session: no, below: request.acked });

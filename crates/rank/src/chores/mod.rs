@@ -68,6 +68,10 @@ impl Chores {
         self.drain.is_closed()
     }
 
+    pub fn move_ordered(&mut self, now: Instant) {
+        self.exports.hurry(now);
+    }
+
     pub fn finished(&mut self, chore: &Chore) {
         let patrol = match chore {
             Chore::Export(_) | Chore::Sweep(_) => &mut self.exports,
