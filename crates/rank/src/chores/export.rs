@@ -15,6 +15,12 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     let (here, key) = (view.rank, Key::Export(dir));
     let Some(mut export) = view.get::<Export>(here, key.clone())? else { return Ok(()) };
     let Some(mut dir) = view.local(dir)? else { return view.delete(here, key) };
+    if dir.directory()?.leaving && view.map.resolve(export.to) != export.to {
+        // A rank retires only when it is empty, so none of the copied names can be left.
+        dir.directory_mut()?.leaving = false;
+        view.put(here, Key::Inode(dir.ino), &Place::Here(dir.inode))?;
+        return view.put(here, key, &Export { copied_through: Name::default(), ..export });
+    }
     let directory = dir.directory()?;
     let leaving = directory.leaving;
     if !leaving {

@@ -251,7 +251,7 @@ impl View<'_> {
         let (key, value) = (Key::Entry(dir.ino, name.clone()), entry.as_ref().map(rows::encode));
         if dir.directory()?.leaving {
             let export: Export = self.get(dir.rank, Key::Export(dir.ino))?.ok_or(Stop::Retry)?;
-            if *name <= export.copied_through {
+            if *name <= export.copied_through && self.map.resolve(export.to) == export.to {
                 mark!("rank: writes a name on both sides of a migration");
                 self.write(export.to, key.clone(), value.clone())?;
                 if let Some(entry) = entry {

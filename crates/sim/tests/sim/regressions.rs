@@ -227,3 +227,22 @@ fn an_open_file_outlives_its_name_and_the_rank_where_it_was_opened() {
         stays_open(scene, file);
     }
 }
+
+/// The last step waits for `A`'s cache. Meanwhile all that was copied is deleted, and its rank retires.
+#[test]
+fn a_migration_survives_the_retirement_of_the_rank_that_it_was_bound_for() {
+    for heir in [0, 1] {
+        let mut scene = Scene::new(3, 0);
+        let (dir, names) = (scene.dirs[1], (0..20).map(|number| format!("f{number}")));
+        names.clone().for_each(|name| _ = scene.by(B).make(dir, &name, Kind::File));
+        (0..3).for_each(|_| _ = scene.exists(A, dir, "absent"));
+        scene.cut_off(A);
+        scene.by(B).change(Change::Move { dir, to: 2, pinned: true });
+        scene.run_for(seconds(1));
+        names.for_each(|name| _ = scene.by(B).change(unlink(dir, &name)));
+        scene.order(Action::Drain { rank: 2, heir });
+        scene.expect("the rank retires", seconds(8), |cluster| cluster.live_ranks().len() == 2);
+        scene.promptly(B, create(dir, "a"), seconds(15));
+        scene.end();
+    }
+}
