@@ -73,6 +73,8 @@ pub enum Query {
     },
     /// For administrators. The answer is a `Report`.
     Manage(Manage),
+    /// For administrators: a step of a bulk import, as the rank's own module encodes it. The answer is `Bytes`.
+    Import(Bytes),
 }
 
 /// A value, and whether a capability comes with it.

@@ -127,6 +127,10 @@ pub enum Note {
     },
     /// From a rank that is retiring.
     Tombstone(Tombstone),
+    /// For an import.
+    ReserveInodes {
+        count: u64,
+    },
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -137,6 +141,11 @@ pub fn number_base(rank: RankId) -> u64 {
 impl Ledger {
     pub(crate) fn next_session(&self) -> SessionNo {
         self.last_range + 1
+    }
+
+    /// The first of the numbers that [`Note::ReserveInodes`] would reserve.
+    pub(crate) fn next_imported(&self, rank: RankId) -> Ino {
+        Ino(number_base(rank) | (self.last_range + 1) << RANGE_BITS)
     }
 
     pub(crate) fn next_block(&self, rank: RankId) -> BlockId {
@@ -262,6 +271,7 @@ impl rankfs_database::Ledger for Ledger {
             Note::Decide { txn, participants } => _ = self.decisions.insert(txn, participants),
             Note::Forget { txn } => _ = self.decisions.remove(&txn),
             Note::Tombstone(Tombstone(record)) => self.adopt(record),
+            Note::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Note::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }
     }

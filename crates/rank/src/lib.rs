@@ -9,6 +9,7 @@ mod changes;
 mod chores;
 mod coherence;
 mod commit;
+pub mod import;
 mod ledger;
 mod namespace;
 mod outbox;

@@ -35,6 +35,8 @@ pub enum Key {
     Export(Ino),
     /// The directory has left, and its old entries are still to be deleted, from this key on if any.
     Sweep(Ino),
+    /// An [`Arrival`].
+    Arrival(Ino),
     /// Empty. It exists while the session does, which is what keeps its file locks alive.
     Session(RankId, SessionNo),
     /// A [`Purge`], queued by this record at this position.
@@ -93,6 +95,7 @@ impl Key {
             Key::ShadowName(dir, name) => Table::ShadowNames.key(dir.0, &[], name),
             Key::Export(dir) => Table::Exports.key(dir.0, &[0], &[]),
             Key::Sweep(dir) => Table::Exports.key(dir.0, &[1], &[]),
+            Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
             Key::Transaction(txn) => Table::Transactions.key(0, &[], &encode(txn)),
@@ -117,6 +120,7 @@ impl Key {
             (4, name) => Key::ShadowName(ino, Name::new(name)),
             (5, [0]) => Key::Export(ino),
             (5, [1]) => Key::Sweep(ino),
+            (5, [2]) => Key::Arrival(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
             (8, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
@@ -276,6 +280,12 @@ pub struct Export {
     pub copied_through: Name,
 }
 
+/// An imported tree whose top directory is yet to get the name that its inode asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub inodes: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
     pub client: u64,
@@ -318,6 +328,7 @@ mod tests {
             Key::ShadowName(ino, name),
             Key::Export(ino),
             Key::Sweep(ino),
+            Key::Arrival(ino),
             Key::Session(3, 9),
             Key::Purge(5, 6),
         ] {

@@ -9,6 +9,7 @@ pub mod commands;
 mod daemon;
 mod health;
 mod kit;
+pub mod import;
 pub mod report;
 pub mod subtree;
 mod web;

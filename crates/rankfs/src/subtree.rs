@@ -62,7 +62,7 @@ pub async fn locate(client: &Client, mut node: Handle) -> Result<Handle> {
     }
 }
 
-async fn directory(paths: &Paths, path: &[u8]) -> Result<Handle> {
+pub(crate) async fn directory(paths: &Paths, path: &[u8]) -> Result<Handle> {
     let entry = paths.resolve(path, true).await?;
     ensure!(entry.kind == Kind::Directory, Errno::NotDirectory);
     Ok(entry.handle)

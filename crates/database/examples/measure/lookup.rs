@@ -7,6 +7,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rankfs_database::Loader;
 use rankfs_database::{Cold, Tuning};
 
 use crate::{
@@ -51,7 +52,9 @@ pub fn run(site: &Site, options: Options, seed: u64) {
 
 fn load(site: &Site, files: u64) {
     let mut holder = site.take_over(site.standby(Tuning::default()), "new rank");
-    let (mut loader, started) = (holder.machine.loader(), Instant::now());
+    let name = holder.machine.reserve_layer(rankfs_proto::Instant::NEVER);
+    let (mut loader, started) =
+        (Loader::new(site.store.clone(), site.rank, name, Tuning::default()), Instant::now());
     let loaded = site.runtime.block_on(async {
         for (key, value) in
             File::sorted(files).map(File::entry).chain(File::sorted(files).flat_map(File::inode))

@@ -80,7 +80,7 @@ impl<L: Ledger> Database<L> {
     fn needs(&self, object: Object) -> bool {
         let is_unfinished = |id: Id| {
             id > self.last_id
-                || self.loading.contains(&id)
+                || self.loading.contains_key(&id)
                 || self.checkpoints.writing == Some(id)
                 || self.compactions.iter().any(|compaction| compaction.output == id)
         };

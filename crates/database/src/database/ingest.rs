@@ -1,27 +1,39 @@
 //! Bulk loading: sorted rows go straight into a layer, past the journal and the memtable.
+//!
+//! The holder reserves a layer's name, any process writes the layer, and the holder's manifest takes it in.
+
+use rankfs_proto::{Instant, RankId};
+use rankfs_store::SharedStore;
+use serde::{Deserialize, Serialize};
 
 use super::Database;
 use crate::{
-    Failure, Key, Ledger,
+    Failure, Key, Ledger, Tuning,
     format::row::Row,
-    objects::Id,
-    table::{Layer, LayerBuilder, Warmth},
+    objects::{Id, Objects},
+    table::{Layer, LayerBuilder, StoredLayer, Warmth},
 };
 
-/// Writes one layer, on any thread, while the database carries on.
+/// The name of a layer that is yet to be written. Only the holder that gave it will take the layer in.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reservation(Id);
+
+/// Writes one layer while the database carries on.
 pub struct Loader {
-    id: Id,
     builder: LayerBuilder,
     last: Option<Key>,
 }
 
 /// A stored layer that no manifest names yet.
-pub struct Loaded {
-    id: Id,
-    layer: Option<Layer>,
-}
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Loaded(StoredLayer);
 
 impl Loader {
+    /// For rows whose keys the rank has never had.
+    pub fn new(store: SharedStore, rank: RankId, Reservation(id): Reservation, tuning: Tuning) -> Loader {
+        Loader { builder: LayerBuilder::new(Objects { store, rank }, id, tuning, 0), last: None }
+    }
+
     /// Panics unless keys come in ascending order.
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
         assert!(self.last.as_deref() < Some(key), "rows must be loaded in ascending order");
@@ -32,36 +44,53 @@ impl Loader {
         Ok(())
     }
 
+    /// Panics if there was no row.
     pub async fn finish(self) -> Result<Loaded, Failure> {
-        Ok(Loaded { id: self.id, layer: self.builder.finish().await? })
+        Ok(Loaded(self.builder.finish().await?.expect("a row was pushed").stored))
+    }
+}
+
+impl Loaded {
+    pub fn bytes(&self) -> u64 {
+        self.0.bytes
     }
 }
 
 impl<L: Ledger> Database<L> {
-    /// For rows whose keys the rank has never had. If it is abandoned, the next holder deletes what it wrote.
-    pub fn loader(&mut self) -> Loader {
+    /// What is written under this name is deleted if the reservation lapses, or the holder changes.
+    pub fn reserve_layer(&mut self, until: Instant) -> Reservation {
         let id = self.new_id();
-        self.loading.push(id);
-        Loader {
-            id,
-            builder: LayerBuilder::new(self.objects.clone(), id, self.tuning.clone(), 0),
-            last: None,
-        }
+        self.loading.insert(id, until);
+        Reservation(id)
     }
 
-    /// The rows can be read at once. All of them are durable once [`is_published`](Self::is_published), and
-    /// until then none may be, so commit nothing that depends on them before that.
-    pub fn ingest(&mut self, Loaded { id, layer }: Loaded) {
-        assert!(self.loading.contains(&id), "the rows were loaded for another database");
-        self.loading.retain(|loading| *loading != id);
-        // It may remember these keys as absent.
-        self.row_cache.clear();
-        self.rows.tables.replace(0..0, layer, &mut self.rows.trash);
-        self.publisher.change(std::iter::empty());
+    /// False if it has lapsed, or is another holder's.
+    pub fn renew_reservation(&mut self, Reservation(id): Reservation, until: Instant) -> bool {
+        self.loading.get_mut(&id).map(|lapses| *lapses = until).is_some()
+    }
+
+    /// Does nothing unless the layer's name is still reserved. The rows can be read at once. All of them are
+    /// durable once [`is_published`](Self::is_published), and until then none may be, so commit nothing that
+    /// depends on them before that.
+    pub fn ingest(&mut self, Loaded(layer): Loaded) {
+        if self.loading.remove(&layer.id).is_some() {
+            // It may remember these keys as absent.
+            self.row_cache.clear();
+            self.rows.tables.replace(0..0, Some(Layer::cold(layer)), &mut self.rows.trash);
+            self.publisher.change(std::iter::empty());
+        }
     }
 
     /// Whether the stored manifest names every layer in use.
     pub fn is_published(&self) -> bool {
         self.publisher.is_idle()
+    }
+
+    pub(super) fn lapse_reservations(&mut self, now: Instant) {
+        let before = self.loading.len();
+        self.loading.retain(|_, lapses| now < *lapses);
+        if self.loading.len() < before {
+            self.garbage.suspect_leak(now);
+        }
     }
 }

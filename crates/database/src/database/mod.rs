@@ -7,12 +7,12 @@ mod ingest;
 mod publish;
 mod read;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use checkpoint::{Checkpoints, Written};
 use compaction::Compaction;
 use garbage::Garbage;
-pub use ingest::{Loaded, Loader};
+pub use ingest::{Loaded, Loader, Reservation};
 use publish::Publisher;
 use rankfs_proto::{
     Instant,
@@ -53,8 +53,8 @@ pub struct Database<L: Ledger> {
     journal: Writer,
     checkpoints: Checkpoints,
     compactions: Vec<Compaction>,
-    /// Layers that loaders are writing.
-    loading: Vec<Id>,
+    /// Layers that loaders are writing, and when each reservation lapses.
+    loading: BTreeMap<Id, Instant>,
     publisher: Publisher,
     garbage: Garbage,
     /// Of the layer or ledger that was begun last.
@@ -139,7 +139,7 @@ impl<L: Ledger> Database<L> {
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, tuning.segment_bytes),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Vec::new(),
-            loading: Vec::new(),
+            loading: BTreeMap::new(),
             publisher: Publisher::new(guard, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             last_id: Id { epoch: guard.epoch, number: 0 },
@@ -272,6 +272,7 @@ impl<L: Ledger> Database<L> {
             jobs.run(self.journal.create_spare(), Finished::Spare);
             self.begin_compaction(jobs);
             self.publish(now, jobs);
+            self.lapse_reservations(now);
             self.collect_garbage(now, jobs);
         }
         jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use proptest::prelude::*;
-use rankfs_database::{Tuning, fuzz, inspect::Inspector};
+use rankfs_database::{Loader, Tuning, fuzz, inspect::Inspector};
+use rankfs_proto::Instant;
 
 use crate::world::{History, Model, World};
 
@@ -17,7 +18,8 @@ fn loaded_rows_appear_at_once_and_survive_a_takeover() {
         (0..2000u16).map(|n| ([&[9][..], &n.to_be_bytes()].concat(), vec![n as u8; 9])).collect();
     world.check_get(holder, &[9, 0, 0]);
 
-    let mut loader = world.database(holder).loader();
+    let name = world.database(holder).reserve_layer(Instant::NEVER);
+    let mut loader = Loader::new(Arc::new(world.store.clone()), 3, name, Tuning::tiny());
     let mut loading = Box::pin(async {
         for (key, value) in &rows {
             loader.push(key, value).await?;
@@ -41,6 +43,22 @@ fn loaded_rows_appear_at_once_and_survive_a_takeover() {
     world.nodes[successor].model.extend(rows.clone());
     world.write(successor, 200);
     world.check_everything(successor);
+}
+
+#[test]
+fn a_layer_whose_reservation_has_lapsed_is_deleted_and_not_taken_in() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    let name = world.database(holder).reserve_layer(Instant::NEVER);
+    let mut loader = Loader::new(Arc::new(world.store.clone()), 3, name, Tuning::tiny());
+    loader.push(&[9], &[1]).now_or_never().unwrap().unwrap();
+    let loaded = loader.finish().now_or_never().unwrap().unwrap();
+
+    assert!(world.database(holder).renew_reservation(name, Instant(0)));
+    world.run_until(|world| world.objects("table").is_empty());
+    assert!(!world.database(holder).renew_reservation(name, Instant::NEVER));
+    world.database(holder).ingest(loaded);
+    world.check_everything(holder);
 }
 
 #[test]

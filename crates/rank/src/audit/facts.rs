@@ -81,6 +81,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Export(dir) | Key::Sweep(dir) => {
             (dir, Says::Wrong(format!("has not finished leaving rank {rank}")))
         }
+        Key::Arrival(dir) => (dir, Says::Wrong("was imported, and has no name yet".into())),
         Key::Purge(..) => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
             Purge::Stub(..) | Purge::Block(_) => return Some(Facts::new()),

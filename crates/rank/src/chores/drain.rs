@@ -93,7 +93,8 @@ impl Rank {
                 },
                 (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => drain.patrol.noticed(),
                 (Key::Session(..) | Key::Purge(..), _) => {}
-                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
+                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_) | Key::Arrival(_), Stage::Directories)
+                | (_, Stage::Files) => {
                     drain.patrol.noticed();
                 }
                 (_, stage) => drain.reopen |= stage >= Stage::Stubs,

@@ -23,6 +23,7 @@ use self::{
 use crate::{
     Rank,
     commit::Proposal,
+    import,
     namespace::{RemoteRows, Step},
     rows::{Key, Purge, SessionNo, Table},
     tasks::Goal,
@@ -36,6 +37,7 @@ const SHADOW_REST: Duration = Duration::from_secs(20);
 pub enum Chore {
     Export(Ino),
     Sweep(Ino),
+    Attach(Ino),
     Unshadow(Ino),
     Evacuate(Vec<Ino>),
     Survey(Survey),
@@ -74,7 +76,7 @@ impl Chores {
 
     pub fn finished(&mut self, chore: &Chore) {
         let patrol = match chore {
-            Chore::Export(_) | Chore::Sweep(_) => &mut self.exports,
+            Chore::Export(_) | Chore::Sweep(_) | Chore::Attach(_) => &mut self.exports,
             Chore::Unshadow(_) => &mut self.shadows,
             Chore::Evacuate(_) | Chore::Bequeath(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
@@ -105,6 +107,7 @@ impl Rank {
             let chore = match key {
                 Key::Export(dir) => Chore::Export(dir),
                 Key::Sweep(dir) => Chore::Sweep(dir),
+                Key::Arrival(dir) => Chore::Attach(dir),
                 _ => continue,
             };
             self.chores.exports.started();
@@ -141,6 +144,7 @@ impl Rank {
             Chore::Survey(survey) => hottest = Some(balance::survey(&mut view, survey)?),
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
+            Chore::Attach(dir) => import::attach(&mut view, *dir)?,
             Chore::Unshadow(dir) => unshadow::unshadow(&mut view, *dir, heir.is_some())?,
             Chore::Evacuate(inodes) => {
                 heir.map_or(Ok(()), |heir| drain::evacuate(&mut view, inodes, heir))?

@@ -231,7 +231,7 @@ impl View<'_> {
             | Key::Xattrs(ino)
             | Key::Locks(ino)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
-            Key::Sweep(_) | Key::Session(..) | Key::Purge(..) | Key::Transaction(_) => None,
+            Key::Sweep(_) | Key::Arrival(_) | Key::Session(..) | Key::Purge(..) | Key::Transaction(_) => None,
         })
     }
 

@@ -22,6 +22,7 @@ use rankfs_proto::{
 use crate::{
     Rank,
     coherence::Lessor,
+    import,
     namespace::{RemoteRows, Step, Stop, View},
     rows::SessionNo,
     sessions::{Violation, authority, confine},
@@ -119,6 +120,7 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
         Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),
         Query::Usage => rank::usage(view),
         Query::Rows { from } => rank::rows(view, from),
+        Query::Import(request) => import::answer(view, request),
         Query::Manage(_) => unreachable!("it needs no rows, and is answered without them"),
     }
 }

@@ -51,7 +51,8 @@ pub fn check_opened(
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
     require(
-        identity.role == Role::Admin || !matches!(query, Query::Rows { .. } | Query::Manage(_)),
+        identity.role == Role::Admin
+            || !matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
         Errno::NotPermitted,
     )
 }

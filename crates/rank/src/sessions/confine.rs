@@ -48,7 +48,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             require_inside(view, path, caller, node).map(drop)
         }
         Query::Usage => Ok(()),
-        Query::Rows { .. } | Query::Manage(_) => Err(Errno::Denied.into()),
+        Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
 }
 

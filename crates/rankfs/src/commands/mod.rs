@@ -10,6 +10,7 @@ mod fs;
 mod init;
 mod journal;
 mod manuals;
+mod import;
 mod mon;
 mod mount;
 mod pin;
@@ -65,6 +66,8 @@ enum Command {
     Pin(pin::Args),
     /// Place each new child of a directory on a rank chosen by its name
     Spread(spread::Args),
+    /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
+    Import(import::Args),
     /// Verify the whole namespace; the exit status is not 0 on any damage
     Check(Format),
     /// Add, drain, hand over or fail a rank
@@ -117,6 +120,7 @@ impl Cli {
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
+            Command::Import(args) => block_on(import::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Top(args) => block_on(top::run(dir, args)),

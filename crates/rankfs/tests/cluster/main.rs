@@ -10,6 +10,7 @@ mod bench;
 mod commands;
 mod exactly_once;
 mod fencing;
+mod import;
 mod library;
 mod monitors;
 mod mount;

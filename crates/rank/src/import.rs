@@ -1,0 +1,124 @@
+//! The rank's side of a bulk import, which never stops it serving.
+//!
+//! The importer gets inode numbers and a layer's name, and writes a whole tree into that layer by itself. The
+//! tree's last row is its [`Arrival`]. So the one swap of the manifest that takes the layer in also leaves a
+//! chore to give the tree its name, which this holder or any successor will do.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rankfs_database::{Loaded, Reservation};
+use rankfs_proto::{
+    Errno, Handle, Ino, Name,
+    control::Service,
+    mark,
+    ops::{Answer, Leased},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ledger::Note,
+    namespace::{Node, Step, Stop, View, require, shadows},
+    rows::{self, Arrival, Key},
+};
+
+/// An importer that is silent for this long is given up, and what it wrote is deleted.
+pub const RESERVATION_LASTS: Duration = Duration::from_secs(60);
+/// So that no one request can use up a rank's inode numbers.
+pub const MAX_INODES: u64 = 1 << 36;
+
+/// What `Query::Import` carries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Begin {
+        inodes: u64,
+    },
+    Renew(Reservation),
+    /// To be repeated until the reply is no longer `Pending`.
+    Commit {
+        layer: Loaded,
+        top: Ino,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The inode numbers from `first` up are the importer's.
+    Begun {
+        layer: Reservation,
+        first: Ino,
+    },
+    Pending,
+    Attached {
+        parent: Ino,
+        name: Name,
+    },
+    /// Nothing was imported, and nothing will be.
+    Lost,
+}
+
+pub(crate) fn answer(view: &mut View, request: &[u8]) -> Step<Answer> {
+    let until = view.now + RESERVATION_LASTS;
+    let serving = view.map.service(view.rank) == Some(Service::Serving);
+    let reply = match rows::decode(request).ok_or(Errno::Invalid)? {
+        Request::Begin { inodes } => {
+            require(serving && inodes <= MAX_INODES, Errno::Invalid)?;
+            let first = view.db.ledger().next_imported(view.rank);
+            view.plan.depends_on = view.db.commit([], [Note::ReserveInodes { count: inodes }]);
+            Reply::Begun { layer: view.db.reserve_layer(until), first }
+        }
+        Request::Renew(layer) if serving && view.db.renew_reservation(layer, until) => Reply::Pending,
+        Request::Renew(_) => Reply::Lost,
+        Request::Commit { layer, top } => {
+            if serving {
+                view.db.ingest(layer);
+            }
+            fate(view, top)?
+        }
+    };
+    Ok(Answer::Bytes(Leased { value: Bytes::copy_from_slice(&rows::encode(&reply)), cacheable: false }))
+}
+
+fn fate(view: &mut View, top: Ino) -> Step<Reply> {
+    if view.get_raw(view.rank, Key::Arrival(top))?.is_some() {
+        return Ok(Reply::Pending);
+    }
+    Ok(match existing(view.node(Handle { ino: top, rank: view.rank }))? {
+        Some(top) => Reply::Attached { parent: top.inode.parent, name: top.directory()?.name.clone() },
+        None => Reply::Lost,
+    })
+}
+
+/// Gives an imported tree its name. It is too late to fail, so if the place is gone it takes another.
+pub(crate) fn attach(view: &mut View, top: Ino) -> Step<()> {
+    let (here, key) = (view.rank, Key::Arrival(top));
+    let Some(Arrival { inodes }) = view.get(here, key.clone())? else { return Ok(()) };
+    if !view.db.is_published() {
+        return Err(Stop::Retry);
+    }
+    mark!("rank: attaches an imported tree");
+    let mut top = view.home(top)?;
+    let wanted = existing(view.node(top.parent()))?;
+    let parent = match wanted.filter(|dir| dir.directory().is_ok_and(|dir| !dir.removed)) {
+        Some(parent) => parent,
+        None => view.node(Handle::ROOT)?,
+    };
+    let (mut name, mut clashes) = (top.directory()?.name.clone(), 0);
+    while view.entry(&parent, &name)?.is_some() {
+        name = Name::new(format!("imported-{}-{clashes}", top.ino));
+        clashes += 1;
+    }
+    top.directory_mut()?.name = name.clone();
+    shadows::settle(view, &mut top, parent.handle())?;
+    view.set_entry(&parent, &name, Some(top.entry()))?;
+    view.count_entries(&parent, 1, 1)?;
+    view.part(here).inodes_added += inodes.cast_signed();
+    view.delete(here, key)
+}
+
+fn existing(node: Step<Node>) -> Step<Option<Node>> {
+    match node {
+        Err(Stop::Fail(Errno::Stale)) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,93 @@
+//! From names and attributes to the rows that a rank would have written for them.
+
+use anyhow::Result;
+use bytes::Bytes;
+use rankfs_database::{Key as RawKey, Value};
+use rankfs_proto::{Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp};
+use rankfs_rank::rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, encode};
+use serde::{Deserialize, Serialize};
+
+/// An entry, an inode and its counts.
+pub const PER_INODE: u64 = 3;
+
+pub type Row = (RawKey, Value);
+pub type Sink<'a> = &'a mut dyn FnMut(Row) -> Result<()>;
+
+/// Something to import. Its inodes are numbered from 0, which is its top directory.
+pub trait Tree: Send {
+    fn most_inodes(&self) -> u64;
+
+    /// Gives every row in the order of its key, and returns the number of inodes.
+    fn rows(self: Box<Self>, site: &Site, sink: Sink) -> Result<u64>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Attributes {
+    pub core: Core,
+    pub mtime: Timestamp,
+    /// Empty except for a symlink.
+    pub target: Bytes,
+}
+
+/// An inode, with its place in the tree.
+pub struct Member {
+    pub number: u64,
+    pub parent: u64,
+    pub name: Name,
+    pub links: u32,
+    pub entries: u64,
+    pub attributes: Attributes,
+}
+
+/// Where a tree goes.
+pub struct Site {
+    pub rank: RankId,
+    pub top: Ino,
+    pub parent: Handle,
+    pub name: Name,
+    pub pinned: bool,
+}
+
+impl Site {
+    fn handle(&self, number: u64) -> Handle {
+        Handle { ino: Ino(self.top.0 + number), rank: self.rank }
+    }
+
+    pub fn entry(&self, dir: u64, name: Name, number: u64, kind: Kind) -> Row {
+        (
+            Key::Entry(self.handle(dir).ino, name).encode(),
+            encode(&Entry { handle: self.handle(number), kind }),
+        )
+    }
+
+    pub fn inode(&self, member: Member, sink: Sink) -> Result<()> {
+        let Member { number, parent, name, links, entries, attributes } = member;
+        let Attributes { core, mtime, target } = attributes;
+        let (parent, name, pinned) = match number {
+            0 => (self.parent, self.name.clone(), self.pinned),
+            _ => (self.handle(parent), name, false),
+        };
+        let directory = (core.kind == Kind::Directory)
+            .then(|| Box::new(Directory { name, pinned, ..Directory::default() }));
+        let inode = Inode {
+            core,
+            parent: parent.ino,
+            parent_rank: parent.rank,
+            came_from: Default::default(),
+            directory,
+        };
+        let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime };
+        let ino = self.handle(number).ino;
+        sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;
+        sink((Key::Counts(ino).encode(), encode(&StoredCounts::from(counts))))?;
+        if core.kind == Kind::Symlink {
+            sink((Key::Target(ino).encode(), encode(&target)))?;
+        }
+        Ok(())
+    }
+
+    /// It sorts after all the others.
+    pub fn arrival(&self, inodes: u64) -> Row {
+        (Key::Arrival(self.top).encode(), encode(&Arrival { inodes }))
+    }
+}

@@ -1,0 +1,126 @@
+//! Reading names and attributes, in any order, from a directory or from the output of `find`.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Read},
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::Path,
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use rankfs_proto::{Core, Kind, Timestamp};
+use serde::{Deserialize, Serialize};
+use walkdir::{DirEntry, WalkDir};
+
+use super::rows::Attributes;
+
+/// For `find DIR -printf`: type, mode, owner, group, size, time, links, device, inode, path and link target.
+pub const FIND_FORMAT: &str = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0";
+/// So that a file that is no listing cannot fill the memory.
+const MAX_FIELD_BYTES: u64 = 1 << 20;
+
+/// The letter that `find` prints for each kind, and the bits in a mode.
+const KINDS: [(Kind, &[u8], u32); 7] = [
+    (Kind::File, b"f", libc::S_IFREG),
+    (Kind::Directory, b"d", libc::S_IFDIR),
+    (Kind::Symlink, b"l", libc::S_IFLNK),
+    (Kind::Fifo, b"p", libc::S_IFIFO),
+    (Kind::Socket, b"s", libc::S_IFSOCK),
+    (Kind::CharDevice, b"c", libc::S_IFCHR),
+    (Kind::BlockDevice, b"b", libc::S_IFBLK),
+];
+
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    /// From the top, whose own path is empty.
+    pub path: Bytes,
+    pub attributes: Attributes,
+    /// Its device and inode at the source, if it has several names there.
+    pub shared: Option<[u64; 2]>,
+}
+
+pub fn walk(top: &Path) -> impl Iterator<Item = Result<Found>> {
+    WalkDir::new(top).into_iter().map(move |entry| {
+        let entry = entry?;
+        examine(top, &entry).with_context(|| format!("cannot read {}", entry.path().display()))
+    })
+}
+
+fn examine(top: &Path, entry: &DirEntry) -> Result<Found> {
+    let bytes = |path: &Path| Bytes::copy_from_slice(path.as_os_str().as_bytes());
+    let stat = if entry.depth() == 0 { fs::metadata(top)? } else { fs::symlink_metadata(entry.path())? };
+    let known = KINDS.iter().find(|(.., bits)| *bits == stat.mode() & libc::S_IFMT);
+    let &(kind, ..) = known.context("it is of an unknown kind")?;
+    let core = Core {
+        uid: stat.uid(),
+        gid: stat.gid(),
+        rdev: stat.rdev().try_into().context("its device number is too large")?,
+        size: stat.size(),
+        ..Core::new(kind, (stat.mode() & 0o7777) as u16)
+    };
+    let mtime = Timestamp { seconds: stat.mtime(), nanos: stat.mtime_nsec() as u32 };
+    let target = if kind == Kind::Symlink { bytes(&fs::read_link(entry.path())?) } else { Bytes::new() };
+    Ok(Found {
+        path: bytes(entry.path().strip_prefix(top)?),
+        attributes: Attributes { core, mtime, target },
+        shared: (stat.nlink() > 1).then_some([stat.dev(), stat.ino()]),
+    })
+}
+
+pub fn parse(file: &Path) -> Result<impl Iterator<Item = Result<Found>>> {
+    let mut input: Box<dyn BufRead> = if file == Path::new("-") {
+        Box::new(io::stdin().lock())
+    } else {
+        Box::new(BufReader::new(File::open(file).with_context(|| format!("cannot open {}", file.display()))?))
+    };
+    Ok((1u64..).map_while(move |number| {
+        let wrong = || format!("record {number} is not what `find DIR -printf '{FIND_FORMAT}'` prints");
+        next_record(&mut input).with_context(wrong).transpose()
+    }))
+}
+
+fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
+    if input.fill_buf()?.is_empty() {
+        return Ok(None);
+    }
+    let (line, target) = (until_nul(input)?, until_nul(input)?);
+    let fields: Vec<_> = line.splitn(10, |&byte| byte == b' ').collect();
+    let &[kind, mode, uid, gid, size, time, links, device, inode, path] = &fields[..] else {
+        bail!("it has {} fields of 10", fields.len());
+    };
+    let &(kind, ..) = KINDS.iter().find(|(_, letter, _)| *letter == kind).context("its type is unknown")?;
+    let mode = u16::from_str_radix(&String::from_utf8_lossy(mode), 8).ok().filter(|mode| *mode <= 0o7777);
+    let core = Core {
+        uid: number(uid, "owner")?,
+        gid: number(gid, "group")?,
+        size: number(size, "size")?,
+        ..Core::new(kind, mode.context("its mode is not up to four octal digits")?)
+    };
+    let identity = [number(device, "device")?, number(inode, "inode")?];
+    Ok(Some(Found {
+        path: line.slice_ref(path),
+        attributes: Attributes { core, mtime: timestamp(time)?, target },
+        shared: (number::<u64>(links, "link count")? > 1).then_some(identity),
+    }))
+}
+
+fn until_nul(input: &mut dyn BufRead) -> Result<Bytes> {
+    let mut field = Vec::new();
+    input.take(MAX_FIELD_BYTES).read_until(0, &mut field)?;
+    ensure!(field.pop() == Some(0), "it is cut short, or lacks its two NUL bytes");
+    Ok(field.into())
+}
+
+fn number<T: FromStr>(field: &[u8], what: &str) -> Result<T> {
+    let parsed = str::from_utf8(field).ok().and_then(|text| text.parse().ok());
+    parsed.with_context(|| format!("its {what} is \"{}\"", field.escape_ascii()))
+}
+
+fn timestamp(field: &[u8]) -> Result<Timestamp> {
+    let mut halves = field.splitn(2, |&byte| byte == b'.');
+    let seconds = number(halves.next().unwrap_or_default(), "time")?;
+    let nanos: Vec<_> = halves.next().unwrap_or_default().iter().chain(&[b'0'; 9]).take(9).copied().collect();
+    Ok(Timestamp { seconds, nanos: number(&nanos, "time")? })
+}
