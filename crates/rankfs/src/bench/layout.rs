@@ -5,6 +5,8 @@ use std::fmt;
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
 
+use crate::import::Archive;
+
 /// The top bit of [`Needs`] is not a rank.
 pub const MAX_RANKS: RankId = 63;
 
@@ -60,15 +62,33 @@ impl fmt::Display for Place {
 pub struct Layout {
     pub seed: u64,
     pub ranks: RankId,
+    /// What the subtrees' names begin with.
+    pub letter: char,
+    /// How many imported files the busiest rank has.
+    pub files: u64,
+    /// The other ranks have as many.
+    pub files_everywhere: bool,
 }
 
 impl Layout {
+    pub fn new(seed: u64, ranks: RankId) -> Layout {
+        Layout { seed, ranks, letter: 'r', files: 0, files_everywhere: false }
+    }
+
+    /// The rank's imported files. They are never changed, so they lie outside the run's directory for
+    /// later runs to use.
+    pub fn archive(self, rank: RankId) -> Option<(Place, Archive)> {
+        let top = Place { path: format!("/archive-{}-r{rank}", self.files), needs: Needs::rank(rank) };
+        let exists = self.files > 0 && (self.files_everywhere || rank == self.busiest());
+        exists.then_some((top, Archive { files: self.files, seed: rank.into() }))
+    }
+
     pub fn root(self) -> Place {
         Place { path: format!("/bench-{}", self.seed), needs: Needs::rank(0) }
     }
 
     pub fn subtree(self, rank: RankId) -> Place {
-        Place { path: format!("/bench-{}/r{rank}", self.seed), needs: Needs::rank(rank) }
+        Place { path: format!("/bench-{}/{}{rank}", self.seed, self.letter), needs: Needs::rank(rank) }
     }
 
     /// The rank with the `place`-th most traffic. Rank 0 comes last, so that killing the busiest rank

@@ -46,9 +46,15 @@ pub struct Options {
     /// How many capabilities each client holds before a storm
     #[arg(long, help_heading = "Sizes")]
     pub capabilities: Option<u32>,
-    /// Store this many files in the busiest rank before a failover
-    #[arg(long, help_heading = "Sizes", default_value_t = 0)]
-    pub files: u64,
+    /// Import this many files into the busiest rank, for its jobs to read. They stay, for later runs
+    #[arg(long, help_heading = "Sizes")]
+    pub files: Option<u64>,
+    /// Import as many into every other rank
+    #[arg(long, help_heading = "Sizes", requires = "files")]
+    pub everywhere: bool,
+    /// Give every rank the same share of the pipeline's jobs, to measure how throughput scales
+    #[arg(long, help_heading = "Sizes")]
+    pub even: bool,
     /// Confine the standbys to this many cores before a fault
     #[arg(long, help_heading = "Sizes", value_parser = clap::value_parser!(u16).range(1..))]
     pub standby_cores: Option<u16>,

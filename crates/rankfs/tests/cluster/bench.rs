@@ -67,7 +67,7 @@ fn failover_reports_its_stall_and_can_be_plotted() {
     let dir = tempfile::tempdir().unwrap();
     let scratch = dir.path().display();
     let result = finish(start(&format!(
-        "failover --ranks 2 --clients 8 --rate 2000 --seconds 1 --faults 1 --scratch {scratch}"
+        "failover --ranks 2 --clients 8 --rate 2000 --seconds 1 --faults 1 --files 9000 --scratch {scratch}"
     )));
 
     for figure in
@@ -90,6 +90,20 @@ fn mdtest_has_every_stage() {
     let stages = result["stages"].as_object().unwrap();
     assert_eq!(stages.len(), 9);
     assert!(stages.values().all(|stage| is_positive(&stage["requests_per_s"])), "{stages:?}");
+}
+
+#[test]
+fn imported_files_are_read_and_their_cost_is_reported() {
+    let result = finish(start("archive --files 20000 --clients 4 --seconds 0.2"));
+    assert!(is_positive(&result["stages"]["cold"]["requests_per_s"]));
+    assert!(result["bytes_per_stored_file"].as_f64().unwrap() < 100.0);
+    assert!(is_positive(&result["cache_bytes_per_cached_file"]));
+}
+
+#[test]
+fn a_big_directory_goes_through_every_stage() {
+    let result = finish(start("big-directory --scale 0.0002 --clients 32"));
+    assert_eq!(result["stages"].as_object().unwrap().len(), 6);
 }
 
 #[test]

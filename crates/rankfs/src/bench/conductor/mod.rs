@@ -21,8 +21,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use rankfs_proto::RankId;
 
-use self::{crew::Crew, meter::Meter, progress::Progress, steward::Steward};
+use self::{
+    crew::Crew,
+    meter::{Meter, Reading},
+    progress::Progress,
+    steward::Steward,
+};
 pub use self::{outage::Outage, setup::conduct};
 use super::{
     clock::{self, Micros},
@@ -60,6 +66,8 @@ pub struct Conductor<'a> {
     window_began: Micros,
     last_report: Micros,
     meetings: usize,
+    /// For each report in the open window: when it came, and the p99 of its reads in milliseconds.
+    read_p99s: Vec<(Micros, f64)>,
 }
 
 impl Conductor<'_> {
@@ -138,8 +146,12 @@ impl Conductor<'_> {
 
     /// Measures whatever is running.
     pub fn measure(&mut self, name: &str, seconds: f64) -> Result<()> {
+        self.measure_during(name, |conductor| conductor.wait(seconds))
+    }
+
+    pub fn measure_during(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         self.open_window(name)?;
-        self.wait(seconds)?;
+        work(self)?;
         self.keep_window(name, None).map(drop)
     }
 
@@ -174,6 +186,15 @@ impl Conductor<'_> {
         &self.window
     }
 
+    /// The bytes in a holder's cache, and in its whole process if that is on this machine.
+    pub fn memory_of(&mut self, rank: RankId) -> Result<(f64, f64)> {
+        // Until the monitors have heard of the latest.
+        self.wait(1.0)?;
+        let state = &self.testbed.ranks()?[usize::from(rank)];
+        let process_mib = state.pid.and_then(Reading::of).map_or(0.0, |reading| reading.memory_mib);
+        Ok((state.counters.cache_bytes as f64, process_mib * f64::from(1 << 20)))
+    }
+
     pub fn levels(&self) -> Levels {
         self.crews.iter().fold(Levels::default(), |levels, crew| levels.and(crew.levels))
     }
@@ -197,6 +218,7 @@ impl Conductor<'_> {
         self.crews[crew.0].order(order, &mut news)?;
         self.progress.count(&news);
         self.record.problems.add(&mem::take(&mut news.problems));
+        self.read_p99s.extend(news.reads.quantile_ms(0.99).map(|p99| (clock::now(), p99)));
         self.window.add(&news);
         Ok(())
     }
@@ -224,6 +246,7 @@ impl Conductor<'_> {
     fn turn_window(&mut self, name: &str, end: Option<Micros>) -> Result<Window> {
         self.read_meter()?;
         self.order_all(Order::Report)?;
+        self.read_p99s.clear();
         let began = mem::replace(&mut self.window_began, self.last_report);
         let seconds = clock::seconds(end.unwrap_or(self.last_report).saturating_sub(began));
         Ok(Window {

@@ -128,6 +128,7 @@ impl Outage {
         let peak = successor.pid.and_then(Reading::of).map(|reading| reading.peak_memory_mib);
         let takeover = Takeover {
             active_after_s: clock::seconds(back_at - self.began),
+            p99_normal_after_s: normal_again(conductor, back_at).map(|at| clock::seconds(at - self.began)),
             phases: successor.phases,
             successor_peak_memory_mib: peak,
             successor_added_memory_mib: peak.zip(memory_before).map(|(peak, before)| peak - before),
@@ -185,6 +186,13 @@ impl Drop for Outage {
     fn drop(&mut self) {
         self.resume();
     }
+}
+
+/// When the first of five reports in a row came whose reads had at most twice the p99 of the steady load.
+fn normal_again(conductor: &Conductor, since: Micros) -> Option<Micros> {
+    let usual = conductor.record.joined(|window| window.name != TAKEOVERS).tally.reads.quantile_ms(0.99)?;
+    let is_normal = |&(at, p99): &(Micros, f64)| at >= since && p99 <= 2.0 * usual;
+    conductor.read_p99s.windows(5).find(|reports| reports.iter().all(is_normal)).map(|reports| reports[0].0)
 }
 
 fn confine_standbys(conductor: &mut Conductor, count: usize) -> Result<()> {

@@ -39,8 +39,11 @@ pub fn conduct(
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _context = runtime.enter();
     let mut testbed = testbed::start(options, shape, cluster, scratch.path())?;
-    let layout =
-        Layout { seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()), ranks: shape.ranks };
+    let layout = Layout {
+        files: options.files.unwrap_or(0),
+        files_everywhere: options.everywhere,
+        ..Layout::new(options.seed.unwrap_or_else(|| rand::random::<u32>().into()), shape.ranks)
+    };
     let record = Record {
         scenario: name.to_owned(),
         target: testbed.describe(),
@@ -66,6 +69,7 @@ pub fn conduct(
         window_began: clock::now(),
         last_report: 0,
         meetings: 0,
+        read_p99s: Vec::new(),
     };
     if part.index == 0 {
         let root = layout.root();
@@ -105,6 +109,7 @@ impl Conductor<'_> {
         }
         let meetings = self.meeting_place();
         self.wait_until("part 0 has made the tree", |this| this.steward.exists(&meetings))?;
+        self.import_archives()?;
         let (holders, evictions) = (self.holders_so_far()?, self.testbed.evictions()?);
 
         scenario(self)?;
@@ -132,6 +137,38 @@ impl Conductor<'_> {
         }
         self.testbed.pin(self.layout)?;
         self.steward.mkdir(&self.meeting_place())
+    }
+
+    /// The parts share the work.
+    fn import_archives(&mut self) -> Result<()> {
+        for rank in (0..self.layout.ranks).skip(self.part.index).step_by(self.part.of) {
+            if let Some((top, archive)) = self.layout.archive(rank)
+                && !self.steward.exists(&top)?
+            {
+                self.announce(format!("importing {top}"));
+                let (began, bytes) = (clock::now(), self.testbed.import(&top, archive, rank)?);
+                self.note("import_s", clock::seconds_since(began));
+                self.note("bytes_per_stored_file", bytes as f64 / archive.files as f64);
+            }
+        }
+        self.meet()
+    }
+
+    pub fn leads(&self) -> bool {
+        self.part.index == 0
+    }
+
+    /// Has one part of the run do this, while the others wait.
+    pub fn lead(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.meet()?;
+        if self.leads() {
+            work(self)?;
+        }
+        self.meet()
+    }
+
+    pub fn mkdir(&self, dir: &Place) -> Result<()> {
+        self.steward.mkdir(dir)
     }
 
     fn holders_so_far(&mut self) -> Result<u64> {

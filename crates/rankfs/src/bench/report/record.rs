@@ -141,6 +141,8 @@ pub struct Takeover {
     pub inside_dead_grants_s: Option<f64>,
     /// When the cluster's status showed the last of the ranks as active.
     pub active_after_s: f64,
+    /// None if the p99 of reads was not back to normal by the end of the calm.
+    pub p99_normal_after_s: Option<f64>,
     /// That rank's phases, in order, as its holder timed them. Detection comes before them.
     pub phases: Vec<(String, f64)>,
     pub successor_peak_memory_mib: Option<f64>,

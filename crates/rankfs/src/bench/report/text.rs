@@ -110,6 +110,7 @@ impl Display for Takeover {
         let phases: Vec<_> =
             self.phases.iter().map(|(phase, seconds)| format!("{phase} {seconds:.3}")).collect();
         write!(f, "; active at {:.2} s ({})", self.active_after_s, phases.join(", "))?;
+        self.p99_normal_after_s.iter().try_for_each(|after| write!(f, "; p99 normal at {after:.1} s"))?;
         self.successor_added_memory_mib.iter().try_for_each(|&added| write!(f, "; {} MiB more", count(added)))
     }
 }

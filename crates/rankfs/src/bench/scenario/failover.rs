@@ -3,17 +3,10 @@
 use anyhow::Result;
 use rankfs_proto::RankId;
 
-use super::{long_journal, pipeline};
+use super::pipeline;
 use crate::bench::conductor::{Conductor, Outage};
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
-    // Two of every three changes make a file, and the third removes one.
-    let changes = 3 * conductor.options.files;
-    if changes > 0 {
-        let writers =
-            long_journal::fill(conductor, |conductor| Ok(conductor.seen().changes.count() >= changes))?;
-        conductor.audit(writers)?;
-    }
     repeat(conductor, 20, "killing", |outage, _, rank| outage.kill(rank))
 }
 

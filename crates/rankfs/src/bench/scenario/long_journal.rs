@@ -29,17 +29,12 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 /// Returns the writers, which are idle now, so that what they wrote can be audited after the replay.
 pub fn grow_journal(conductor: &mut Conductor) -> Result<CrewId> {
     let wanted = conductor.options.scaled(JOURNAL_BYTES);
-    fill(conductor, |conductor| Ok(journal_bytes(conductor)? >= wanted))
-}
-
-/// Writes to the busiest rank at full speed until it has `enough`, or a writer gets a wrong answer.
-pub fn fill(conductor: &mut Conductor, enough: impl Fn(&mut Conductor) -> Result<bool>) -> Result<CrewId> {
     let churn =
         Churn { clients: conductor.options.scaled(WRITERS) as usize, rank: conductor.layout.busiest() };
     let writers = conductor.hire(Workload::Churn(churn))?;
     conductor.announce("filling the busiest rank");
     conductor.begin(writers, Stage::Fill, None)?;
-    while !enough(conductor)? && conductor.record.problems.wrong_answers == 0 {
+    while journal_bytes(conductor)? < wanted && conductor.record.problems.wrong_answers == 0 {
         conductor.wait(0.1)?;
     }
     conductor.finish(writers)?;

@@ -1,5 +1,8 @@
 //! The scenarios. Each is a short script for the conductor, and names its own sizes.
 
+mod archive;
+mod balance;
+mod big_directory;
 mod dead_clients;
 mod double_failure;
 mod failover;
@@ -54,6 +57,12 @@ pub enum Scenario {
     Kestrel,
     /// Thousands of clients start one Python environment while it is upgraded
     Imports,
+    /// Skewed and cold reads over 112 million imported files in one rank, and what a file costs
+    Archive,
+    /// A directory of 10 million entries is filled, listed, moved and emptied beside other clients
+    BigDirectory,
+    /// Jobs that all start on one rank and are left to the balancer, against the same pinned by hand
+    Balance,
 }
 
 type Script = fn(&mut Conductor) -> Result<()>;
@@ -77,7 +86,12 @@ impl Scenario {
             Scenario::Saturation => (warm(1), saturation::run),
             Scenario::Kestrel => (warm(16), kestrel::run),
             Scenario::Imports => (warm(1), imports::run),
+            Scenario::Archive => (warm(1), archive::run),
+            Scenario::BigDirectory => (warm(2), big_directory::run),
+            Scenario::Balance => (warm(4), balance::run),
         };
+        let usual_files = matches!(self, Scenario::Archive).then(|| options.scaled(archive::FILES));
+        let options = &Options { files: options.files.or(usual_files), ..options.clone() };
         let name = self.to_possible_value().expect("no scenario is hidden");
         conduct(name.get_name(), options, shape, cluster, script)
     }

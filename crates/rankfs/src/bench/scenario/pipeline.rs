@@ -18,7 +18,8 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 
 /// Skewed over the ranks, in a closed loop.
 pub fn start_usual(conductor: &mut Conductor) -> Result<CrewId> {
-    let pipeline = Pipeline::new(conductor.options.clients(CLIENTS), conductor.layout, Placement::Skewed);
+    let placement = if conductor.options.even { Placement::Even } else { Placement::Skewed };
+    let pipeline = Pipeline::new(conductor.options.clients(CLIENTS), conductor.layout, placement);
     start(conductor, pipeline, 0)
 }
 

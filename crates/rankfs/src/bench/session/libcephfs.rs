@@ -27,7 +27,9 @@ struct Statx {
     uid: u32,
     gid: u32,
     mode: u16,
-    rest: [u64; 14],
+    ino: u64,
+    size: u64,
+    rest: [u64; 12],
 }
 
 /// What `stat` asks for, and what the other clients fetch.
@@ -162,7 +164,7 @@ impl CephMount {
         let mut statx = Statx::default();
         // SAFETY: `Statx` has the size and layout of the C structure.
         check(unsafe { (self.api.ceph_statx)(self.mount, path.as_ptr(), &mut statx, BASIC_STATS, 0) })?;
-        Ok(Reply::Node(Node { mode: u32::from(statx.mode) & 0o7777, links: statx.links }))
+        Ok(Reply::Node(Node { mode: u32::from(statx.mode) & 0o7777, links: statx.links, size: statx.size }))
     }
 
     fn list(&self, path: &CStr) -> io::Result<Reply> {

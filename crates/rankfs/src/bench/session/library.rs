@@ -26,7 +26,11 @@ impl Library {
         match call {
             Call::Stat(path) => {
                 let attr = paths.stat(path).await?;
-                return Ok(Reply::Node(Node { mode: attr.core.mode.into(), links: attr.counts.links }));
+                return Ok(Reply::Node(Node {
+                    mode: attr.core.mode.into(),
+                    links: attr.counts.links,
+                    size: attr.core.size,
+                }));
             }
             Call::List(path) => {
                 let entries = paths.list(path, false).await?;

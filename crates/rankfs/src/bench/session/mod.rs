@@ -66,6 +66,7 @@ pub enum Reply {
 pub struct Node {
     pub mode: u32,
     pub links: u32,
+    pub size: u64,
 }
 
 /// Totals since the session began, and one level.

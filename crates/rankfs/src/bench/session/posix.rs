@@ -50,5 +50,9 @@ impl Posix {
 }
 
 fn node(metadata: Metadata) -> Reply {
-    Reply::Node(Node { mode: metadata.mode() & 0o7777, links: metadata.nlink() as u32 })
+    Reply::Node(Node {
+        mode: metadata.mode() & 0o7777,
+        links: metadata.nlink() as u32,
+        size: metadata.size(),
+    })
 }

@@ -13,10 +13,14 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use self::{cephfs::CephFs, mounts::Foreign, rankfs::Rankfs};
 use super::{
-    layout::Layout,
+    layout::{Layout, Place},
     options::{Options, Target},
     session::Access,
 };
+
+use crate::import::Archive;
+
+const ONLY_RANKFS: &str = "only rankfs can run this scenario";
 
 /// The cluster that a scenario needs.
 #[derive(Clone, Copy)]
@@ -87,7 +91,21 @@ pub trait Testbed {
     fn hand_over(&mut self, rank: RankId) -> Result<()>;
 
     fn start_cold_standbys(&mut self, _count: u16) -> Result<()> {
-        bail!("only rankfs can run this scenario")
+        bail!(ONLY_RANKFS)
+    }
+
+    /// Returns the bytes that it takes in the store.
+    fn import(&mut self, _top: &Place, _archive: Archive, _rank: RankId) -> Result<u64> {
+        bail!("only rankfs can import files")
+    }
+
+    /// Returns once the directory and all below it are pinned to the rank.
+    fn move_to(&mut self, _dir: &Place, _rank: RankId) -> Result<()> {
+        bail!(ONLY_RANKFS)
+    }
+
+    fn set_balancer(&mut self, _on: bool) -> Result<()> {
+        bail!(ONLY_RANKFS)
     }
 }
 

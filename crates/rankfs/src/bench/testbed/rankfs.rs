@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rankfs_client::{Client, Options};
+use rankfs_client::{Client, Options, Paths};
 use rankfs_net::{ClusterConfig, Tuning};
 use rankfs_proto::{
     Caller, RankId,
@@ -19,8 +19,12 @@ use tokio::runtime::Handle;
 use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
 use crate::{
     admin::Admin,
-    bench::{layout::Layout, session::Access},
+    bench::{
+        layout::{Layout, Place},
+        session::Access,
+    },
     cluster::{Launch, LocalCluster, Plan, StoreChoice},
+    import::{Archive, Source, import},
     subtree,
 };
 
@@ -66,6 +70,16 @@ impl Rankfs {
         wait(self.admin.status())
     }
 
+    fn as_admin<T>(&self, work: impl AsyncFnOnce(&Paths) -> Result<T>) -> Result<T> {
+        wait(async {
+            let options = Options { credential: "admin".to_owned(), ..Options::default() };
+            let client = Client::connect(&self.dir, options).await?;
+            let result = work(&client.paths(Caller::root())).await;
+            client.close().await?;
+            result
+        })
+    }
+
     /// A process id in the status means nothing here unless the node is one of this machine's.
     fn local_pid(&self, node: &str) -> Option<u32> {
         self.local.as_ref()?.pid(node)
@@ -99,15 +113,23 @@ impl Testbed for Rankfs {
     }
 
     fn pin(&mut self, layout: Layout) -> Result<()> {
-        wait(async {
-            let client =
-                Client::connect(&self.dir, Options { credential: "admin".to_owned(), ..Options::default() })
-                    .await?;
-            for rank in 0..layout.ranks {
-                subtree::pin(&client.paths(Caller::root()), layout.subtree(rank).path, rank).await?;
-            }
-            Ok(client.close().await?)
-        })
+        (0..layout.ranks).try_for_each(|rank| self.move_to(&layout.subtree(rank), rank))
+    }
+
+    fn move_to(&mut self, dir: &Place, rank: RankId) -> Result<()> {
+        self.as_admin(async |paths| subtree::pin(paths, &dir.path, rank).await)
+    }
+
+    fn import(&mut self, top: &Place, archive: Archive, rank: RankId) -> Result<u64> {
+        let (store, source) =
+            (ClusterConfig::load(&self.dir)?.store.open_metadata()?, Source::Generated(archive));
+        let imported =
+            self.as_admin(async |paths| import(paths, store, source, top.path.as_bytes(), Some(rank)).await);
+        Ok(imported.with_context(|| format!("cannot import {top}"))?.stored_bytes)
+    }
+
+    fn set_balancer(&mut self, on: bool) -> Result<()> {
+        wait(self.admin.act(Action::Balancer { on }))
     }
 
     fn ranks(&mut self) -> Result<Vec<RankState>> {

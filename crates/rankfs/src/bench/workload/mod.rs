@@ -3,7 +3,9 @@
 //! Clients come in teams. A team runs in one process, so that its members know exactly what each other
 //! has been told, though each has a session and a cache of its own.
 
+mod archive;
 mod churn;
+mod heap;
 mod imports;
 mod mdtest;
 mod pipeline;
@@ -13,7 +15,9 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    archive::{Popularity, Readers},
     churn::Churn,
+    heap::Heap,
     imports::Imports,
     mdtest::{Mdtest, Sharing},
     pipeline::{Pipeline, Placement},
@@ -34,6 +38,8 @@ pub enum Stage {
     Load,
     /// Changes as fast as they are accepted, with few waits for safety.
     Fill,
+    /// Reads of imported files.
+    Browse(Popularity),
     Create,
     Stat,
     Link,
@@ -50,6 +56,8 @@ pub enum Workload {
     Churn(Churn),
     Shuttle(Shuttle),
     Imports(Imports),
+    Readers(Readers),
+    Heap(Heap),
 }
 
 impl Workload {
@@ -59,6 +67,8 @@ impl Workload {
             Workload::Mdtest(mdtest) => mdtest.pairs,
             Workload::Churn(Churn { clients, .. })
             | Workload::Shuttle(Shuttle { clients, .. })
+            | Workload::Readers(Readers { clients, .. })
+            | Workload::Heap(Heap { clients, .. })
             | Workload::Imports(Imports { clients }) => *clients,
         }
     }
@@ -67,7 +77,7 @@ impl Workload {
         match self {
             Workload::Pipeline(_) => Pipeline::TEAM,
             Workload::Mdtest(_) => 2,
-            Workload::Churn(_) | Workload::Shuttle(_) | Workload::Imports(_) => 1,
+            _ => 1,
         }
     }
 
@@ -83,7 +93,8 @@ impl Workload {
     pub fn cache(&self) -> Option<usize> {
         match self {
             Workload::Pipeline(pipeline) => Some(pipeline.cache()),
-            Workload::Churn(_) => Some(Churn::CACHE),
+            Workload::Churn(_) | Workload::Heap(_) => Some(Churn::CACHE),
+            Workload::Readers(_) => Some(Readers::CACHE),
             _ => None,
         }
     }
@@ -96,6 +107,8 @@ impl Workload {
             Workload::Churn(churn) => vec![Script::Churn(churn.client(layout, team))],
             Workload::Shuttle(shuttle) => vec![Script::Shuttle(shuttle.client(layout, team))],
             Workload::Imports(_) => vec![Script::Imports(imports::Client::new(layout, team))],
+            Workload::Readers(readers) => vec![Script::Readers(readers.client(layout, team))],
+            Workload::Heap(heap) => vec![Script::Heap(heap.client(layout, team))],
         };
         (team * self.team_size()..).zip(scripts).collect()
     }
@@ -107,6 +120,8 @@ pub enum Script {
     Churn(churn::Client),
     Shuttle(shuttle::Client),
     Imports(imports::Client),
+    Readers(archive::Client),
+    Heap(heap::Client),
 }
 
 impl Script {
@@ -116,6 +131,8 @@ impl Script {
             Script::Mdtest(client) => client.run(stage, probe).await,
             Script::Churn(client) => client.run(stage, probe).await,
             Script::Shuttle(client) => client.run(stage, probe).await,
+            Script::Readers(client) => client.run(stage, probe).await,
+            Script::Heap(client) => client.run(stage, probe).await,
             Script::Imports(client) => client.run(stage, probe).await,
         }
     }

@@ -8,7 +8,11 @@ use rand::Rng;
 use rankfs_proto::RankId;
 
 use super::{Pipeline, Site, outputs::Outputs};
-use crate::bench::{layout::Place, probe::Probe, workload::Stage};
+use crate::bench::{
+    layout::Place,
+    probe::Probe,
+    workload::{Popularity, Stage, archive::Shelf},
+};
 
 const REFERENCES_PER_RANK: usize = 4;
 const INPUTS_PER_JOB: usize = 32;
@@ -22,6 +26,7 @@ pub struct Job {
     work: Place,
     out: Place,
     upstream_out: Place,
+    shelf: Option<Shelf>,
     /// Only for the job that roams.
     watched: Option<Watched>,
     steps: u64,
@@ -42,6 +47,7 @@ impl Job {
             out: site.out_dir(number),
             upstream_out: site.out_dir(upstream_of(number)),
             watched: roams.then(|| Watched { out: site.out_dir(site.watched_by(number)), oldest_seen: 0 }),
+            shelf: Shelf::on(site.home(number).0, site.layout),
             steps: 0,
             site,
             team,
@@ -145,11 +151,16 @@ impl Job {
     }
 
     /// Some inputs are far more popular than others, and tools try names that are not there.
+    /// If the rank has imported files, a quarter of the inputs are among those.
     async fn read_inputs(&self, probe: &mut Probe) -> Result<()> {
         let neighbours = self.site.home(self.number).1;
-        for _ in 0..4 {
+        for round in 0..4 {
             let job = neighbours.start + probe.zipf(neighbours.len());
             for _ in 0..2 {
+                if let (0, Some(shelf)) = (round, &self.shelf) {
+                    shelf.read(Popularity::Skewed, probe).await?;
+                    continue;
+                }
                 let input = self.input(job, probe.zipf(INPUTS_PER_JOB));
                 probe.expect_file(&input, &input).await?;
             }

@@ -21,6 +21,7 @@ pub enum Placement {
     Skewed,
     /// One team in each rank, and all the rest in the busiest.
     Crowded,
+    Even,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ impl Site {
         let weight = |place: usize| match pipeline.placement {
             Placement::Skewed => 1.0 / (place + 1) as f64,
             Placement::Crowded => f64::from(place == 0),
+            Placement::Even => 1.0,
         };
         let total: f64 = (0..ranks).map(weight).sum();
         let spare = pipeline.teams - pipeline.doomed_teams - ranks;
@@ -123,7 +125,7 @@ mod tests {
 
     #[test]
     fn the_busiest_of_sixteen_ranks_has_about_thirty_percent_and_none_is_empty() {
-        let layout = Layout { seed: 1, ranks: 16 };
+        let layout = Layout::new(1, 16);
         for (clients, busiest) in [(12_000, 3480..3720), (1, 4..5)] {
             let pipeline = Pipeline::new(clients, layout, Placement::Skewed);
             let site = Site::new(pipeline, layout);
