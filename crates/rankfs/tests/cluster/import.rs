@@ -53,7 +53,8 @@ async fn every_source_arrives_whole_and_can_be_changed() {
 
     for (copy, rank) in [("/walked", 0), ("/walked/empty/listed", 1)] {
         for entry in WalkDir::new(&top).min_depth(1).into_iter().map(Result::unwrap) {
-            let (name, source) = (entry.path().strip_prefix(&top).unwrap(), fs::symlink_metadata(entry.path()).unwrap());
+            let (name, source) =
+                (entry.path().strip_prefix(&top).unwrap(), fs::symlink_metadata(entry.path()).unwrap());
             let found = paths.lstat(format!("{copy}/{}", name.display())).await.unwrap();
             assert_eq!((found.handle.rank, u32::from(found.core.mode)), (rank, source.mode() & 0o7777));
             if !source.is_dir() {
@@ -72,8 +73,8 @@ async fn every_source_arrives_whole_and_can_be_changed() {
         );
     }
     paths.client().close().await.unwrap();
-    // The root, twice 11 for the tree, and the archive's 10,000 files in 182 directories.
-    assert!(harness.run("check").starts_with("10205 inodes checked"));
+    // The root, twice 11 for the tree, and the archive's 10,000 files in 180 directories.
+    assert!(harness.run("check").starts_with("10203 inodes checked"));
     harness.run(&format!("fs mv /made/{} /walked/moved", archive.path(7)));
     harness.run("fs touch /made/new /walked/a/new");
     harness.run("pin /made 0");
