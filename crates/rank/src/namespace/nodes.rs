@@ -220,17 +220,23 @@ impl View<'_> {
         self.claim_listing(dir)?;
         let mut from = Key::Entry(dir, after.clone()).encode();
         from.push(0);
-        let scanned = self.scan(&from, &Table::Entries.end_of(dir.0), limit)?;
+        let end = Table::Entries.end_of(dir.0);
+        let next_after = |resume: &[u8]| match Key::decode(resume) {
+            Some(Key::Entry(within, first_unseen)) if within == dir => Some(just_before(&first_unseen)),
+            _ => None,
+        };
+        let mut scanned = self.scan(&from, &end, limit)?;
+        // A name cannot say "at the start of that cold block", so a page that got only so far must wait for it.
+        let stuck = |resume: &[u8]| next_after(resume).is_some_and(|next| next <= *after);
+        while let Some(resume) = scanned.resume.take_if(|resume| scanned.rows.is_empty() && stuck(resume)) {
+            scanned = self.scan(&resume, &end, limit)?;
+        }
         let entries = scanned.rows.into_iter().map(|(key, value)| match (key, rows::decode(&value)) {
             (Key::Entry(_, name), Some(entry)) => Ok((name, entry)),
             _ => Err(Errno::Io.into()),
         });
         let entries: Vec<_> = entries.collect::<Step<_>>()?;
-        let next = match scanned.resume.as_deref().and_then(Key::decode) {
-            Some(Key::Entry(within, first_unseen)) if within == dir => Some(just_before(&first_unseen)),
-            _ => None,
-        };
-        Ok((entries, next))
+        Ok((entries, scanned.resume.as_deref().and_then(next_after)))
     }
 
     /// The inode behind a name.
