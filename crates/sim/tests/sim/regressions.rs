@@ -1,6 +1,7 @@
 //! Bugs that random runs found, each cut down to a script. journal/15 tells their stories.
 
 use rankfs_client::machine::{Call, Read, Value};
+use rankfs_database::Tuning;
 use rankfs_proto::{
     Caller, Handle, Kind, Name, Timestamp,
     content::{Data, Extent},
@@ -9,7 +10,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::wire::CueKind,
-    cluster::Fault,
+    cluster::{Fault, Shape},
     dice::{millis, seconds},
 };
 
@@ -109,14 +110,17 @@ fn a_fresh_handle_is_not_led_astray_by_an_old_forward() {
 /// The participant needs more cold blocks than its cache keeps from one attempt to the next.
 #[test]
 fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
-    let mut scene = Scene::new(2, 0);
+    let tuning = Tuning { cache_bytes: 0, ..Tuning::tiny() };
+    let mut scene = Scene::with(Shape { tuning, ..Shape::new(2, 0) }, 0);
     let (mut deep, d1) = (scene.dirs[0], scene.dirs[1]);
     for _ in 0..16 {
         (0..12).for_each(|number| _ = scene.by(A).make(deep, &format!("f{number}"), Kind::File));
         deep = scene.by(A).make(deep, "sub", Kind::Directory);
     }
     scene.by(A).make(d1, "moved", Kind::Directory);
-    scene.world.weather.store = millis(60);
+    let busy = scene.dirs[0];
+    scene.churn(A, busy);
+    scene.world.weather.store = millis(100);
     scene.promptly(A, rename((d1, "moved"), (deep, "moved")), seconds(30));
     scene.world.weather.store = millis(1);
     scene.end();
@@ -160,12 +164,16 @@ fn a_client_that_leaves_a_draining_rank_says_goodbye_however_late() {
     let mut scene = Scene::new(2, 0);
     let (dir, holder, client) = (scene.dirs[1], scene.server(1), scene.clients[A]);
     scene.exists(A, dir, "opens the session");
-    let deaf = scene.block(client, &[holder]);
     scene.order(Action::Drain { rank: 1, heir: 0 });
-    scene.run_for(seconds(14));
-    let killed = scene.kill(1);
+    scene.by(B).await_move(dir, 0);
+    // It hears the request and the death together.
+    let asleep = scene.inflict(Fault::Pause(client));
+    scene.run_for(seconds(3));
+    let killed = scene.inflict(Fault::Kill(holder));
+    scene.run_for(millis(10));
+    scene.lift(asleep);
     scene.run_for(seconds(5));
-    [deaf, killed].into_iter().for_each(|fault| scene.lift(fault));
+    scene.lift(killed);
     scene.expect("the rank retires", seconds(20), |cluster| cluster.live_ranks() == [0]);
     scene.end();
 }
