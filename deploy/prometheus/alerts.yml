@@ -1,0 +1,51 @@
+# Alert rules for rankfs. Every monitor reports the whole cluster, so each rule folds their views into one.
+# Scrape them as the job `rankfs`, as in prometheus.yml beside this file.
+groups:
+  - name: rankfs
+    rules:
+      - alert: RankfsRankNotServing
+        expr: max by (rank) (rankfs_rank_phase{phase="active"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Rank {{ $labels.rank }} is down or still recovering, and its jobs wait. `rankfs status` says why.
+      - alert: RankfsStoreTrouble
+        expr: max by (code) (rankfs_warnings{code=~"rank_damaged|rank_store|monitor_store|standby_trouble"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The object store is unreachable, full or damaged ({{ $labels.code }}). `rankfs status` has the remedy.
+      - alert: RankfsNoLeader
+        expr: absent(rankfs_monitor_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No monitor leads, or none can be scraped. Ranks go on serving, but none can be taken over.
+      - alert: RankfsMonitorDown
+        expr: max by (monitor) (rankfs_monitor_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Monitor {{ $labels.monitor }} is down.
+      - alert: RankfsNoStandby
+        expr: max(sum by (instance) (rankfs_standbys)) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: There is no standby, so the next server that dies takes its rank down. Start another.
+      - alert: RankfsRankKeepsMoving
+        expr: max by (rank) (delta(rankfs_rank_epoch[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Rank {{ $labels.rank }} keeps changing hands. `rankfs status` gives the cause of each move.
+      - alert: RankfsRankWaits
+        expr: max(rankfs_warnings{code="rank_waiting"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A rank has long been waiting for a client or another rank. See `rankfs blocked`.
+      - alert: RankfsManyEvictions
+        expr: max by (rank) (increase(rankfs_rank_evictions_total[10m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: Rank {{ $labels.rank }} evicts many clients. Check the network to the compute nodes.
