@@ -32,6 +32,10 @@ use crate::{
 const MAX_HANDSHAKES: u64 = 16 << 10;
 /// How many dialers that claim to be daemons may handshake ahead of the clients.
 const MAX_URGENT_HANDSHAKES: usize = 64;
+/// Out of descriptors, this many handshakes are still spared, so that someone gets in.
+const MIN_HANDSHAKES: usize = 8;
+/// For a dropped handshake to close its socket.
+const CLOSE_PAUSE: Duration = Duration::from_millis(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
 struct Door<M: Machine> {
@@ -69,13 +73,19 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
             }
             Err(error) => {
                 door.warn(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
-                sleep(ACCEPT_PAUSE).await;
+                sleep(if door.make_room() { CLOSE_PAUSE } else { ACCEPT_PAUSE }).await;
             }
         }
     }
 }
 
 impl<M: Machine + Send + 'static> Door<M> {
+    /// Descriptors can run out before the limit on handshakes is reached. Returns whether it freed one.
+    fn make_room(&self) -> bool {
+        let mut handshakes = self.handshakes.lock();
+        handshakes.len() > MIN_HANDSHAKES && handshakes.pop_first().is_some()
+    }
+
     async fn let_in(
         self: Arc<Self>,
         arrival: u64,
