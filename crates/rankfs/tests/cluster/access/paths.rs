@@ -1,6 +1,6 @@
 //! A client that is confined to `/labs/a`, and knows every inode number.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rankfs::cluster::Plan;
 use rankfs_client::Paths;
@@ -210,6 +210,8 @@ async fn no_forged_replay_leads_out() {
     let scene = Scene::new().await;
     let before = scene.snapshot().await;
     let shared = scene.root.stat("/secret/shared").await.unwrap().handle;
+    // Nobody earns a grant in a directory that another has just written to.
+    tokio::time::sleep(Duration::from_secs(6)).await;
     for rank in [0, 1] {
         let (own, _) = scene.inside[usize::from(rank)];
         let mut forged = scene.forbidden_changes();
