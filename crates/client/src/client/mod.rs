@@ -94,7 +94,12 @@ impl Connector {
             error = refusal(&driver) => return Err(error),
             () = sleep(cluster.options.connect_timeout) => return Err(ConnectError::NoMonitor(cluster.monitors.clone())),
         }
-        Ok(Client(Arc::new(Inner { driver, cluster, room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) })))
+        Ok(Client(Arc::new(Inner {
+            driver,
+            cluster,
+            room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
+            last_statfs: <_>::default(),
+        })))
     }
 }
 
@@ -124,6 +129,7 @@ struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
     room: Arc<Semaphore>,
+    last_statfs: tokio::sync::Mutex<Option<(std::time::Instant, StatFs)>>,
 }
 
 impl Client {

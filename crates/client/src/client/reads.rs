@@ -1,6 +1,6 @@
 //! Reads, by handle. Each is answered from the cache if it can be.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -10,11 +10,12 @@ use rankfs_proto::{
 };
 
 use super::Client;
-use crate::{Error, Extents, Page, PageEntry, Read, Result, Step, Usage, Value, machine::Call};
+use crate::{Extents, Page, PageEntry, Read, Result, Step, Usage, Value, machine::Call};
 
-const SPACE_PATIENCE: Duration = Duration::from_secs(10);
+const SPACE_PATIENCE: Duration = Duration::from_secs(3);
+const STATFS_KEPT_FOR: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StatFs {
     pub inodes: u64,
     pub total_bytes: u64,
@@ -116,15 +117,21 @@ impl Client {
         read!(self, caller, Read::Usage, Usage)
     }
 
+    /// The figures may be a few seconds old, or older while the store gives none, and are zero until it
+    /// first has. Programs call this for the longest name too, so it must be cheap and must not fail.
     pub async fn statfs(&self, caller: &Caller) -> Result<StatFs> {
-        let space = async {
-            let store = self.data_store().await?;
-            let answer = tokio::time::timeout(SPACE_PATIENCE, store.space()).await;
-            let answer = answer.map_err(|_| Error::Store("it does not say how much space it has".into()))?;
-            answer.map_err(|error| Error::Store(error.to_string()))
-        };
-        let (usage, space) = tokio::try_join!(self.usage(caller), space)?;
-        Ok(StatFs { inodes: usage.inodes, total_bytes: space.total_bytes, free_bytes: space.free_bytes })
+        let mut last = self.0.last_statfs.lock().await;
+        if let Some((_, recent)) = last.filter(|(at, _)| at.elapsed() < STATFS_KEPT_FOR) {
+            return Ok(recent);
+        }
+        let space = async { self.data_store().await.ok()?.space().await.ok() };
+        let (usage, space) = tokio::join!(self.usage(caller), tokio::time::timeout(SPACE_PATIENCE, space));
+        let mut stat = StatFs { inodes: usage?.inodes, ..last.map(|(_, stat)| stat).unwrap_or_default() };
+        if let Ok(Some(space)) = space {
+            (stat.total_bytes, stat.free_bytes) = (space.total_bytes, space.free_bytes);
+        }
+        *last = Some((Instant::now(), stat));
+        Ok(stat)
     }
 
     /// That rank's own answer to root, errors and `Moved` included, never from the cache.

@@ -112,6 +112,14 @@ fn a_file_that_is_open_outlives_its_name_and_then_its_blocks_go() {
 }
 
 #[test]
+fn statfs_works_while_the_store_cannot_say_how_full_it_is() {
+    let mounts = Mounts::start();
+    let name_max =
+        mounts.sh("mv cluster/store away; trap 'mv away cluster/store' EXIT; timeout 60 stat -fc %l a");
+    assert_eq!(name_max, "255\n");
+}
+
+#[test]
 fn attributes_and_names_can_change_while_writes_are_buffered() {
     let mounts = Mounts::start();
     let mut file = open(mounts.a.join("draft"));
