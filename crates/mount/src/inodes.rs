@@ -8,6 +8,7 @@ use rankfs_proto::{Attr, Counts, Errno, Handle, Ino, RankId};
 use rustc_hash::FxHashMap;
 
 const SHARDS: usize = 64;
+const BUSY_LOOKUPS: u64 = 256;
 
 pub struct Inodes {
     root: Ino,
@@ -49,6 +50,11 @@ impl Inodes {
         known.rank = handle.rank;
         known.counts = counts.unwrap_or(known.counts);
         known.counts
+    }
+
+    /// A directory that is only made, filled and removed should not have to wait for a loan.
+    pub fn is_busy(&self, ino: Ino) -> bool {
+        self.with(self.id(ino), |known| known.lookups >= BUSY_LOOKUPS).unwrap_or(false)
     }
 
     pub fn update(&self, attr: &Attr) {

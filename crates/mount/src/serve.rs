@@ -21,7 +21,9 @@ use crate::{
     answer::Answer,
     convert,
     inodes::Inodes,
+    loans::Loans,
     ops::{LockWaits, OpenDirectory, OpenFile},
+    options::Options,
     process::{self, Callers},
 };
 
@@ -42,6 +44,7 @@ pub struct Shared {
     pub open_directories: Handles<OpenDirectory>,
     pub lock_waits: LockWaits,
     pub notifier: OnceLock<Notifier>,
+    pub loans: Option<Loans>,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -62,7 +65,7 @@ impl Call {
 }
 
 impl Shared {
-    pub fn new(client: Client, root: Handle) -> Shared {
+    pub fn new(client: Client, root: Handle, options: &Options) -> Shared {
         Shared {
             files: Files::new(client.clone()),
             client,
@@ -71,6 +74,7 @@ impl Shared {
             open_directories: Handles::new(),
             lock_waits: LockWaits::default(),
             notifier: OnceLock::new(),
+            loans: options.cache_directories.then(Loans::default),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
@@ -90,6 +94,9 @@ impl Shared {
     {
         let _runtime = self.runtime.enter();
         let pid = request.pid();
+        if let Some(loans) = &self.loans {
+            loans.heard_from(pid);
+        }
         let caller =
             self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));

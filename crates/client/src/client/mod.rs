@@ -12,7 +12,7 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Ino, RankId, control::RankMap};
+use rankfs_proto::{Caller, Entry, Handle, Ino, RankId, control::RankMap};
 use rankfs_store::{SharedStore, StoreConfig};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -25,7 +25,7 @@ use shell::{Finished, Shell, Waiter};
 
 use crate::{
     ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats,
-    machine::{Call, ClientMachine, Config},
+    machine::{Call, ClientMachine, Config, Loan},
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -168,6 +168,15 @@ impl Client {
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
         Held { client: Arc::downgrade(&self.0), ino }
+    }
+
+    /// Lends a cached name to the kernel for up to `time`. No revoke of it is answered until it is repaid.
+    pub fn lend(&self, dir: Handle, name: &[u8], entry: Entry, time: Duration) -> Option<Loan> {
+        self.0.driver.read(|shell, now| shell.machine.lend(dir, name, entry, now.instant + time))
+    }
+
+    pub fn repay(&self, loan: Loan) {
+        self.0.driver.with(|shell, _, out| shell.machine.repay(loan, out));
     }
 
     /// Whether the session's file locks and reserved blocks still stand, as far as the client knows.

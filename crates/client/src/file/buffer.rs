@@ -66,7 +66,9 @@ impl Buffer {
     }
 
     pub fn into_inline(self) -> impl Iterator<Item = Extent> {
-        self.runs.into_iter().map(|(offset, run)| Extent { offset, data: Data::Inline(run.into()) })
+        self.runs
+            .into_iter()
+            .map(|(offset, run)| Extent { offset, data: Data::Inline(Bytes::copy_from_slice(&run)) })
     }
 
     /// Packs the runs end to end, and says where each went.
@@ -77,6 +79,7 @@ impl Buffer {
             extents.push(Extent { offset, data });
             if block.is_empty() { block = run } else { block.extend_from_slice(&run) }
         }
+        block.shrink_to_fit();
         (block.into(), extents)
     }
 

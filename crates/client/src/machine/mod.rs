@@ -18,6 +18,7 @@ mod endings;
 mod env;
 mod hits;
 mod link;
+mod loans;
 mod locks;
 mod monitors;
 mod parting;
@@ -62,6 +63,8 @@ use self::{
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
+
+pub use loans::Loan;
 
 /// Timers look at everything that is open, so they fire no closer together than this.
 const TICK: Duration = Duration::from_millis(5);

@@ -19,25 +19,33 @@ pub struct Found {
     pub handle: Handle,
     pub core: Core,
     pub counts: Option<Counts>,
+    /// The kernel may cache the name for a while.
+    pub lent: bool,
 }
 
 impl From<Attr> for Found {
     fn from(attr: Attr) -> Found {
-        Found { handle: attr.handle, core: attr.core, counts: Some(attr.counts) }
+        Found { handle: attr.handle, core: attr.core, counts: Some(attr.counts), lent: false }
     }
 }
 
 impl Call {
     /// Asks for no counts, so that it stays cached in a busy directory and works while ranks above are down.
     pub async fn lookup(self, dir: INodeNo, name: Name) -> Result<Found> {
-        let step = self.mount.client.step(&self.caller, self.handle(dir)?, &name).await?;
+        let dir = self.handle(dir)?;
+        let step = self.mount.client.step(&self.caller, dir, &name).await?;
         let (handle, mut core) = (step.entry.handle, step.core);
         match core.kind {
             Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
             Kind::Fifo | Kind::CharDevice | Kind::BlockDevice => self.check_open_of_special(&core)?,
             _ => {}
         }
-        Ok(Found { handle, core, counts: None })
+        let lent = self.mount.loans.as_ref().is_some_and(|loans| {
+            core.kind == Kind::Directory
+                && self.mount.inodes.is_busy(handle.ino)
+                && loans.lend(&self.mount.client, self.pid, dir, &name, step.entry)
+        });
+        Ok(Found { handle, core, counts: None, lent })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.
