@@ -31,7 +31,7 @@ use crate::{filesystem::Filesystem, serve::Shared};
 pub enum Error {
     #[error("cannot mount the directory {0:?} of the file system: {1}")]
     Root(String, rankfs_client::Error),
-    #[error("cannot mount on {}: {}. It must be a directory that you may write to, and FUSE (fuse3) must be installed", .0.display(), .1)]
+    #[error("cannot mount on {}: {}. It must be a directory that you may write to, and FUSE (fuse3) must be installed", .0.display(), .1.to_string().trim())]
     Mount(PathBuf, io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),

@@ -73,7 +73,11 @@ impl ClientMachine {
 
     pub(super) fn tick_endings(&mut self) {
         for rank in self.ranks() {
-            if self.sessions.get(&rank).is_some_and(|session| session.leaving) {
+            if self
+                .sessions
+                .get(&rank)
+                .is_some_and(|session| session.leaving && session.cache.loans.is_empty())
+            {
                 self.try_to_leave(rank);
             }
         }

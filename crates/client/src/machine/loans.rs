@@ -23,6 +23,9 @@ impl ClientMachine {
         if let Some(session) = self.sessions.get_mut(&loan.session.rank).filter(|s| s.id == loan.session) {
             session.cache.loans.repay(loan.topics);
             session.answer_revokes(&mut self.env);
+            if session.leaving {
+                self.env.wake_by(self.env.now);
+            }
             out.append(&mut self.env.out);
         }
     }

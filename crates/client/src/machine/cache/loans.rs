@@ -19,6 +19,10 @@ impl Loans {
         self.0.keys()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn include(&self, topic: Topic) -> bool {
         self.0.contains_key(&topic)
     }

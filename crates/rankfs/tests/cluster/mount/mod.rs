@@ -37,7 +37,9 @@ impl Mounts {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let cluster = runtime.block_on(Harness::start(Plan { ranks: 2, ..Plan::default() }));
         let [a, b] = ["a", "b"].map(|name| cluster.scratch().join(name));
-        runtime.block_on(futures::future::try_join(cluster.mount(&a), cluster.mount(&b))).unwrap();
+        for path in [&a, &b] {
+            runtime.block_on(cluster.mount(path)).unwrap();
+        }
         let mounts = Mounts { cluster, runtime, a, b };
         mounts.sh("chmod 755 . && mkdir a/one && $RANKFS pin /one 1");
         mounts

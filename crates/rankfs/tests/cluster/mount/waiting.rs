@@ -9,7 +9,11 @@ use std::{
 };
 
 use rankfs_proto::time::CACHE_LEASE;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    fs::{FlockOperation, flock},
+    io::Errno,
+    process::{Pid, Signal, kill_process},
+};
 
 use super::{Mounts, eventually, names};
 
@@ -70,4 +74,24 @@ fn a_waiting_process_can_be_killed_and_a_caught_signal_repeats_nothing() {
     mounts.start_missing();
     assert!(caught.wait().unwrap().success());
     assert_eq!(names(&mounts.b.join("one/caught")), ["new"]);
+}
+
+#[test]
+#[ignore = "waits for an eviction"]
+fn writes_that_an_eviction_loses_are_reported() {
+    let mounts = Mounts::start();
+    let [mut uploaded, mut locked] =
+        ["uploaded", "locked"].map(|name| File::create(mounts.a.join(name)).unwrap());
+    flock(&locked, FlockOperation::LockExclusive).unwrap();
+    uploaded.write_all(&vec![1; 9 << 20]).unwrap();
+    locked.write_all(b"under the lock").unwrap();
+    mounts.cluster.pause("mount0");
+    let other = File::open(mounts.b.join("locked")).unwrap();
+    flock(&other, FlockOperation::LockExclusive).unwrap();
+    mounts.cluster.resume("mount0");
+
+    for file in [uploaded, locked] {
+        assert_eq!(file.sync_all().unwrap_err().raw_os_error(), Some(Errno::IO.raw_os_error()));
+    }
+    assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
 }
