@@ -11,8 +11,8 @@ use crate::bench::{
 
 const ENTRIES: u64 = 10_000_000;
 /// For each rank.
-const BYSTANDERS: usize = 4;
-const BYSTANDERS_RATE: f64 = 200.0;
+const BYSTANDERS: usize = 16;
+const BYSTANDERS_RATE: f64 = 160.0;
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, layout) = (conductor.options, conductor.layout);
