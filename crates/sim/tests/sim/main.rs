@@ -2,6 +2,7 @@
 //! the full audit, and has had its history checked. docs/traps.md says which trap each one is for.
 
 mod absent_clients;
+mod balancer;
 mod breaches;
 mod checker;
 mod cross_rank;
