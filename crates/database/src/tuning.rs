@@ -46,7 +46,8 @@ impl Default for Tuning {
             checkpoint_bytes: 32 * MIB,
             segment_bytes: 16 * MIB,
             unsent_bytes: 4 * MIB,
-            block_bytes: 8 * KIB,
+            // With the row that takes it past this, a block still fits the allocator's 8 KiB and not its 10.
+            block_bytes: 8 * KIB - 128,
             partition_blocks: 64,
             object_bytes: 4 * MIB,
             scan_rows: 8192,

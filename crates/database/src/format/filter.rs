@@ -41,6 +41,10 @@ impl Filter {
         filter
     }
 
+    pub fn passing_all() -> Filter {
+        Filter([Line([u32::MAX; 8])].into())
+    }
+
     #[inline]
     fn insert(&mut self, hash: u64) {
         let line = &mut self.0[self.line_of(hash)];

@@ -36,6 +36,9 @@ pub struct LayerBuilder {
     /// The part of that for blocks with just a few rows from read ones. A small layer can spread those over
     /// all of a big one, and they must not crowd out the rest.
     diluted_budget: usize,
+    /// A filter saves reads only while it is cached. In a huge layer they would crowd out the blocks, so its
+    /// later partitions go without.
+    filter_budget: usize,
     block: BlockBuilder,
     /// Of the block's rows, by warmth.
     tally: [usize; 4],
@@ -54,6 +57,7 @@ impl LayerBuilder {
     pub fn new(objects: Objects, id: Id, tuning: Tuning, budget: usize) -> LayerBuilder {
         LayerBuilder {
             objects,
+            filter_budget: tuning.cache_bytes / 16,
             tuning,
             layer: Layer::cold(StoredLayer { id, ..StoredLayer::default() }),
             budget,
@@ -133,7 +137,9 @@ impl LayerBuilder {
     }
 
     fn end_partition(&mut self) {
-        let index = Index { filter: Filter::of(&self.hashes), directory: self.directory.finish() };
+        let filter = if self.filter_budget > 0 { Filter::of(&self.hashes) } else { Filter::passing_all() };
+        self.filter_budget = self.filter_budget.saturating_sub(filter.memory());
+        let index = Index { filter, directory: self.directory.finish() };
         self.hashes.clear();
         let extent = self.emit(&index.encode());
         self.root.push(Row { key: index.directory.row(0).key, value: Some(&extent.encode()) });

@@ -24,7 +24,9 @@ fn load_on_one_rank_is_spread_once_and_only_when_asked_for() {
     let mut scene = Scene::new(3, 0);
     let pinned = scene.dirs[0];
     let mut dirs = vec![pinned];
-    dirs.extend((1..12).map(|number| scene.by(C).make(Handle::ROOT, &format!("job{number}"), Kind::Directory)));
+    dirs.extend(
+        (1..12).map(|number| scene.by(C).make(Handle::ROOT, &format!("job{number}"), Kind::Directory)),
+    );
     scene.order(Action::Balancer { on: false });
     assert_eq!(load(&mut scene, &mut dirs, 12), [0; 12]);
 
