@@ -57,7 +57,7 @@ impl Folder {
     /// `drafts` comes last, so it shows that the rest is durable.
     fn lay_out(&self) -> io::Result<()> {
         self.shards().try_for_each(fs::create_dir_all)?;
-        fs::File::create(self.root.join(format!("format.{FORMAT}")))?;
+        fs::create_dir_all(self.root.join(format!("format.{FORMAT}")))?;
         sync_dir(&self.root)?;
         // The path may be new too. A directory that we cannot read is not one that we made.
         self.root

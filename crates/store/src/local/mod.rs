@@ -10,7 +10,7 @@
 //! 3f/NAME~ID/head.EPOCH.POSITION.LENGTH.EXTENT   made by its first change
 //! 3f/NAME~ID/extent.EXTENT                   the bytes of one swap, or of one writer's run of appends
 //! drafts/                                    what is about to be linked or renamed into place
-//! format.1                                   the version of this layout
+//! format.1/                                  the version of this layout
 //! ```
 
 mod extent;
