@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rankfs_proto::machine::Machine;
+use rankfs_proto::machine::{Conn, Machine};
 use tokio::{
     net::{TcpListener, TcpStream},
     select,
@@ -17,7 +17,7 @@ use super::{
     connection,
     lanes::{self, Threads},
     link::Link,
-    shared::Shared,
+    shared::{Arrival, Shared},
 };
 use crate::{
     Refusal, raise_descriptor_limit,
@@ -60,7 +60,7 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
         urgent_places,
         warnings: Mutex::default(),
     });
-    for arrival in 0.. {
+    for arrival in 1.. {
         match listener.accept().await {
             Ok((socket, from)) => {
                 let (keep, dropped) = oneshot::channel();
@@ -98,7 +98,7 @@ impl<M: Machine + Send + 'static> Door<M> {
             _ = dropped => Err(io::Error::other("too many handshakes are under way")),
         };
         self.handshakes.lock().remove(&arrival);
-        if let Err(error) = secured.and_then(|secured| self.clone().move_to_lane(secured, from)) {
+        if let Err(error) = secured.and_then(|secured| self.clone().move_to_lane(arrival, secured, from)) {
             self.report(from, &error);
         }
     }
@@ -113,23 +113,30 @@ impl<M: Machine + Send + 'static> Door<M> {
         AbortOnDropHandle::new(self.shared.threads.next().spawn(work)).await?
     }
 
-    fn move_to_lane(self: Arc<Self>, secured: Secured, from: SocketAddr) -> io::Result<()> {
+    fn move_to_lane(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) -> io::Result<()> {
         let urgent = self.shared.is_urgent(secured.peer.role);
         let lane = if urgent { lanes::urgent().clone() } else { self.homes.next().clone() };
         // A socket's events arrive through the runtime that it was registered in.
         let _inside = lane.enter();
         let socket = TcpStream::from_std(secured.socket.into_std()?)?;
-        lane.spawn(self.serve(Secured { socket, ..secured }, urgent, from));
+        lane.spawn(self.serve(arrival, Secured { socket, ..secured }, urgent, from));
         Ok(())
     }
 
-    async fn serve(self: Arc<Self>, Secured { socket, tls, peer }: Secured, urgent: bool, from: SocketAddr) {
+    async fn serve(
+        self: Arc<Self>,
+        arrival: u64,
+        Secured { socket, tls, peer }: Secured,
+        urgent: bool,
+        from: SocketAddr,
+    ) {
         let link = Link::new(urgent);
         let wire = link.open(Wire::new(socket, tls));
-        let Some(conn) = self.shared.turn(|core, now| core.admit(now, &link, peer)) else { return };
+        let conn = Conn::Accepted(arrival);
+        self.shared.submit(Arrival::Accepted(conn, link.clone(), peer), urgent);
         if let Err(error) = connection::serve(&self.shared, conn, &link, wire).await {
             self.report(from, &error);
-            self.shared.turn(|core, now| core.lose(now, conn));
+            self.shared.submit(Arrival::Lost(conn), urgent);
         }
     }
 

@@ -1,10 +1,15 @@
 //! The task behind each connection. It reads, and it writes what the socket had no room for.
 
-use std::{future::poll_fn, io, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rankfs_proto::{
     Message, Role,
-    machine::{Conn, Event, Machine},
+    machine::{Conn, Machine},
 };
 use tokio::{
     select,
@@ -12,7 +17,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{link::Link, shared::Shared, vigil};
+use super::{
+    link::Link,
+    shared::{Arrival, Shared},
+    vigil,
+};
 use crate::{
     Refusal,
     transport::{frame, handshake, socket, wire::Wire},
@@ -25,6 +34,8 @@ const CROWD: usize = 3;
 /// A peer that takes nothing for this long is dropped. By then its session has been evicted anyway.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SLOW_PEER_PAUSE: Duration = Duration::from_millis(5);
+const MAX_UNDELIVERED: usize = 4 * MESSAGES_PER_TURN;
+const BACKLOG_PAUSE: Duration = Duration::from_millis(1);
 const IDLE_BUFFER_BYTES: usize = 512;
 
 pub async fn dial<M: Machine + Send + 'static>(
@@ -50,14 +61,14 @@ pub async fn dial<M: Machine + Send + 'static>(
         }
     }
     tracing::debug!("lost the connection to {address}: {error}");
-    shared.turn(|core, now| core.lose(now, conn));
+    shared.submit(Arrival::Lost(conn), link.urgent);
 }
 
 /// Returns when the machine has closed the connection, or with the error that broke it.
 pub async fn serve<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
-    link: &Link,
+    link: &Arc<Link>,
     wire: &Wire,
 ) -> io::Result<()> {
     select! {
@@ -72,7 +83,7 @@ pub async fn serve<M: Machine + Send + 'static>(
 async fn read<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
-    link: &Link,
+    link: &Arc<Link>,
     wire: &Wire,
 ) -> io::Result<()> {
     let mut plain = Vec::new();
@@ -81,13 +92,13 @@ async fn read<M: Machine + Send + 'static>(
         let mut rest = &plain[..];
         while deliver(shared, conn, link, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
             yield_now().await;
-            wait_for_slow_peer(conn, wire).await;
+            hold_back(conn, link, wire).await;
         }
         plain.drain(..plain.len() - rest.len());
         if plain.is_empty() {
             plain.shrink_to(IDLE_BUFFER_BYTES);
         }
-        wait_for_slow_peer(conn, wire).await;
+        hold_back(conn, link, wire).await;
         poll_fn(|context| wire.socket.poll_read_ready(context)).await?;
         vigil::note_arrival();
         wire.receive(&mut plain)?;
@@ -95,10 +106,13 @@ async fn read<M: Machine + Send + 'static>(
 }
 
 /// A peer that does not read its answers gets no more work done. Only the accepting end holds back,
-/// or two ends could wait for each other.
-async fn wait_for_slow_peer(conn: Conn, wire: &Wire) {
+/// for that, or two ends could wait for each other. Nor may one peer fill the engine's inbox.
+async fn hold_back(conn: Conn, link: &Link, wire: &Wire) {
     while matches!(conn, Conn::Accepted(_)) && wire.is_slow() {
         Box::pin(sleep(SLOW_PEER_PAUSE)).await;
+    }
+    while link.undelivered.load(Relaxed) >= MAX_UNDELIVERED {
+        Box::pin(sleep(BACKLOG_PAUSE)).await;
     }
 }
 
@@ -109,17 +123,14 @@ fn decode_some(bytes: &mut &[u8]) -> Result<Vec<Message>, Refusal> {
 fn deliver<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
-    link: &Link,
+    link: &Arc<Link>,
     messages: Vec<Message>,
 ) -> usize {
     let count = messages.len();
     if count > 0 {
         link.set_crowded(matches!(conn, Conn::Dialed(_)) && count >= CROWD);
-        shared.turn(|core, now| {
-            if core.is_open(conn) {
-                messages.into_iter().for_each(|message| core.deliver(now, Event::Message { conn, message }));
-            }
-        });
+        link.undelivered.fetch_add(count, Relaxed);
+        shared.submit(Arrival::Messages(conn, link.clone(), messages), link.urgent);
     }
     count
 }

@@ -46,6 +46,10 @@ impl Threads {
         Threads { runtimes, dealt: AtomicUsize::new(0) }
     }
 
+    pub fn are_several(&self) -> bool {
+        self.runtimes.len() > 1
+    }
+
     /// Each in turn.
     pub fn next(&self) -> &Handle {
         &self.runtimes[self.dealt.fetch_add(1, Relaxed) % self.runtimes.len()]

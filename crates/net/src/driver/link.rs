@@ -4,13 +4,13 @@ use std::{
     io, mem,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use parking_lot::Mutex;
 use rankfs_proto::Message;
-use tokio::sync::Notify;
+use tokio::{runtime::Handle, sync::Notify};
 
 use crate::transport::wire::Wire;
 
@@ -22,7 +22,10 @@ pub struct Link {
     pub urgent: bool,
     /// Tells the connection's task of unsent bytes or of an ending.
     pub changed: Notify,
+    /// Messages that have been read from it, and have not reached the machine.
+    pub undelivered: AtomicUsize,
     crowded: AtomicBool,
+    home: OnceLock<Handle>,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
 }
@@ -41,6 +44,8 @@ impl Link {
         Arc::new(Link {
             urgent,
             changed: Notify::new(),
+            undelivered: AtomicUsize::new(0),
+            home: OnceLock::new(),
             crowded: AtomicBool::new(false),
             wire: OnceLock::new(),
             queue: Mutex::default(),
@@ -49,9 +54,15 @@ impl Link {
 
     /// Sends what was waiting for the handshake.
     pub fn open(&self, wire: Wire) -> &Wire {
+        self.home.get_or_init(Handle::current);
         let wire = self.wire.get_or_init(|| wire);
         self.flush();
         wire
+    }
+
+    /// The runtime that reads it, once it is open.
+    pub fn home(&self) -> Option<&Handle> {
+        self.home.get()
     }
 
     /// Whether more messages are likely to follow the next, so that they had better share a write.

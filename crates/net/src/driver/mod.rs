@@ -3,10 +3,11 @@
 //! A machine has no thread of its own. Whichever thread has an event takes the machine's lock for
 //! one *turn*: it hands over the event, polls, and queues the messages that result. It then lets go
 //! of the lock, and encodes, encrypts and writes them itself. So a request and its answer cost one
-//! read, one write and no hand-off between threads.
+//! read, one write and no hand-off between threads. Only a machine that is busy gets an [`engine`].
 
 mod accept;
 mod connection;
+mod engine;
 mod lanes;
 mod link;
 mod shared;
@@ -43,6 +44,7 @@ impl<M: Machine + Send + 'static> Driver<M> {
         listener: Option<TcpListener>,
     ) -> Driver<M> {
         let shared = Arc::new(Shared::new(machine, credential, threads));
+        engine::start(&shared);
         shared.turn(|_, _| ());
         shared.spawn_until_stopped(timer::run(shared.clone()));
         if let Some(listener) = listener {

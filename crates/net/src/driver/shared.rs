@@ -1,11 +1,14 @@
 //! The machine behind its lock, and the turn that threads take on it.
 
-use std::{panic::AssertUnwindSafe, sync::Arc};
+use std::{
+    panic::AssertUnwindSafe,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{
-    Identity, Instant, Now, Role,
+    Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Job, Machine},
 };
 use rustc_hash::FxHashMap;
@@ -14,18 +17,20 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     connection,
+    engine::{Engine, Gauge},
     lanes::{self, Threads},
     link::Link,
 };
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
-/// A turn writes to this many connections itself, and shares out the rest in lots of the same size.
+/// A turn writes to this many connections itself, and leaves the rest to their own threads.
 const FLUSH_LOT: usize = 16;
 /// Tens of microseconds. A turn takes about one, and a thread that sleeps for the lock loses about thirty.
 const LOCK_SPINS: u32 = 1000;
 
 pub struct Shared<M: Machine> {
     core: Mutex<Core<M>>,
+    pub engine: Option<Engine<M::Done>>,
     pub credential: Credential,
     /// For all that is not urgent.
     pub threads: Threads,
@@ -42,7 +47,7 @@ pub struct Core<M: Machine> {
     pub alarm: Instant,
     /// The connections that the machine believes to be open.
     links: FxHashMap<Conn, Arc<Link>>,
-    accepted: u64,
+    gauge: Gauge,
     stopped: bool,
 }
 
@@ -53,31 +58,38 @@ enum Chore<T> {
     Run(Job<T>),
 }
 
+/// What connections and jobs bring to the machine.
+pub enum Arrival<T> {
+    Accepted(Conn, Arc<Link>, Identity),
+    Messages(Conn, Arc<Link>, Vec<Message>),
+    Lost(Conn),
+    Done(T),
+}
+
+impl<T> Arrival<T> {
+    pub fn messages(&self) -> usize {
+        if let Arrival::Messages(.., messages) = self { messages.len() } else { 1 }
+    }
+}
+
 impl<M: Machine> Core<M> {
-    pub fn deliver(&mut self, now: Now, event: Event<M::Done>) {
-        if !self.stopped {
-            self.machine.handle(now, event, &mut self.effects);
-        }
-    }
-
-    pub fn is_open(&self, conn: Conn) -> bool {
-        self.links.contains_key(&conn)
-    }
-
-    pub fn admit(&mut self, now: Now, link: &Arc<Link>, peer: Identity) -> Option<Conn> {
-        if self.stopped {
-            return None;
-        }
-        self.accepted += 1;
-        let conn = Conn::Accepted(self.accepted);
-        self.links.insert(conn, link.clone());
-        self.deliver(now, Event::Accepted { conn, peer });
-        Some(conn)
-    }
-
-    pub fn lose(&mut self, now: Now, conn: Conn) {
-        if self.links.remove(&conn).is_some() {
-            self.deliver(now, Event::Closed { conn });
+    pub fn take_in(&mut self, now: Now, arrival: Arrival<M::Done>) {
+        let mut deliver = |event| self.machine.handle(now, event, &mut self.effects);
+        match arrival {
+            Arrival::Accepted(_, link, _) if self.stopped => link.close(),
+            Arrival::Accepted(conn, link, peer) => {
+                self.links.insert(conn, link);
+                deliver(Event::Accepted { conn, peer });
+            }
+            Arrival::Messages(conn, link, messages) => {
+                link.undelivered.fetch_sub(messages.len(), Relaxed);
+                if self.links.contains_key(&conn) {
+                    messages.into_iter().for_each(|message| deliver(Event::Message { conn, message }));
+                }
+            }
+            Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
+            Arrival::Done(done) if !self.stopped => deliver(Event::Done(done)),
+            Arrival::Lost(_) | Arrival::Done(_) => {}
         }
     }
 }
@@ -85,10 +97,17 @@ impl<M: Machine> Core<M> {
 impl<M: Machine + Send + 'static> Shared<M> {
     pub fn new(machine: M, credential: Credential, threads: Threads) -> Shared<M> {
         let links = FxHashMap::default();
-        let core =
-            Core { machine, effects: Vec::new(), alarm: Instant::NEVER, links, accepted: 0, stopped: false };
+        let core = Core {
+            machine,
+            effects: Vec::new(),
+            alarm: Instant::NEVER,
+            links,
+            gauge: Gauge::default(),
+            stopped: false,
+        };
         Shared {
             core: Mutex::new(core),
+            engine: threads.are_several().then(Engine::new),
             credential,
             threads,
             alarm_moved: Notify::new(),
@@ -100,6 +119,17 @@ impl<M: Machine + Send + 'static> Shared<M> {
     pub fn lock(&self) -> MutexGuard<'_, Core<M>> {
         (0..LOCK_SPINS).take_while(|_| self.core.is_locked()).for_each(|_| std::hint::spin_loop());
         self.core.lock()
+    }
+
+    /// One connection's arrivals keep their order, provided that all are equally urgent.
+    pub fn submit(self: &Arc<Self>, arrival: Arrival<M::Done>, urgent: bool) {
+        let declined = match &self.engine {
+            Some(engine) => engine.offer(arrival, urgent),
+            None => Some(arrival),
+        };
+        if let Some(arrival) = declined {
+            self.turn(|core, now| core.take_in(now, arrival));
+        }
     }
 
     pub fn turn<R>(self: &Arc<Self>, act: impl FnOnce(&mut Core<M>, Now) -> R) -> R {
@@ -117,8 +147,10 @@ impl<M: Machine + Send + 'static> Shared<M> {
         let alarm_moved = deadline < *alarm;
         *alarm = deadline.min(*alarm);
         let chores = self.queue_effects(&mut core);
+        let busy = self.engine.as_ref().filter(|_| core.gauge.is_busy_after(now.instant));
         drop((abort_on_panic, core));
 
+        busy.inspect(|engine| engine.wake());
         self.do_chores(chores);
         if alarm_moved {
             self.alarm_moved.notify_one();
@@ -151,9 +183,10 @@ impl<M: Machine + Send + 'static> Shared<M> {
 
     /// Jobs start first, since a commit takes far longer than a write.
     fn do_chores(self: &Arc<Self>, chores: Vec<Chore<M::Done>>) {
-        let mut links = Vec::new();
+        let (mut links, engaged) = (Vec::new(), self.engine.as_ref().is_some_and(Engine::is_running));
         for chore in chores {
             match chore {
+                Chore::Flush(link) if engaged => links.push(link),
                 Chore::Flush(link) if link.urgent => link.flush(),
                 Chore::Flush(link) if link.is_crowded() => {
                     self.threads.next().spawn(yield_now().map(move |()| link.flush()));
@@ -165,10 +198,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
                 Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
         }
-        while links.len() > FLUSH_LOT {
-            let lot = links.split_off(links.len() - FLUSH_LOT);
-            self.threads.next().spawn(async move { lot.iter().for_each(|link| link.flush()) });
-        }
+        let own = if engaged { 0 } else { links.len().min(FLUSH_LOT) };
+        flush_at_home(links.split_off(own));
         links.iter().for_each(|link| link.flush());
     }
 
@@ -181,7 +212,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             Some(work.await)
         };
         if let Some(done) = done {
-            self.turn(|core, now| core.deliver(now, Event::Done(done)));
+            self.submit(Arrival::Done(done), true);
         }
     }
 
@@ -206,6 +237,25 @@ impl<M: Machine + Send + 'static> Shared<M> {
         core.links.drain().for_each(|(_, link)| link.close());
         drop(core);
         self.stopped.cancel();
+        self.engine.iter().for_each(Engine::wake);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.is_cancelled()
+    }
+}
+
+/// Each connection's own thread has its keys and its socket in cache.
+fn flush_at_home(mut links: Vec<Arc<Link>>) {
+    while let Some(link) = links.last() {
+        let Some(home) = link.home().cloned() else {
+            // Opening it flushes it.
+            links.pop();
+            continue;
+        };
+        let lot: Vec<_> =
+            links.extract_if(.., |link| link.home().is_some_and(|other| other.id() == home.id())).collect();
+        home.spawn(async move { lot.iter().for_each(|link| link.flush()) });
     }
 }
 

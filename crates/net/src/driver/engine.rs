@@ -1,0 +1,136 @@
+//! A thread that runs the machine while it is busy.
+//!
+//! A lightly loaded machine is best run by whichever thread has the event, which spares two hand-offs. Under
+//! load that drags its code and data from core to core, and polls it once per message. So when its lock is
+//! held half the time, one thread takes it over and works in batches, until it next runs dry.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    thread::{self, Thread},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::{Instant, machine::Machine};
+
+use super::shared::{Arrival, Shared};
+use crate::clock;
+
+const WINDOW: Duration = Duration::from_millis(2);
+const DRY_AFTER: Duration = Duration::from_micros(100);
+/// Few enough that the first answers are on their way while the rest are worked out.
+const MESSAGES_PER_TURN: usize = 64;
+
+pub struct Engine<T> {
+    running: AtomicBool,
+    waiting: AtomicUsize,
+    inbox: Mutex<Inbox<T>>,
+    thread: OnceLock<Thread>,
+}
+
+struct Inbox<T> {
+    urgent: VecDeque<Arrival<T>>,
+    ordinary: VecDeque<Arrival<T>>,
+}
+
+/// How much of the time the machine is at work.
+#[derive(Default)]
+pub struct Gauge {
+    since: Instant,
+    busy: Duration,
+}
+
+impl Gauge {
+    /// Notes a turn that has just ended, and says whether the machine is busy.
+    pub fn is_busy_after(&mut self, began: Instant) -> bool {
+        let now = clock::instant();
+        self.busy += now - began;
+        let window = now - self.since;
+        window >= WINDOW
+            && std::mem::replace(self, Gauge { since: now, busy: Duration::ZERO }).busy >= window / 2
+    }
+}
+
+impl<T> Engine<T> {
+    pub fn new() -> Engine<T> {
+        let inbox = Mutex::new(Inbox { urgent: VecDeque::new(), ordinary: VecDeque::new() });
+        Engine {
+            running: AtomicBool::new(false),
+            waiting: AtomicUsize::new(0),
+            inbox,
+            thread: OnceLock::new(),
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.load(Ordering::Acquire)
+    }
+
+    pub fn wake(&self) {
+        if !self.running.swap(true, Ordering::AcqRel) {
+            self.thread.get().inspect(|thread| thread.unpark());
+        }
+    }
+
+    /// Gives the arrival back if the engine is at rest, and so has dealt with all earlier ones.
+    pub fn offer(&self, arrival: Arrival<T>, urgent: bool) -> Option<Arrival<T>> {
+        if !self.is_running() {
+            return Some(arrival);
+        }
+        let mut inbox = self.inbox.lock();
+        if !self.is_running() {
+            return Some(arrival);
+        }
+        if urgent { &mut inbox.urgent } else { &mut inbox.ordinary }.push_back(arrival);
+        self.waiting.fetch_add(1, Ordering::Release);
+        None
+    }
+
+    /// False if nothing came for a while, in which case it is now at rest.
+    fn next_batch(&self, batch: &mut Vec<Arrival<T>>) -> bool {
+        let dry_at = clock::instant() + DRY_AFTER;
+        while self.waiting.load(Ordering::Acquire) == 0 && clock::instant() < dry_at {
+            thread::yield_now();
+        }
+        let (inbox, mut messages) = (&mut *self.inbox.lock(), 0);
+        // One of each at least, so that neither kind can starve the other.
+        for queue in [&mut inbox.urgent, &mut inbox.ordinary] {
+            while let Some(arrival) = queue.pop_front() {
+                messages += arrival.messages();
+                batch.push(arrival);
+                if messages >= MESSAGES_PER_TURN {
+                    break;
+                }
+            }
+        }
+        self.waiting.fetch_sub(batch.len(), Ordering::Release);
+        if batch.is_empty() {
+            self.running.store(false, Ordering::Release);
+        }
+        !batch.is_empty()
+    }
+}
+
+pub fn start<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
+    let Some(engine) = &shared.engine else { return };
+    let thread = thread::Builder::new().name("engine".into()).spawn({
+        let shared = shared.clone();
+        move || run(&shared)
+    });
+    engine.thread.get_or_init(|| thread.expect("a thread can be started").thread().clone());
+}
+
+fn run<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
+    let (Some(engine), mut batch) = (&shared.engine, Vec::new()) else { return };
+    while !shared.is_stopped() {
+        if !engine.is_running() {
+            thread::park();
+        } else if engine.next_batch(&mut batch) {
+            shared.turn(|core, now| batch.drain(..).for_each(|arrival| core.take_in(now, arrival)));
+        }
+    }
+}
