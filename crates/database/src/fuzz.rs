@@ -26,7 +26,7 @@ pub fn journal<L: Ledger>(input: &[u8]) {
 pub fn table(input: &[u8]) {
     for body in [input, &format::compress(input)] {
         if let Ok(block) = Block::decode(body) {
-            assert!(block.rows().all(|row| block.get(row.key) == Some(row)));
+            assert!(block.rows().all(|row| block.get(Hashed::new(row.key)) == Some(row)));
         }
         let _ = decode_directory(body);
         if let Ok(index) = Index::decode(body) {

@@ -10,8 +10,8 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 
-/// One lock guards a machine, so more threads than this would only wait for it.
-const USUAL_THREADS: usize = 6;
+/// Enough to read and write for one machine at its fastest.
+const USUAL_THREADS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct DaemonArgs {

@@ -1,6 +1,9 @@
 //! Sorted rows that are searched in place. Data, indexes and roots are all blocks.
 
-use super::row::{Row, head};
+use super::{
+    filter::Hashed,
+    row::{Row, head},
+};
 use crate::failure::Flaw;
 
 const MAX_PREFIX: usize = 23;
@@ -16,6 +19,8 @@ struct Slot {
 pub struct Block {
     bytes: Box<[u8]>,
     slots: Box<[Slot]>,
+    /// Some bits of each key's hash. Names in one directory often begin alike, which defeats the heads.
+    tags: Box<[u16]>,
     /// All keys start with the first `shared` bytes of this.
     prefix: [u8; MAX_PREFIX],
     shared: u8,
@@ -48,7 +53,8 @@ impl Block {
         let shared = first.iter().zip(last).take(MAX_PREFIX).take_while(|(a, b)| a == b).count();
         let slot = |offset| Slot { head: u32::from_be_bytes(head(&key(offset)[shared..])), offset: *offset };
         let slots = offsets.iter().map(slot).collect();
-        Block { prefix: head(first), shared: shared as u8, bytes, slots }
+        let tags = offsets.iter().map(|offset| Hashed::new(key(offset)).hash as u16).collect();
+        Block { prefix: head(first), shared: shared as u8, bytes, slots, tags }
     }
 
     pub fn len(&self) -> usize {
@@ -56,7 +62,7 @@ impl Block {
     }
 
     pub fn memory(&self) -> usize {
-        size_of::<Block>() + self.bytes.len() + size_of_val(&*self.slots)
+        size_of::<Block>() + self.bytes.len() + size_of_val(&*self.slots) + size_of_val(&*self.tags)
     }
 
     #[inline]
@@ -78,8 +84,17 @@ impl Block {
         count
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<Row<'_>> {
-        self.search(key).ok().map(|index| self.row(index))
+    pub fn get(&self, key: Hashed) -> Option<Row<'_>> {
+        const LANES: usize = 32;
+        let tag = key.hash as u16;
+        // With no early exit, the test of each group compiles to a few vector instructions.
+        let groups = self.tags.chunks(LANES).enumerate();
+        let groups = groups.filter(|(_, tags)| tags.iter().fold(false, |any, &other| any | (other == tag)));
+        let candidates = groups.flat_map(|(group, tags)| (group * LANES..).zip(tags));
+        candidates
+            .filter(|&(_, &other)| other == tag)
+            .map(|(index, _)| self.row(index))
+            .find(|row| row.key == key.key)
     }
 
     /// The last row at or before `key`. In an index, that is the child that would hold `key`.

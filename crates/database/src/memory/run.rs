@@ -53,7 +53,7 @@ impl Run {
         if !self.filter.may_contain(key.hash) {
             return None;
         }
-        self.blocks[self.index.floor(key.key)?].get(key.key)
+        self.blocks[self.index.floor(key.key)?].get(key)
     }
 
     pub fn rows_from<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {

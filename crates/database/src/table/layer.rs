@@ -115,7 +115,7 @@ impl Layer {
         }
         let Some(block) = partition.index.directory.floor(key.key) else { return Ok(None) };
         let block = partition.block(block, now).ok_or(self.lacks(Piece::Partition(number, 1 << block)))?;
-        Ok(block.get(key.key))
+        Ok(block.get(key))
     }
 
     /// The rows at or after `from`, as far as the first gap.

@@ -23,7 +23,7 @@ use crate::clock;
 const WINDOW: Duration = Duration::from_millis(2);
 const DRY_AFTER: Duration = Duration::from_micros(100);
 /// Few enough that the first answers are on their way while the rest are worked out.
-const MESSAGES_PER_TURN: usize = 64;
+const MESSAGES_PER_TURN: usize = 256;
 
 pub struct Engine<T> {
     running: AtomicBool,

@@ -25,6 +25,7 @@ use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
 /// A turn writes to this many connections itself, and leaves the rest to their own threads.
 const FLUSH_LOT: usize = 16;
+const FEW_LINKS: usize = 2;
 /// Tens of microseconds. A turn takes about one, and a thread that sleeps for the lock loses about thirty.
 const LOCK_SPINS: u32 = 1000;
 
@@ -197,6 +198,11 @@ impl<M: Machine + Send + 'static> Shared<M> {
                 }
                 Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
+        }
+        if engaged && links.len() > FEW_LINKS {
+            // Waking a thread costs as much as several requests, so the engine wakes only one.
+            self.threads.next().spawn(async move { flush_at_home(links) });
+            return;
         }
         let own = if engaged { 0 } else { links.len().min(FLUSH_LOT) };
         flush_at_home(links.split_off(own));
