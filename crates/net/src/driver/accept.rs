@@ -1,7 +1,16 @@
 //! Takes in connections, so that neither a storm of clients nor a heap of half-open sockets keeps
 //! anyone else out.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rankfs_proto::machine::{Conn, Machine};
@@ -45,6 +54,8 @@ struct Door<M: Machine> {
     urgent_places: Semaphore,
     /// Dealt apart from handshakes, so that connections spread evenly.
     homes: Threads,
+    /// Connections that have a home among them.
+    open: AtomicUsize,
     warnings: Mutex<Warnings>,
 }
 
@@ -56,6 +67,7 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     let door = Arc::new(Door {
         homes: shared.threads.clone(),
         shared,
+        open: AtomicUsize::new(0),
         handshakes: Mutex::default(),
         urgent_places,
         warnings: Mutex::default(),
@@ -115,7 +127,11 @@ impl<M: Machine + Send + 'static> Door<M> {
 
     fn move_to_lane(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) -> io::Result<()> {
         let urgent = self.shared.is_urgent(secured.peer.role);
-        let lane = if urgent { lanes::urgent().clone() } else { self.homes.next().clone() };
+        let lane = if urgent {
+            lanes::urgent().clone()
+        } else {
+            self.homes.next_for(self.open.fetch_add(1, Relaxed) + 1).clone()
+        };
         // A socket's events arrive through the runtime that it was registered in.
         let _inside = lane.enter();
         let socket = TcpStream::from_std(secured.socket.into_std()?)?;
@@ -138,6 +154,7 @@ impl<M: Machine + Send + 'static> Door<M> {
             self.report(from, &error);
             self.shared.submit(Arrival::Lost(conn), urgent);
         }
+        self.open.fetch_sub(usize::from(!urgent), Relaxed);
     }
 
     fn report(&self, from: SocketAddr, error: &io::Error) {

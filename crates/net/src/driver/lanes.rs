@@ -16,6 +16,7 @@ use super::vigil;
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
 const HEAVY_NICENESS: i32 = 5;
+const CONNECTIONS_PER_THREAD: usize = 6;
 
 /// Runtimes among which connections are dealt out.
 pub struct Threads {
@@ -48,6 +49,13 @@ impl Threads {
 
     pub fn are_several(&self) -> bool {
         self.runtimes.len() > 1
+    }
+
+    /// For one more of this many connections. A few share a thread and keep it awake, which serves them
+    /// sooner than waking a thread each.
+    pub fn next_for(&self, connections: usize) -> &Handle {
+        let in_use = connections.div_ceil(CONNECTIONS_PER_THREAD).clamp(1, self.runtimes.len());
+        &self.runtimes[self.dealt.fetch_add(1, Relaxed) % in_use]
     }
 
     /// Each in turn.

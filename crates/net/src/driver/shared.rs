@@ -25,7 +25,6 @@ use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
 /// A turn writes to this many connections itself, and leaves the rest to their own threads.
 const FLUSH_LOT: usize = 16;
-const FEW_LINKS: usize = 2;
 /// Tens of microseconds. A turn takes about one, and a thread that sleeps for the lock loses about thirty.
 const LOCK_SPINS: u32 = 1000;
 
@@ -199,7 +198,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
                 Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
         }
-        if engaged && links.len() > FEW_LINKS {
+        if engaged && links.len() > FLUSH_LOT {
             // Waking a thread costs as much as several requests, so the engine wakes only one.
             self.threads.next().spawn(async move { flush_at_home(links) });
             return;
