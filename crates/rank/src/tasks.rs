@@ -207,6 +207,7 @@ impl Rank {
             capabilities: &mut self.capabilities,
             remote,
             plan: Plan::default(),
+            memo: Default::default(),
             recent: Default::default(),
         }
     }
