@@ -207,7 +207,6 @@ impl Rank {
             capabilities: &mut self.capabilities,
             remote,
             plan: Plan::default(),
-            memo: Default::default(),
             recent: Default::default(),
         }
     }

@@ -5,7 +5,7 @@
 use crate::format::filter::Hashed;
 
 /// A slot is the key's length plus one (or zero), the value's length plus one (or zero), key and value.
-const SLOT_BYTES: usize = 128;
+const SLOT_BYTES: usize = 64;
 const MAX_SLOTS: usize = 1 << 19;
 
 pub struct RowCache {

@@ -83,11 +83,6 @@ impl Rank {
         let mut inodes = Vec::new();
         for (key, value) in rows {
             match (&key, drain.stage) {
-                (Key::Inode(_), stage)
-                    if crate::namespace::layout::is_pointer(&value) && stage < Stage::Stubs =>
-                {
-                    drain.patrol.noticed()
-                }
                 (Key::Inode(ino), stage) => match rows::decode(&value) {
                     Some(Place::Moved { .. }) if stage == Stage::Stubs => inodes.push(*ino),
                     Some(Place::Here(_)) if stage >= Stage::Stubs => drain.reopen = true,

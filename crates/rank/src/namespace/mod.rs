@@ -4,7 +4,6 @@
 //! it either leaves a [`Plan`], or stops and is run again from the start.
 
 mod files;
-pub mod layout;
 mod nodes;
 mod plan;
 pub mod shadows;

@@ -155,28 +155,23 @@ impl Part {
 
     /// The rows that carry this part out, if they are the database's next record.
     pub fn rows(&self, db: &mut Database<Ledger>) -> Result<Rows, Cold> {
-        let (mut adjusted, mut purges) = (SmallVec::<[(Key, StoredCounts); 3]>::new(), self.purges.clone());
+        let mut rows = Rows::new();
+        let mut purges = self.purges.clone();
         for adjust in &self.adjusts {
-            let key = Key::Counts(adjust.ino);
-            let stored = match adjusted.iter().position(|(done, _)| *done == key) {
-                Some(at) => Some(adjusted.swap_remove(at).1),
-                None => {
-                    super::layout::Memo::default().get(db, &key)?.and_then(|stored| rows::decode(&stored))
-                }
+            let key = Key::Counts(adjust.ino).encode();
+            let earlier = rows.iter().position(|(done, _)| *done == key).map(|at| rows.swap_remove(at).1);
+            let stored = match &earlier {
+                Some(value) => value.as_deref(),
+                None => db.get(&key)?,
             };
-            let Some(counts) =
-                stored.map(|stored: StoredCounts| stored.changed(|counts| adjust.apply(counts)))
-            else {
-                continue;
-            };
+            let Some(counts) = stored.and_then(rows::decode::<StoredCounts>) else { continue };
+            let counts = counts.changed(|counts| adjust.apply(counts));
             if adjust.links != 0 && Counts::from(counts).links == 0 {
                 purges.push(Purge::Orphan(adjust.ino));
             }
-            adjusted.push((key, counts));
+            rows.push((key, Some(rows::encode(&counts))));
         }
-        let adjusted = adjusted.iter().map(|(key, counts)| (key, Some(rows::encode(counts))));
-        let changes = adjusted.chain(self.writes.iter().map(|(key, value)| (key, value.clone()))).collect();
-        let mut rows = super::layout::store(db, changes, self.inodes_added > 0)?;
+        rows.extend(self.writes.iter().map(|(key, value)| (key.encode(), value.clone())));
         let seq = db.submitted() + 1;
         rows.extend(
             (0..).zip(purges).map(|(at, purge)| (Key::Purge(seq, at).encode(), Some(rows::encode(&purge)))),

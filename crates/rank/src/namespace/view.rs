@@ -42,7 +42,6 @@ pub struct View<'a> {
     pub capabilities: &'a mut Capabilities,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
-    pub memo: super::layout::Memo,
     /// The last few local inodes that it read, as they are stored.
     pub recent: SmallVec<[(Ino, Option<Whereabouts>); 4]>,
 }
@@ -112,7 +111,7 @@ impl View<'_> {
             return Err(Wait::Unlock(topic).into());
         }
         self.depend_on(topic);
-        let value = self.memo.get(self.db, key)?;
+        let value = self.db.get(&key.encode())?.map(Value::from_slice);
         if let Key::Inode(ino) = *key {
             self.remember(ino, Whereabouts::of(ino, value.as_deref()));
         }
@@ -137,7 +136,7 @@ impl View<'_> {
     /// Starts on a row that will be needed, so that it comes together with the others.
     pub fn prefetch(&mut self, rank: RankId, key: Key) {
         if rank == self.rank {
-            _ = self.memo.get(self.db, &key);
+            _ = self.db.get(&key.encode());
         } else if !self.remote.fetched.contains_key(&(rank, key.clone())) {
             self.remote.wanted.insert((rank, key));
         }
@@ -240,7 +239,7 @@ impl View<'_> {
         if let Some(&(_, found)) = self.recent.iter().rfind(|(recent, _)| *recent == ino) {
             return Ok(found);
         }
-        let found = Whereabouts::of(ino, self.memo.get(self.db, &Key::Inode(ino))?.as_deref());
+        let found = Whereabouts::of(ino, self.db.get(&Key::Inode(ino).encode())?);
         self.remember(ino, found);
         Ok(found)
     }

@@ -30,15 +30,12 @@ pub fn list(
     require(after.len() <= MAX_NAME, Errno::NameTooLong)?;
     let attrs = attrs && caller.may(EXECUTE, dir.core()).is_ok();
     let (entries, next) = view.entries(dir.ino, after, limit.clamp(1, MAX_PAGE_ENTRIES) as usize)?;
-
-    let stats = entries.iter().map(|(name, entry)| {
-        if attrs {
-            view.prefetch(dir.rank, Key::Entry(dir.ino, name.clone()));
-            stat(view, *entry)
-        } else {
-            Ok(None)
+    if attrs {
+        for (_, entry) in entries.iter().filter(|(_, entry)| entry.handle.rank == dir.rank) {
+            view.prefetch(dir.rank, Key::Inode(entry.handle.ino));
         }
-    });
+    }
+    let stats = entries.iter().map(|(_, entry)| if attrs { stat(view, *entry) } else { Ok(None) });
     let stats: Vec<_> = stats.collect::<Step<_>>()?;
 
     let listed = entries.into_iter().zip(stats).map(|((name, entry), stat)| {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rankfs_proto::ops::Answer;
 
 use crate::{
-    namespace::{Step, View, layout},
+    namespace::{Step, View},
     rows::{Key, Table},
 };
 
@@ -20,21 +20,7 @@ pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {
     view.plan.depends_on = view.db.submitted();
     let (mut rows, mut bytes) = (Vec::new(), 0);
     let next = view.db.scan(from, &[u8::MAX], |key, value| {
-        let mut show = |key: &[u8], value: &[u8]| {
-            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)))
-        };
-        match Key::decode(key) {
-            Some(Key::Inode(_)) if layout::is_pointer(value) => {}
-            Some(Key::Entry(..)) => {
-                let split = layout::split(value);
-                show(key, split.entry);
-                if let Some((ino, inode, counts)) = split.inside {
-                    show(&Key::Inode(ino).encode(), inode);
-                    show(&Key::Counts(ino).encode(), counts);
-                }
-            }
-            _ => show(key, value),
-        }
+        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
         bytes += key.len() + value.len();
         bytes < PAGE_BYTES
     })?;
