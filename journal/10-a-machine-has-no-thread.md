@@ -77,3 +77,5 @@ that no thread of low priority holds the lock.
 
 Only the accepting end stops reading, or two ends could wait for each other. The oldest handshake goes, rather
 than the newest waiting, or idle sockets could hold every place.
+
+This did not hold for a machine with real data under load: see [entry 38](38-an-engine-for-a-busy-rank.md).
