@@ -1,11 +1,13 @@
 //! Verifies the whole namespace. The rules are in `rankfs_rank::audit`.
 //!
-//! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a file at a time.
+//! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
 
 use std::{
     collections::BTreeSet,
     fs::File,
     io::{BufWriter, Read, Seek},
+    sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -24,10 +26,12 @@ use rankfs_rank::{
     audit::{Audit, Damage, Fact, facts_of},
     rows::Key,
 };
+use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// About 400 MB of memory to judge.
 const INODES_PER_FILE: u64 = 1 << 20;
+const MAX_JUDGES: usize = 8;
 /// A change between two pages of rows looks like damage, but not the same damage every time.
 const PASSES: usize = 4;
 const BETWEEN_PASSES: Duration = Duration::from_secs(1);
@@ -65,7 +69,7 @@ async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
     let progress = ProgressBar::new(expected)
         .with_style(ProgressStyle::with_template(template)?)
         .with_message("reading");
-    let spill = Spill::new(expected / INODES_PER_FILE + 1)?;
+    let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1)?);
     let map = client.map();
     let ranks = (0..map.ranks.len() as RankId).filter(|&rank| map.resolve(rank) == rank);
     try_join_all(ranks.map(|rank| read_rank(client, rank, &spill, &progress))).await?;
@@ -73,26 +77,23 @@ async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
     progress.reset();
     progress.set_message("checking");
     // Off the runtime's thread, which must go on renewing the sessions.
-    tokio::task::spawn_blocking(move || spill.judge(&map, &progress)).await?
+    spawn_blocking(move || spill.judge(&map, &progress)).await?
 }
 
-async fn read_rank(client: &Client, rank: RankId, spill: &Spill, progress: &ProgressBar) -> Result<()> {
-    let mut cursor = Some(Bytes::new());
+/// Each page is spilled on another thread while the next one is fetched.
+async fn read_rank(client: &Client, rank: RankId, spill: &Arc<Spill>, progress: &ProgressBar) -> Result<()> {
+    let (mut cursor, mut spilling) = (Some(Bytes::new()), spawn_blocking(|| Ok(0)));
     while let Some(from) = cursor {
         let (rows, next) = match client.query(rank, Query::Rows { from }).await? {
             Answer::Rows { rows, next } => (rows, next),
             Answer::Error(errno) => bail!("rank {rank} does not show its rows: {errno}"),
             other => bail!("rank {rank} answered {other:?}"),
         };
-        for (key, value) in &rows {
-            facts_of(rank, key, value).try_for_each(|fact| spill.add(&fact)).context(NO_ROOM)?;
-        }
-        progress
-            .inc(rows.iter().filter(|(key, _)| matches!(Key::decode(key), Some(Key::Counts(_)))).count()
-                as u64);
-        cursor = next;
+        progress.inc(spilling.await??);
+        let spill = spill.clone();
+        (cursor, spilling) = (next, spawn_blocking(move || spill.add_page(rank, &rows)));
     }
-    Ok(())
+    spilling.await?.map(drop)
 }
 
 const NO_ROOM: &str =
@@ -104,6 +105,8 @@ struct Spill {
 
 impl Spill {
     fn new(files: u64) -> Result<Spill> {
+        // A billion inodes take more files than a process may usually open.
+        rankfs_net::raise_descriptor_limit();
         let files =
             (0..files).map(|_| Ok(Mutex::new(BufWriter::new(tempfile::tempfile().context(NO_ROOM)?))));
         Ok(Spill { files: files.collect::<Result<_>>()? })
@@ -115,22 +118,41 @@ impl Spill {
         Ok(())
     }
 
-    fn judge(self, map: &RankMap, progress: &ProgressBar) -> Result<(u64, Vec<Damage>)> {
-        let mut audit = Audit::new(map);
-        for file in self.files {
-            let (mut file, mut bytes) = (file.into_inner().into_inner().context(NO_ROOM)?, Vec::new());
-            file.rewind()?;
-            file.read_to_end(&mut bytes)?;
-            let mut rest = &bytes[..];
-            audit.judge(std::iter::from_fn(|| {
-                let fact;
-                (fact, rest) = postcard::take_from_bytes(rest).ok()?;
-                Some(fact)
-            }));
-            anyhow::ensure!(rest.is_empty(), "a temporary file was damaged: run the check again");
-            progress.set_position(audit.inodes);
+    /// Returns how many inodes the page had.
+    fn add_page(&self, rank: RankId, rows: &[(Bytes, Bytes)]) -> Result<u64> {
+        for (key, value) in rows {
+            facts_of(rank, key, value).try_for_each(|fact| self.add(&fact)).context(NO_ROOM)?;
         }
-        progress.finish_and_clear();
-        Ok((audit.inodes, audit.finish()))
+        Ok(rows.iter().filter(|(key, _)| matches!(Key::decode(key), Some(Key::Counts(_)))).count() as u64)
     }
+
+    fn judge(&self, map: &RankMap, progress: &ProgressBar) -> Result<(u64, Vec<Damage>)> {
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_JUDGES);
+        let mut whole = Audit::new(map);
+        thread::scope(|scope| {
+            let shares = self.files.chunks(self.files.len().div_ceil(threads));
+            let judges: Vec<_> = shares.map(|files| scope.spawn(|| judge(files, map, progress))).collect();
+            judges.into_iter().try_for_each(|judge| judge.join().expect("it does not panic").map(|part| whole.merge(part)))
+        })?;
+        progress.finish_and_clear();
+        Ok((whole.inodes, whole.finish()))
+    }
+}
+
+fn judge<'a>(files: &[Mutex<BufWriter<File>>], map: &'a RankMap, progress: &ProgressBar) -> Result<Audit<'a>> {
+    let mut audit = Audit::new(map);
+    for file in files {
+        let (mut file, mut bytes, before) = (file.lock(), Vec::new(), audit.inodes);
+        file.rewind().context(NO_ROOM)?;
+        file.get_mut().read_to_end(&mut bytes)?;
+        let mut rest = &bytes[..];
+        audit.judge(std::iter::from_fn(|| {
+            let fact;
+            (fact, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(fact)
+        }));
+        anyhow::ensure!(rest.is_empty(), "a temporary file was damaged: run the check again");
+        progress.inc(audit.inodes - before);
+    }
+    Ok(audit)
 }

@@ -59,6 +59,14 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// Takes in an audit of other inodes.
+    pub fn merge(&mut self, other: Audit) {
+        self.inodes += other.inodes;
+        self.has_root |= other.has_root;
+        self.parents.extend(other.parents);
+        other.damage.into_iter().for_each(|Damage { ino, what }| self.report(ino, what));
+    }
+
     pub fn finish(mut self) -> Vec<Damage> {
         if !self.has_root {
             self.report(Ino::ROOT, "is the root, and is missing".into());
