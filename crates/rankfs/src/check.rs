@@ -132,14 +132,20 @@ impl Spill {
         thread::scope(|scope| {
             let shares = self.files.chunks(self.files.len().div_ceil(threads));
             let judges: Vec<_> = shares.map(|files| scope.spawn(|| judge(files, map, progress))).collect();
-            judges.into_iter().try_for_each(|judge| judge.join().expect("it does not panic").map(|part| whole.merge(part)))
+            judges
+                .into_iter()
+                .try_for_each(|judge| judge.join().expect("it does not panic").map(|part| whole.merge(part)))
         })?;
         progress.finish_and_clear();
         Ok((whole.inodes, whole.finish()))
     }
 }
 
-fn judge<'a>(files: &[Mutex<BufWriter<File>>], map: &'a RankMap, progress: &ProgressBar) -> Result<Audit<'a>> {
+fn judge<'a>(
+    files: &[Mutex<BufWriter<File>>],
+    map: &'a RankMap,
+    progress: &ProgressBar,
+) -> Result<Audit<'a>> {
     let mut audit = Audit::new(map);
     for file in files {
         let (mut file, mut bytes, before) = (file.lock(), Vec::new(), audit.inodes);

@@ -57,6 +57,11 @@ enum Tool {
         #[arg(required = true)]
         results: Vec<PathBuf>,
     },
+    /// Draw requests per second against the number of ranks, as SVG
+    PlotScaling {
+        #[arg(required = true)]
+        results: Vec<PathBuf>,
+    },
     #[command(hide = true)]
     Worker,
 }
@@ -67,6 +72,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
     let record = match (args.tool, args.scenario) {
         (Some(Tool::Worker), _) => return worker::run(),
         (Some(Tool::Plot { results }), _) => return say(report::plot(&load(&results)?)?),
+        (Some(Tool::PlotScaling { results }), _) => return say(report::scaling::plot(&load(&results)?)?),
         (Some(Tool::Merge { results }), _) => Record::merge(load(&results)?)?,
         (None, Some(scenario)) => scenario.run(&args.options, cluster)?,
         (None, None) => unreachable!("clap requires one of the two"),

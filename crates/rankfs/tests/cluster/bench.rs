@@ -80,6 +80,8 @@ fn failover_reports_its_stall_and_can_be_plotted() {
 
     let saved = dir.path().join("result.json");
     fs::write(&saved, result.to_string()).unwrap();
+    let scaling = rankfs("bench plot-scaling").arg(&saved).output().unwrap();
+    assert!(String::from_utf8_lossy(&scaling.stdout).contains("<circle"));
     let plot = rankfs("bench plot").arg(saved).output().unwrap();
     assert!(String::from_utf8_lossy(&plot.stdout).contains("the longest wait is"));
 }

@@ -2,6 +2,7 @@
 
 mod plot;
 mod record;
+pub mod scaling;
 mod summary;
 mod text;
 

@@ -66,6 +66,7 @@ impl Record {
                 window.append(other);
                 window.seconds = seconds;
             }
+            whole.facts.extend(part.facts);
             whole.problems.add(&part.problems);
             whole.healthy_servers_deposed += part.healthy_servers_deposed;
         }
