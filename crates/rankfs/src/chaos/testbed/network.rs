@@ -30,7 +30,8 @@ impl Network {
         let router = network.address(STORE);
         let mut script = format!(
             "mkdir -p /run/netns; mount -t tmpfs netns /run/netns
-             ip link set lo up; ip address add {router}/32 dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward\n"
+             ip link set lo up; ip address add {router}/32 dev lo
+             cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/arp_ignore >/dev/null\n"
         );
         for name in hosts {
             let address = network.address(name);
