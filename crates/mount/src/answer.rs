@@ -72,7 +72,6 @@ impl Answer<Found> for ReplyEntry {
 
 impl Answer<Attr> for ReplyAttr {
     fn answer(self, mount: &Shared, attr: Attr) {
-        mount.inodes.update(&attr);
         self.attr(
             &NO_CACHING,
             &convert::file_attr(mount.inodes.id(attr.handle.ino), &attr.core, &attr.counts),
@@ -165,10 +164,10 @@ impl Answer<StatFs> for ReplyStatfs {
 }
 
 fn remember(mount: &Shared, found: Found) -> FileAttr {
-    let mut counts = mount.inodes.remember(found.handle, found.counts);
+    let (id, mut counts) = mount.inodes.remember(&found);
     if found.counts.is_none() {
         // The kernel counts its own unlinks down from this, and refuses to link to a file at zero.
         counts.links = counts.links.max(2);
     }
-    convert::file_attr(mount.inodes.id(found.handle.ino), &found.core, &counts)
+    convert::file_attr(id, &found.core, &counts)
 }

@@ -1,11 +1,14 @@
-//! The inodes that the kernel knows. Its node ids are inode numbers, except that its root is always 1.
+//! The inodes that the kernel knows. Its node ids are inode numbers, except that its root is always 1,
+//! and that a directory can have [more than one](crate::directories).
 
 use std::collections::hash_map::Entry;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::{Attr, Counts, Errno, Handle, Ino, RankId};
+use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
+
+use crate::{directories::{Directories, Place}, ops::Found};
 
 const SHARDS: usize = 64;
 const BUSY_LOOKUPS: u64 = 256;
@@ -13,10 +16,14 @@ const BUSY_LOOKUPS: u64 = 256;
 pub struct Inodes {
     root: Ino,
     shards: [Mutex<FxHashMap<INodeNo, Known>>; SHARDS],
+    /// Locked before a shard.
+    directories: Mutex<Directories>,
 }
 
 struct Known {
-    rank: RankId,
+    handle: Handle,
+    /// For a directory, as last looked up.
+    directory: Option<Core>,
     lookups: u64,
     /// As last seen. The kernel wants some with each name, but asks again before it shows them.
     counts: Counts,
@@ -26,8 +33,9 @@ struct Known {
 
 impl Inodes {
     pub fn new(root: Handle) -> Inodes {
-        let inodes = Inodes { root: root.ino, shards: std::array::from_fn(|_| Mutex::default()) };
-        inodes.remember(root, None);
+        let shards = std::array::from_fn(|_| Mutex::default());
+        let inodes = Inodes { root: root.ino, shards, directories: Mutex::default() };
+        inodes.count(INodeNo::ROOT, root, None, None);
         inodes
     }
 
@@ -36,18 +44,39 @@ impl Inodes {
     }
 
     pub fn handle(&self, id: INodeNo) -> Result<Handle, Errno> {
-        let ino = if id == INodeNo::ROOT { self.root } else { Ino(id.0) };
-        self.with(id, |known| Handle { ino, rank: known.rank }).ok_or(Errno::Stale)
+        self.with(id, |known| known.handle).ok_or(Errno::Stale)
     }
 
-    /// Counts a lookup that is about to be answered, and returns the latest counts.
-    pub fn remember(&self, handle: Handle, counts: Option<Counts>) -> Counts {
-        let id = self.id(handle.ino);
+    /// Counts a lookup that is about to be answered, and returns the node id and the latest counts.
+    pub fn remember(&self, found: &Found) -> (INodeNo, Counts) {
+        let Found { handle, core, counts, .. } = *found;
+        let usual = self.id(handle.ino);
+        if core.kind != Kind::Directory {
+            return (usual, self.count(usual, handle, None, counts));
+        }
+        let mut directories = self.directories.lock();
+        let id = directories.enter(Place { parent: found.dir, name: found.name.clone(), ino: handle.ino }, usual);
+        (id, self.count(id, handle, Some(core), counts))
+    }
+
+    pub fn renamed(&self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
+        self.directories.lock().rename(from, to, exchange);
+    }
+
+    /// What is left of a directory that has been removed since it was looked up.
+    pub fn remains(&self, id: INodeNo) -> Option<Attr> {
+        self.with(id, |known| {
+            let counts = Counts { links: 0, entries: 0, ..known.counts };
+            Some(Attr { handle: known.handle, core: known.directory?, counts })
+        })?
+    }
+
+    fn count(&self, id: INodeNo, handle: Handle, directory: Option<Core>, counts: Option<Counts>) -> Counts {
         let mut shard = self.shard(id).lock();
-        let new = Known { rank: handle.rank, lookups: 0, counts: Counts::default(), pages_since: None };
+        let new = Known { handle, directory, lookups: 0, counts: Counts::default(), pages_since: None };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
-        known.rank = handle.rank;
+        (known.handle, known.directory) = (handle, directory);
         known.counts = counts.unwrap_or(known.counts);
         known.counts
     }
@@ -57,17 +86,20 @@ impl Inodes {
         self.with(self.id(ino), |known| known.lookups >= BUSY_LOOKUPS).unwrap_or(false)
     }
 
-    pub fn update(&self, attr: &Attr) {
-        self.with(self.id(attr.handle.ino), |known| {
-            (known.rank, known.counts) = (attr.handle.rank, attr.counts)
+    pub fn update(&self, id: INodeNo, attr: Attr) -> Attr {
+        self.with(id, |known| {
+            (known.handle, known.counts) = (attr.handle, attr.counts)
         });
+        attr
     }
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {
+        let mut directories = self.directories.lock();
         if let Entry::Occupied(mut known) = self.shard(id).lock().entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
                 known.remove();
+                directories.forget(id);
             }
         }
     }

@@ -5,6 +5,7 @@
 
 mod answer;
 mod convert;
+mod directories;
 mod filesystem;
 mod inodes;
 mod loans;

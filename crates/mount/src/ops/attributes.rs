@@ -18,11 +18,16 @@ pub struct Xattr {
 
 impl Call {
     pub async fn getattr(self, id: INodeNo) -> Result<Attr> {
-        self.mount.files.getattr(&self.caller, self.handle(id)?).await
+        match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
+            // A rank forgets a directory at once. Its name may have a new one, so ENOENT would be wrong.
+            Err(Errno::Stale) => self.mount.inodes.remains(id).ok_or(Errno::Stale),
+            attr => Ok(self.mount.inodes.update(id, attr?)),
+        }
     }
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
-        self.mount.files.setattr(&self.caller, self.handle(id)?, set).await
+        let attr = self.mount.files.setattr(&self.caller, self.handle(id)?, set).await?;
+        Ok(self.mount.inodes.update(id, attr))
     }
 
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {

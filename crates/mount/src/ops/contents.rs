@@ -43,7 +43,7 @@ impl Call {
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
         let (place, exclusive) = ((self.handle(dir)?, &*name), flags & libc::O_EXCL != 0);
         match self.mount.files.create(&self.caller, place, mode, Access::from_flags(flags), exclusive).await {
-            Ok((file, attr)) => Ok((attr.into(), OpenFile::new(&self.mount, file, attr.core.version))),
+            Ok((file, attr)) => Ok((Found::new(dir, name, attr), OpenFile::new(&self.mount, file, attr.core.version))),
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
             Err(errno) => Err(errno),

@@ -16,6 +16,8 @@ use crate::{
 
 /// An inode that the kernel is about to learn of.
 pub struct Found {
+    pub dir: INodeNo,
+    pub name: Name,
     pub handle: Handle,
     pub core: Core,
     pub counts: Option<Counts>,
@@ -23,9 +25,9 @@ pub struct Found {
     pub lent: bool,
 }
 
-impl From<Attr> for Found {
-    fn from(attr: Attr) -> Found {
-        Found { handle: attr.handle, core: attr.core, counts: Some(attr.counts), lent: false }
+impl Found {
+    pub fn new(dir: INodeNo, name: Name, attr: Attr) -> Found {
+        Found { dir, name, handle: attr.handle, core: attr.core, counts: Some(attr.counts), lent: false }
     }
 }
 
@@ -45,7 +47,7 @@ impl Call {
                 && self.mount.inodes.is_busy(handle.ino)
                 && loans.lend(&self.mount.client, self.pid, dir, &name, step.entry)
         });
-        Ok(Found { handle, core, counts: None, lent })
+        Ok(Found { dir, name, handle, core, counts: None, lent })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.
@@ -64,14 +66,15 @@ impl Call {
     }
 
     pub async fn make(self, dir: INodeNo, name: Name, node: NewNode) -> Result<Found> {
-        Ok(self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await?.outcome.into())
+        let attr = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await?.outcome;
+        Ok(Found::new(dir, name, attr))
     }
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
         let file = self.handle(id)?;
         self.mount.files.commit(file.ino).await;
         let attr = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await?.outcome;
-        Ok(self.mount.files.with_own_writes(attr).into())
+        Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr)))
     }
 
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<()> {
@@ -91,9 +94,10 @@ impl Call {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
-        let (from, to) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
-        self.mount.files.commit_named(&self.caller, from).await;
-        self.mount.client.rename(&self.caller, from, to, mode).await?;
+        let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
+        self.mount.files.commit_named(&self.caller, source).await;
+        self.mount.client.rename(&self.caller, source, target, mode).await?;
+        self.mount.inodes.renamed(from, to, mode == RenameMode::Exchange);
         Ok(())
     }
 

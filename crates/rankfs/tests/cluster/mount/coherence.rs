@@ -132,3 +132,26 @@ fn a_long_listing_has_each_name_once_and_can_be_resumed_anywhere() {
     dir.rewind();
     assert_eq!(dir.count(), entries.len() - 1);
 }
+
+#[test]
+fn a_directory_that_another_client_has_moved_can_be_moved_on() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir -p a/x/d/below a/y a/one/z");
+    let inode = |path: &str| mounts.a.join(path).metadata().unwrap().ino();
+    let (before, below) = (inode("x/d"), inode("x/d/below"));
+    fs::rename(mounts.b.join("x/d"), mounts.b.join("y/d")).unwrap();
+    fs::rename(mounts.a.join("y/d"), mounts.a.join("one/z/d")).unwrap();
+    assert_eq!((inode("one/z/d"), inode("one/z/d/below")), (before, below));
+    // A move by this mount takes those who are inside along.
+    let inside = mounts.sh("top=$PWD; cd a/one/z/d/below; mv $top/a/one/z/d $top/a/x; ls $top/a/x/d/below; env pwd -P");
+    assert!(inside.trim_end().ends_with("/a/x/d/below"), "{inside}");
+}
+
+#[test]
+fn a_directory_that_another_client_has_removed_has_no_links() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir a/d");
+    let directory = File::open(mounts.a.join("d")).unwrap();
+    fs::remove_dir(mounts.b.join("d")).unwrap();
+    assert_eq!(directory.metadata().unwrap().nlink(), 0);
+}
