@@ -5,6 +5,7 @@ use std::{io, net::TcpListener, path::Path, thread};
 use anyhow::{Context, Result, ensure};
 use rankfs_net::Credential;
 use rankfs_proto::{Identity, Role};
+use rankfs_store::{SetupError, SharedStore};
 use tokio::{
     select,
     signal::unix::{Signal, SignalKind, signal},
@@ -54,6 +55,16 @@ pub fn credential(dir: &Path, role: Role) -> Result<Credential> {
         role.name()
     );
     Ok(credential)
+}
+
+/// A daemon that starts during an outage of the store waits for it, since nothing would start it again.
+pub fn open_store(open: impl Fn() -> Result<SharedStore, SetupError>) -> Result<SharedStore> {
+    loop {
+        match open() {
+            Err(SetupError::Silent(why)) => tracing::warn!("waiting for the store: {why}"),
+            opened => return Ok(opened?),
+        }
+    }
 }
 
 pub fn listen(address: &str) -> Result<TcpListener> {

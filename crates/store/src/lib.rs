@@ -44,8 +44,13 @@ pub enum StoreError {
 
 /// A store could not be opened or started. The text says what to do about it.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error("{0}")]
-pub struct SetupError(String);
+pub enum SetupError {
+    #[error("{0}")]
+    Wrong(String),
+    /// Nothing answered, as during an outage. Trying again may work.
+    #[error("{0}")]
+    Silent(String),
+}
 
 /// What guards an object against stale writers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use std::{
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{Caller, Entry, Handle, Ino, RankId, control::RankMap};
-use rankfs_store::{SharedStore, StoreConfig};
+use rankfs_store::{SetupError, SharedStore, StoreConfig};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
     time::sleep,
@@ -202,9 +202,14 @@ impl Client {
     pub async fn data_store(&self) -> Result<SharedStore> {
         let cluster = &self.0.cluster;
         let open = || async {
-            let store = cluster.store.clone();
-            let opened = tokio::task::spawn_blocking(move || store.open_data()).await;
-            opened.map_err(|_| Error::Closed)?.map_err(|error| Error::Store(error.to_string()))
+            loop {
+                let store = cluster.store.clone();
+                match tokio::task::spawn_blocking(move || store.open_data()).await.map_err(|_| Error::Closed)? {
+                    // Reads and writes wait through an outage, and so does the first.
+                    Err(SetupError::Silent(_)) => {}
+                    opened => return opened.map_err(|error| Error::Store(error.to_string())),
+                }
+            }
         };
         cluster.data.get_or_try_init(open).await.cloned()
     }

@@ -41,7 +41,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         incarnation: rand::random(),
         address: args.advertise.unwrap_or(bound.to_string()),
     };
-    let (metadata, data) = (store.open_metadata()?, store.open_data()?);
+    let metadata = daemon::open_store(|| store.open_metadata())?;
+    let data = daemon::open_store(|| store.open_data())?;
     tracing::info!("server {} listens on {bound}", id.name);
 
     let config = ServerConfig { id, pid: std::process::id(), monitors, tuning: database_tuning(&tuning) };

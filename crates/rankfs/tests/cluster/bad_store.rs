@@ -4,14 +4,38 @@ use std::{fs, io, path::PathBuf, process::Command};
 
 use rankfs::cluster::{Plan, StoreChoice};
 use rankfs_store::{Guard, SharedStore, StoreConfig};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Harness, Load, small_plan};
+use crate::harness::{eventually, Harness, Load, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
     damage_before_the_tail_stops_the_rank_and_says_where,
     an_unreachable_store_is_waited_for
 );
+
+pub async fn nodes_and_clients_that_start_during_an_outage_wait_for_ceph(cluster: &mut Harness) {
+    let ceph = cluster.ceph().unwrap().pids();
+    let signal = |signal| ceph.iter().for_each(|&pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
+    // Another spelling of the path, or this process would use a connection that it already has.
+    let mut config = cluster.config().unwrap();
+    let StoreConfig::Rados { ceph_conf, .. } = &mut config.store else { unreachable!() };
+    *ceph_conf = cluster.dir().join("ceph/../ceph/ceph.conf");
+    config.save(cluster.dir()).unwrap();
+    let fs = cluster.client().await;
+
+    signal(Signal::STOP);
+    cluster.kill_all().await;
+    cluster.nodes().iter().for_each(|name| cluster.start_node(name).unwrap());
+    let resume = async {
+        let has_waited = |name: &String| fs::read_to_string(cluster.log(name)).unwrap().contains("waiting for the store");
+        eventually("every node has tried once", async || cluster.nodes().iter().all(has_waited)).await;
+        signal(Signal::CONT);
+    };
+    tokio::join!(fs.client().data_store(), resume).0.unwrap();
+    cluster.wait_until_serving().await.unwrap();
+    fs.client().close().await.unwrap();
+}
 
 pub async fn a_torn_tail_is_cut(cluster: &mut Harness) {
     let remains = Load::start(cluster.dir(), "/torn").await.finish().await;

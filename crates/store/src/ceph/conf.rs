@@ -20,7 +20,7 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
     if let Some(character) =
         dir.chars().find(|&character| character.is_whitespace() || "#;,=$\\".contains(character))
     {
-        return Err(SetupError(format!(
+        return Err(SetupError::Wrong(format!(
             "Ceph cannot use a path with {character:?} in it: choose another than {dir}"
         )));
     }
@@ -41,7 +41,7 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
 pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
     let text = fs::read_to_string(ceph.conf_path())?;
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(" = "));
-    value.map(str::to_owned).ok_or_else(|| SetupError(format!("{} lacks {name}", ceph.conf_path().display())))
+    value.map(str::to_owned).ok_or_else(|| SetupError::Wrong(format!("{} lacks {name}", ceph.conf_path().display())))
 }
 
 /// Whole or not at all, even through a loss of power.
@@ -61,5 +61,5 @@ pub fn random_uuid() -> String {
 fn free_port() -> Result<u16> {
     let mut candidates = (0..1000).map(|_| rand::random_range(10_000..30_000));
     let free = candidates.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    free.ok_or_else(|| SetupError("cannot listen on 127.0.0.1: is the loopback interface up?".into()))
+    free.ok_or_else(|| SetupError::Wrong("cannot listen on 127.0.0.1: is the loopback interface up?".into()))
 }

@@ -24,7 +24,7 @@ pub fn check_installed() -> Result<()> {
     let absent = |program: &&str| !env::split_paths(&path).any(|dir| dir.join(program).exists());
     match ["ceph-mon", "ceph-mgr", "ceph-osd", "ceph-authtool"].into_iter().find(absent) {
         None => Ok(()),
-        Some(program) => Err(SetupError(format!(
+        Some(program) => Err(SetupError::Wrong(format!(
             "a local Ceph cluster needs {program}: apt-get install --no-install-recommends ceph-mon ceph-mgr ceph-osd ceph-common"
         ))),
     }
@@ -44,13 +44,13 @@ impl LocalCeph {
             .stdout(log.try_clone()?)
             .stderr(log)
             .status()
-            .map_err(|error| SetupError(format!("cannot run {program} ({error}): install it")))?;
+            .map_err(|error| SetupError::Wrong(format!("cannot run {program} ({error}): install it")))?;
         if status.success() {
             return Ok(());
         }
         let output = String::from_utf8_lossy(&fs::read(&log_path)?).into_owned();
         let last_line = output.lines().rfind(|line| !line.trim().is_empty()).unwrap_or_default();
-        Err(SetupError(format!("{program} failed ({status}): {last_line}; see {}", log_path.display())))
+        Err(SetupError::Wrong(format!("{program} failed ({status}): {last_line}; see {}", log_path.display())))
     }
 }
 

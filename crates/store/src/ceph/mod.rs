@@ -207,7 +207,7 @@ impl LocalCeph {
     }
 
     fn failure(&self, what: &str) -> SetupError {
-        SetupError(format!("{what}: see the logs in {}", self.dir.join("log").display()))
+        SetupError::Wrong(format!("{what}: see the logs in {}", self.dir.join("log").display()))
     }
 }
 
@@ -231,7 +231,7 @@ impl Admin {
 
 impl From<std::io::Error> for SetupError {
     fn from(error: std::io::Error) -> Self {
-        Self(format!("the local Ceph cluster: {error}"))
+        Self::Wrong(format!("the local Ceph cluster: {error}"))
     }
 }
 

@@ -44,7 +44,7 @@ impl LocalStore {
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, SetupError> {
         let dir = dir.as_ref();
         let folder = Folder::open(dir).map_err(|error| {
-            SetupError(format!("cannot keep the object store in {}: {error}", dir.display()))
+            SetupError::Wrong(format!("cannot keep the object store in {}: {error}", dir.display()))
         })?;
         Ok(Self(Arc::new(Shared { folder, tails: Mutex::default() })))
     }

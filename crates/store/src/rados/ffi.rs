@@ -86,7 +86,7 @@ pub fn api() -> Result<&'static Api, SetupError> {
 
 fn load(file: &str) -> Result<Api, SetupError> {
     Api::load(file).map_err(|error| {
-        SetupError(format!("cannot load librados ({error}): install librados2, from Ceph 16 or later"))
+        SetupError::Wrong(format!("cannot load librados ({error}): install librados2, from Ceph 16 or later"))
     })
 }
 

@@ -40,19 +40,21 @@ impl RadosStore {
 
         let conf = login.ceph_conf.display();
         let text = fs::read_to_string(&login.ceph_conf)
-            .map_err(|error| SetupError(format!("cannot read Ceph's configuration from {conf}: {error}")))?;
+            .map_err(|error| SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}")))?;
         let key = (login.clone(), text, pool.to_owned());
         let mut open = OPEN.lock();
         if let Some(store) = open.get(&key) {
             return Ok(*store);
         }
         let store = Pool::open(Cluster::connect(login)?, pool).map(Self).map_err(|error| {
-            SetupError(match error.kind() {
-                io::ErrorKind::NotFound => {
-                    format!("the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`")
-                }
-                _ => format!("cannot open the pool {pool:?} of {conf}: {error}"),
-            })
+            let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
+            match error.kind() {
+                io::ErrorKind::NotFound => SetupError::Wrong(format!(
+                    "the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`"
+                )),
+                io::ErrorKind::TimedOut => SetupError::Silent(failure),
+                _ => SetupError::Wrong(failure),
+            }
         })?;
         open.insert(key, store);
         Ok(store)
