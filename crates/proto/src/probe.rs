@@ -65,6 +65,20 @@ pub enum Breach {
     StallWithPeer,
     /// A successor serves what an absent session's write grant covers.
     NoGrants,
+    /// Others see a change before it is durable.
+    NoHiding,
+    /// A sync does not wait.
+    EagerSync,
+    /// Sessions share inode numbers, after the first few.
+    SharedInodes,
+    /// A file lock keeps nobody out.
+    NoLocks,
+    /// A client is evicted after a second of silence.
+    HastyEviction,
+    /// A holder is blamed for a stalled store.
+    HastyTakeover,
+    /// A dead holder is not replaced.
+    NoTakeover,
 }
 
 #[cfg(debug_assertions)]

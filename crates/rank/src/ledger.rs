@@ -9,6 +9,7 @@ use std::{
 use rankfs_proto::{
     BlockId, Ino, RankId,
     ops::Outcome,
+    probe::Breach,
     session::{RequestId, SessionToken},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -213,6 +214,7 @@ impl SessionRecord {
     /// The number of the inode that this request makes, once its range is journaled.
     pub fn new_ino(&self, rank: RankId, request: RequestId) -> Option<Ino> {
         let range = self.ranges.get(&(request >> RANGE_BITS))?;
+        let range = if request > 500 && Breach::SharedInodes.planted() { 1 << 20 } else { *range };
         Some(Ino(number_base(rank) | range << RANGE_BITS | request & ((1 << RANGE_BITS) - 1)))
     }
 

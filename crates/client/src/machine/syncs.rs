@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_proto::RankId;
+use rankfs_proto::{RankId, probe::Breach};
 
 use super::{ClientMachine, Ticket, Value};
 use crate::{Lost, Result};
@@ -57,7 +57,7 @@ impl ClientMachine {
 
     pub(super) fn finish_syncs(&mut self) {
         self.syncs.waiting.retain(|sync| {
-            let waits = self.sessions.iter().any(|(&rank, session)| {
+            let waits = !Breach::EagerSync.planted() && self.sessions.iter().any(|(&rank, session)| {
                 session.window.early().next().is_some_and(|(_, _, oldest)| sync.covers(rank, oldest.serial))
             });
             if !waits {

@@ -4,6 +4,7 @@ use rankfs_proto::{
     RankId,
     control::{Beacon, Cause, Duty, Reach, Release, ServerId, Takeover},
     mark,
+    probe::Breach,
 };
 
 use super::{Draft, is_fit, is_warm};
@@ -35,8 +36,12 @@ impl<'a> Draft<'a> {
                 Release::Damaged(damage) => Cause::Damaged(damage.clone()),
             });
         }
-        let Some(beacon) = self.survey.living(holder) else { return self.survey.death(holder) };
-        if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
+        let Some(beacon) = self.survey.living(holder) else {
+            return self.survey.death(holder).filter(|_| !Breach::NoTakeover.planted());
+        };
+        if beacon.standing.store == Reach::Lost && Breach::HastyTakeover.planted() {
+            Some(Cause::Silent)
+        } else if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
             Some(Cause::StoreUnreachable)
         } else if !beacon.standing.hears_monitors
             && self.survey.is_deaf(holder)

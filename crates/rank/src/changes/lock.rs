@@ -6,6 +6,7 @@ use rankfs_proto::{
     lock::{FileLock, LockMode},
     mark,
     ops::Outcome,
+    probe::Breach,
 };
 
 use super::Author;
@@ -63,6 +64,7 @@ fn conflicts(held: &HeldLock, client: u64, wanted: &FileLock) -> bool {
     let exclusive = held.lock.mode == LockMode::Exclusive || wanted.mode == LockMode::Exclusive;
     wanted.mode != LockMode::Unlock
         && exclusive
+        && !Breach::NoLocks.planted()
         && overlaps(held, wanted)
         && !same_owner(held, client, wanted)
 }

@@ -1,7 +1,7 @@
 //! What the records that are not yet durable have changed.
 
 use rankfs_database::Seq;
-use rankfs_proto::{Ino, Topic};
+use rankfs_proto::{Ino, Topic, probe::Breach};
 use rustc_hash::FxHashMap;
 
 use crate::rows::SessionNo;
@@ -27,7 +27,7 @@ impl Undurable {
     /// The record that must be durable before `reader` learns anything of this topic.
     pub fn hidden_until(&self, topic: Topic, reader: Option<SessionNo>) -> Seq {
         match self.topics.get(&topic) {
-            Some(&(seq, author)) if author.is_none() || author != reader => seq,
+            Some(&(seq, author)) if (author.is_none() || author != reader) && !Breach::NoHiding.planted() => seq,
             _ => 0,
         }
     }

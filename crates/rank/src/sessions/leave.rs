@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankfs_database::Seq;
-use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient, time::EVICT_AFTER};
+use rankfs_proto::{probe::Breach, control::RankMap, machine::Conn, mark, session::ToClient, time::EVICT_AFTER};
 
 use crate::{
     Rank,
@@ -64,6 +64,7 @@ impl Rank {
         let now = self.now.instant;
         let overdue = self.sessions.iter().filter(|(_, session)| {
             session.lease_end <= now && (session.expelled || session.heard + EVICT_AFTER <= now)
+                || Breach::HastyEviction.planted() && (now - session.heard).as_secs() > 0
         });
         for (no, conn) in overdue.map(|(&no, session)| (no, session.conn)).collect::<Vec<_>>() {
             tracing::info!(session = no, "evicting a client");

@@ -12,9 +12,8 @@ use clap::{ValueEnum, value_parser};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    check::Promise,
     faults::{self, Kind, Schedule, Stage},
-    history::{Event, History, Recorder},
+    history::{History, Recorder},
     layout::{Layout, Seat},
     load::{self, Crew, Setting},
     report,
@@ -123,9 +122,6 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
         never = stage.watch() => match never {},
     }
     stage.close().await;
-    for name in testbed.cluster.nodes().iter().filter(|name| testbed.cluster.pid(name).is_none()) {
-        recorder.record(Event::Broken(Promise::NoCrashes, format!("{name} has exited by itself")));
-    }
 
     eprintln!("Killing every node, so that the audit sees only what the store has");
     testbed.cluster.kill_all().await;

@@ -7,6 +7,7 @@ mod access;
 mod bad_input;
 mod bad_store;
 mod bench;
+mod chaos;
 mod commands;
 mod exactly_once;
 mod fencing;

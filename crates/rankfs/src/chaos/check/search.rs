@@ -2,6 +2,8 @@
 //! the history once and keeps every way in which it could have gone so far, putting a step in its place
 //! only when a reply forces that (Lowe's just-in-time linearization).
 
+use std::{cell::Cell, collections::VecDeque};
+
 use rustc_hash::FxHashMap;
 
 use super::model::{Model, State, Step};
@@ -9,6 +11,10 @@ use crate::chaos::history::{NEVER, Time};
 
 /// One bit for each step that is under way.
 type Mask = u128;
+/// How often two ways may be compared, for one cell. It takes some seconds.
+const MAX_WORK: u64 = 3_000_000_000;
+/// What trying a way costs, in such comparisons.
+const WORK_PER_WAY: u64 = 50;
 const MAX_WAYS: usize = 2_000_000;
 
 pub enum Failure {
@@ -44,6 +50,7 @@ struct Search<'a> {
     reads: Mask,
     optional: Mask,
     ways: Vec<Way>,
+    work: Cell<u64>,
 }
 
 /// The steps must be in the order of sending.
@@ -52,7 +59,7 @@ pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), 
     endings.sort_by_key(|&index| steps[index].deadline);
     let ways = vec![Way { state, happened: 0 }];
     let mut search =
-        Search { model, steps, indexes: [0; Mask::BITS as usize], open: 0, reads: 0, optional: 0, ways };
+        Search { model, steps, indexes: [0; Mask::BITS as usize], open: 0, reads: 0, optional: 0, work: Cell::new(0), ways };
     let mut last_certain = Certainty { time: 0, state, outstanding: Vec::new(), next: 0 };
     let mut next = 0;
     for index in endings {
@@ -89,7 +96,7 @@ impl Search<'_> {
     fn end(&mut self, index: usize) -> Option<()> {
         let ending: Mask = 1 << bits(self.open).find(|&bit| self.indexes[bit] == index)?;
         let (mut seen, mut kept) = (BestWays::default(), BestWays::default());
-        let mut queue = std::collections::VecDeque::from(std::mem::take(&mut self.ways));
+        let mut queue = VecDeque::from(std::mem::take(&mut self.ways));
         while let Some(way) = queue.pop_front() {
             let way = self.with_reads(way);
             if !seen.offer(self, way) {
@@ -101,7 +108,7 @@ impl Search<'_> {
             if way.happened & ending == 0 {
                 queue.extend(bits(self.open & !way.happened).filter_map(|bit| self.take(way, bit)));
             }
-            if queue.len() + seen.0.len() > MAX_WAYS {
+            if queue.len() + seen.0.len() > MAX_WAYS || self.work.get() > MAX_WORK {
                 return None;
             }
         }
@@ -135,6 +142,7 @@ impl BestWays {
         let covers = |a: Mask, b: Mask| b & !a & search.reads == 0 && a & !b & search.optional == 0;
         let sure_changes = way.happened & !search.reads & !search.optional;
         let rivals = self.0.entry((way.state, sure_changes)).or_default();
+        search.work.set(search.work.get() + WORK_PER_WAY + rivals.len() as u64);
         if rivals.iter().any(|&rival| covers(rival, way.happened)) {
             return false;
         }

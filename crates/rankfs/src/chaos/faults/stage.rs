@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::Kind;
 use crate::{
     chaos::{
+        check::Promise,
         history::{Event, Fault, Recorder},
         layout::{Layout, Seat},
         load::{Crew, client_name},
@@ -70,7 +71,17 @@ impl<'a> Stage<'a> {
                 }
                 *self.status.lock() = status;
             }
+            self.notice_exits();
             sleep(WATCH_EVERY).await;
+        }
+    }
+
+    /// A node that is down, though no fault has it. It is started again, so that the run can go on.
+    fn notice_exits(&self) {
+        let cluster = &self.testbed.cluster;
+        for name in cluster.nodes().iter().filter(|name| self.is_free(name) && cluster.pid(name).is_none()) {
+            self.recorder.record(Event::Broken(Promise::NoCrashes, format!("{name} has exited by itself")));
+            _ = cluster.start_node(name);
         }
     }
 

@@ -1,9 +1,9 @@
 //! One client, through the library or a mount, with all that it sends and gets back recorded.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{cell::RefCell, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use rankfs_client::{Client, Ending, Lost, Options, Paths, file::Access};
+use rankfs_client::{Client, Ending, Lost, Options, Paths, Reply, file::Access};
 use rankfs_proto::{
     Caller,
     lock::{FileLock, LockFamily, LockMode},
@@ -15,6 +15,7 @@ use super::{
     posix::Posix,
 };
 use crate::chaos::{
+    check::Promise,
     history::{Answer, Event, Fate, Op, Recorder, now},
     layout::{Cell, Layout, Seat, Slot, Use},
 };
@@ -40,6 +41,8 @@ pub struct Session {
     pub recorder: Arc<Recorder>,
     /// A client's threads share its unflushed writes, and close-to-open consistency promises nothing of those.
     one_open_file: Mutex<()>,
+    /// Early replies that were not yet safe when last looked at.
+    unsettled: RefCell<Vec<Reply<()>>>,
 }
 
 impl Session {
@@ -55,7 +58,7 @@ impl Session {
                 }
             });
         }
-        Session { door, layout, recorder, one_open_file: Mutex::new(()) }
+        Session { door, layout, recorder, one_open_file: Mutex::new(()), unsettled: RefCell::default() }
     }
 
     /// After an early reply, it returns the task that waits for the change's fate.
@@ -86,11 +89,14 @@ impl Session {
     }
 
     pub async fn sync(&self, seat: Seat) {
-        let began = now();
+        let (began, covered) = (now(), self.unsettled.take());
         let error = match &self.door {
             Door::Library(library) => library.files.sync().await.err().map(|error| error.to_string()),
             Door::Mount(posix) => blocking(posix, move |p| p.sync(seat)).await.err().map(|e| e.to_string()),
         };
+        if error.is_none() && covered.iter().any(|reply| reply.settled().is_none()) {
+            self.recorder.record(Event::Broken(Promise::Fsync, "a sync returned before a change was safe".into()));
+        }
         self.recorder.record(Event::Synced { began, error });
     }
 
@@ -131,6 +137,8 @@ impl Session {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
         let (early, recorder) = (early?, self.recorder.clone());
+        self.unsettled.borrow_mut().retain(|reply| reply.settled().is_none());
+        self.unsettled.borrow_mut().push(early.clone());
         Some(tokio::spawn(async move {
             let fate = match early.safe().await {
                 Ok(()) => Fate::Safe,

@@ -1,0 +1,62 @@
+//! `rankfs chaos`: a short run on RADOS, and that it notices a missing safeguard.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::BINARY;
+
+/// Whether the run passed, and its report, which a second check of the saved history must repeat.
+fn chaos(breach: &str, words: &str) -> (bool, Value) {
+    let folder = tempfile::tempdir().unwrap();
+    let rankfs = |command: &mut Command| {
+        let output = command.args(["--json", "--starved"]).env("RANKFS_BREACH", breach).output().unwrap();
+        let report = serde_json::from_slice::<Value>(&output.stdout);
+        (output.status.success(), report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))))
+    };
+    let verdict = rankfs(Command::new(BINARY).arg("chaos").args(words.split(' ')).arg("--keep").arg(folder.path()));
+    assert_eq!(rankfs(Command::new(BINARY).args(["chaos", "check"]).arg(folder.path().join("history"))), verdict);
+    verdict
+}
+
+#[test]
+fn a_short_run_on_rados_keeps_every_promise() {
+    // Without those that take half a minute or more.
+    let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
+                  partition,one-way-partition,zombie,jump-clock";
+    let (kept, report) = chaos("", &format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}"));
+    assert!(kept && report["faults"].as_u64() > Some(0), "{report:#}");
+}
+
+/// Makes a test of each planted breach, which must get this verdict from a run with these options.
+macro_rules! is_noticed {
+    ($($(#[$attribute:meta])* $test:ident: $breach:ident => $promise:ident, $words:literal;)+) => {$(
+        #[cfg(debug_assertions)]
+        #[test]
+        $(#[$attribute])*
+        fn $test() {
+            let (_, report) = chaos(stringify!($breach), $words);
+            assert!(report["broken"].get(stringify!($promise)).is_some(), "{report:#}");
+        }
+    )+};
+}
+
+// The slow ones need a fault to land in a narrow window, or wait out a long timer.
+is_noticed! {
+    a_stale_cache_is_noticed: NoRevoke => Linearizable, "--seconds 3 --overlap 0 --mounts 0";
+    a_shared_lock_is_noticed: NoLocks => Locks, "--seconds 3 --overlap 0 --mounts 0";
+    #[ignore = "slow"] an_eager_sync_is_noticed: EagerSync => Fsync, "--seconds 20 --faults kill-holder";
+    #[ignore = "slow"] a_false_safe_reply_is_noticed: EagerSafe => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
+    #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
+    #[ignore = "slow"] a_zombies_commit_is_noticed: NoFence => Linearizable, "--seconds 40 --faults zombie";
+    #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 60 --faults zombie,pause-holder";
+    #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
+    #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
+    #[ignore = "slow"] a_stalled_rank_is_noticed: StallWithPeer => OtherRanks, "--seconds 40 --overlap 1 --faults kill-with-standbys";
+    #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 5 --store rados --faults pause-store";
+    #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
+}
