@@ -6,11 +6,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Evidence, Finding, Promise,
-    model::{Model, Step, Value},
+    model::{Model, Step, Value, chain},
     search::{Certainty, Failure, linearize},
 };
 use crate::chaos::{
-    history::{Answer, Clock, Event, Fate},
+    history::{Answer, Clock, Event, Fate, Op},
     layout::{Cell, SLOTS},
 };
 
@@ -21,12 +21,19 @@ const MAX_SHRUNK: usize = 2000;
 
 pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     let model = Model { given: given_inodes(evidence, findings) };
-    let mut cells: BTreeMap<Cell, Vec<Step<'_>>> = BTreeMap::new();
+    let mut cells: BTreeMap<_, Vec<Step<'_>>> = BTreeMap::new();
     for step in evidence.calls.iter().filter_map(Step::of) {
-        cells.entry(step.call.cell).or_default().push(step);
+        // No call touches two lasting files, so each is checked by itself.
+        let (cell, op) = (step.call.cell, step.call.op);
+        let file = match op {
+            Op::Read(slot) | Op::Set(slot, _) if cell.usage().is_lasting() => Some(slot),
+            _ => None,
+        };
+        cells.entry((cell, file)).or_default().push(step);
     }
+    cells.iter_mut().filter(|((cell, _), _)| matches!(cell, Cell::Private(..))).for_each(|(_, steps)| chain(steps));
     findings
-        .extend(cells.iter().filter_map(|(cell, steps)| check_cell(&model, *cell, steps, evidence.clock)));
+        .extend(cells.iter().filter_map(|((cell, _), steps)| check_cell(&model, *cell, steps, evidence.clock)));
     let vouched_for = evidence.calls.iter().filter(|call| call.synced && call.fate != Some(Fate::Safe));
     findings.extend(vouched_for.map(|call| {
         let what = format!("a change was lost after fsync had succeeded\n{}", call.show(evidence.clock));

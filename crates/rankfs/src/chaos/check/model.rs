@@ -5,9 +5,12 @@ use rustc_hash::FxHashSet;
 
 use super::calls::Call;
 use crate::chaos::{
-    history::{Answer, Fate, NEVER, Op, Time},
+    history::{Answer, Fate, NEVER, Op, SECOND, Time},
     layout::{SLOTS, Slot},
 };
+
+/// Well short of the silence that an eviction takes.
+const ONE_SESSION: Time = 30 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Value {
@@ -40,6 +43,9 @@ pub struct Step<'a> {
     pub deadline: Time,
     /// It may never have happened.
     pub optional: bool,
+    /// It cannot have happened without the optional change before it, or the next cannot without it.
+    pub follows: bool,
+    pub leads: bool,
 }
 
 impl<'a> Step<'a> {
@@ -51,11 +57,23 @@ impl<'a> Step<'a> {
             None | Some(Answer::Failed(_) | Answer::NoSpace) => return None,
             Some(answer) => (Claim::of(call.op, answer), call.answered),
         };
-        Some(Step { call, claim, deadline, optional: call.fate == Some(Fate::Unknown) })
+        Some(Step { call, claim, deadline, optional: call.fate == Some(Fate::Unknown), follows: false, leads: false })
     }
 
     pub fn is_change(&self) -> bool {
         matches!(self.claim, Claim::Changed(..))
+    }
+}
+
+/// A session's early replies are journaled in order, so those that are lost are the last. That ties together a
+/// client's doubtful changes in one directory, unless they are so far apart that it may have a new session.
+pub fn chain(steps: &mut [Step<'_>]) {
+    let mut doubtful = steps.iter_mut().filter(|step| step.optional && step.deadline != NEVER).peekable();
+    while let Some((step, next)) = doubtful.next().zip(doubtful.peek_mut()) {
+        step.leads = std::ptr::eq(step.call.log, next.call.log)
+            && step.deadline < next.call.sent
+            && next.deadline - step.call.sent < ONE_SESSION;
+        next.follows = step.leads;
     }
 }
 

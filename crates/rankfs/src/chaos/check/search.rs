@@ -39,6 +39,8 @@ pub struct Certainty {
 struct Way {
     state: State,
     happened: Mask,
+    /// The step that the next in a chain follows did not happen.
+    broken: bool,
 }
 
 struct Search<'a> {
@@ -57,7 +59,7 @@ struct Search<'a> {
 pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), Failure> {
     let mut endings: Vec<_> = (0..steps.len()).filter(|&index| steps[index].deadline != NEVER).collect();
     endings.sort_by_key(|&index| steps[index].deadline);
-    let ways = vec![Way { state, happened: 0 }];
+    let ways = vec![Way { state, happened: 0, broken: false }];
     let mut search =
         Search { model, steps, indexes: [0; Mask::BITS as usize], open: 0, reads: 0, optional: 0, work: Cell::new(0), ways };
     let mut last_certain = Certainty { time: 0, state, outstanding: Vec::new(), next: 0 };
@@ -71,7 +73,7 @@ pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), 
         search.end(index).ok_or(Failure::TooWide(time))?;
         match search.ways[..] {
             [] => return Err(Failure::Impossible { culprit: index, last_certain }),
-            [Way { state, happened }] => {
+            [Way { state, happened, broken: false }] => {
                 let outstanding = bits(search.open & !happened).map(|bit| search.indexes[bit]).collect();
                 last_certain = Certainty { time, state, outstanding, next };
             }
@@ -103,7 +105,9 @@ impl Search<'_> {
                 continue;
             }
             if (way.happened | self.optional) & ending != 0 {
-                kept.offer(self, Way { happened: way.happened & !ending, ..way });
+                let Step { follows, leads, .. } = self.steps[index];
+                let broken = if follows || leads { leads && way.happened & ending == 0 } else { way.broken };
+                kept.offer(self, Way { happened: way.happened & !ending, broken, ..way });
             }
             if way.happened & ending == 0 {
                 queue.extend(bits(self.open & !way.happened).filter_map(|bit| self.take(way, bit)));
@@ -120,8 +124,8 @@ impl Search<'_> {
     }
 
     fn take(&self, way: Way, bit: usize) -> Option<Way> {
-        let state = self.model.apply(way.state, self.steps[self.indexes[bit]].claim)?;
-        Some(Way { state, happened: way.happened | 1 << bit })
+        let step = Some(&self.steps[self.indexes[bit]]).filter(|step| !(step.follows && way.broken))?;
+        Some(Way { state: self.model.apply(way.state, step.claim)?, happened: way.happened | 1 << bit, ..way })
     }
 
     /// A read that fits the state loses nothing by happening at once.
@@ -134,14 +138,14 @@ impl Search<'_> {
 /// Ways, without any that another makes needless: one with the same state and the same sure changes, which
 /// has as many reads behind it and as many optional changes still to spend.
 #[derive(Default)]
-struct BestWays(FxHashMap<(State, Mask), Vec<Mask>>);
+struct BestWays(FxHashMap<(State, bool, Mask), Vec<Mask>>);
 
 impl BestWays {
     /// Whether the way was worth keeping.
     fn offer(&mut self, search: &Search<'_>, way: Way) -> bool {
         let covers = |a: Mask, b: Mask| b & !a & search.reads == 0 && a & !b & search.optional == 0;
         let sure_changes = way.happened & !search.reads & !search.optional;
-        let rivals = self.0.entry((way.state, sure_changes)).or_default();
+        let rivals = self.0.entry((way.state, way.broken, sure_changes)).or_default();
         search.work.set(search.work.get() + WORK_PER_WAY + rivals.len() as u64);
         if rivals.iter().any(|&rival| covers(rival, way.happened)) {
             return false;
@@ -154,7 +158,7 @@ impl BestWays {
     fn into_ways(self) -> Vec<Way> {
         let groups = self.0.into_iter();
         groups
-            .flat_map(|((state, _), all)| all.into_iter().map(move |happened| Way { state, happened }))
+            .flat_map(|((state, broken, _), all)| all.into_iter().map(move |happened| Way { state, happened, broken }))
             .collect()
     }
 }

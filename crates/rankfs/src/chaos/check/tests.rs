@@ -118,6 +118,21 @@ fn an_early_reply_must_last_once_fsync_has_vouched_for_it() {
 }
 
 #[test]
+fn the_early_replies_that_a_dead_client_loses_are_its_last() {
+    let story = |first, second| {
+        Story { cell: Cell::Private(0, 0), ..Story::new() }
+            .call(0, 10..11, Make(1), EARLY)
+            .call(0, 12..13, Make(2), Done { inode: Some(9), early: true })
+            .read(1, 80, 1, first)
+            .read(1, 82, 2, second)
+    };
+    story(Some(8), Some(9)).breaks(&[]);
+    story(Some(8), None).breaks(&[]);
+    story(None, None).breaks(&[]);
+    story(None, Some(9)).breaks(&[Linearizable]);
+}
+
+#[test]
 fn a_lock_has_one_holder() {
     let locked = |since| Event::Locked { slot: 0, since: since * SECOND };
     Story::new().event(0, 20, locked(10)).event(1, 30, locked(21)).breaks(&[]);
