@@ -75,7 +75,7 @@ pub enum Breach {
     NoLocks,
     /// A client is evicted after a second of silence.
     HastyEviction,
-    /// A holder is blamed for a stalled store.
+    /// One monitor's word deposes a holder.
     HastyTakeover,
     /// A dead holder is not replaced.
     NoTakeover,

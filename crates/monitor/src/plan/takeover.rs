@@ -39,9 +39,7 @@ impl<'a> Draft<'a> {
         let Some(beacon) = self.survey.living(holder) else {
             return self.survey.death(holder).filter(|_| !Breach::NoTakeover.planted());
         };
-        if beacon.standing.store == Reach::Lost && Breach::HastyTakeover.planted() {
-            Some(Cause::Silent)
-        } else if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
+        if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
             Some(Cause::StoreUnreachable)
         } else if !beacon.standing.hears_monitors
             && self.survey.is_deaf(holder)

@@ -50,13 +50,13 @@ is_noticed! {
     #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
-    #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 60 --store rados --faults partition,one-way-partition,kill-holder";
     #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
     #[ignore = "slow"] a_zombies_commit_is_noticed: NoFence => Linearizable, "--seconds 40 --faults zombie";
-    #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 60 --faults zombie,pause-holder";
+    #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
     #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
     #[ignore = "slow"] a_stalled_rank_is_noticed: StallWithPeer => OtherRanks, "--seconds 40 --overlap 1 --faults kill-with-standbys";
-    #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 5 --store rados --faults pause-store";
+    #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 90 --faults partition";
     #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
 }

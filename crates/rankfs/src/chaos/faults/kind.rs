@@ -37,7 +37,7 @@ pub enum Kind {
     Partition,
     OneWayPartition,
     FlappingPartition,
-    /// Cut a holder and some clients off from the monitors, but not from each other or the store
+    /// Cut a holder and some clients off from the monitors, but not from each other, and seldom from the store
     Zombie,
     KillOsd,
     PauseOsd,

@@ -67,10 +67,18 @@ impl Lane<'_> {
         side.retain(|_| self.random.random());
         let silenced = self.stage.seats_among(&side);
         side.insert(0, holder.clone());
-        let fault =
+        let mut fault =
             Fault { kind: Kind::Zombie, what: side.join(" "), servers: vec![holder.clone()], silenced };
+        let mut paths = both_ways(&side, &self.stage.testbed.cluster.monitors());
+        // Without the store it cannot find out that it is fenced, and after a cache lease its followers'
+        // grants no longer hold its successor back.
+        let stranded = self.random.random_ratio(1, 4);
+        if stranded {
+            paths.extend(both_ways(&side[..1], &[STORE.to_owned()]));
+            fault.what += ", stranded";
+        }
         let _harm = self.stage.begin(fault, &[holder]);
-        self.cut(&both_ways(&side, &self.stage.testbed.cluster.monitors()), 3.0, 7.0).await
+        if stranded { self.cut(&paths, 14.0, 16.0).await } else { self.cut(&paths, 3.0, 7.0).await }
     }
 
     async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rand_distr::Zipf;
 use rankfs_proto::ops::RenameMode;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     library::Library,
@@ -24,6 +24,8 @@ use crate::chaos::{
     history::{Event, History, Op, Recorder},
     layout::{Cell, Layout, SLOTS, Seat, Use},
 };
+
+const WATCH_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,6 +41,8 @@ enum Job {
     Contend,
     WorkAlone(Seat),
     Peek,
+    /// Keeps reading, while the other jobs may be stuck on a rank that has failed.
+    Watch,
     Sync(Seat),
     Lock,
     Probe(Cell),
@@ -50,7 +54,7 @@ impl Job {
         Duration::from_millis(match self {
             Job::WorkAlone(_) => 2,
             Job::Contend => 6,
-            Job::Probe(_) | Job::Lock => 50,
+            Job::Probe(_) | Job::Lock | Job::Watch => 50,
             Job::Peek => 400,
             Job::Sync(_) => 1000,
         })
@@ -64,7 +68,7 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     seat.into_iter().for_each(|seat| recorder.record(Event::Seated(seat)));
     let jobs = match seat {
         Some(seat) => {
-            [&[Job::Contend; 3][..], &[Job::WorkAlone(seat), Job::Peek, Job::Sync(seat), Job::Lock]].concat()
+            [&[Job::Contend; 3][..], &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock]].concat()
         }
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
     };
@@ -106,6 +110,9 @@ impl Worker<'_> {
                 let seat = self.random.random_range(0..self.session.layout.seats);
                 self.work(&Layout::private_cells(seat), 0.0).await;
             }
+            // A system call cannot be given up.
+            Job::Watch if matches!(self.session.door, Door::Mount(_)) => self.work(&Layout::shared_cells(), 0.0).await,
+            Job::Watch => _ = timeout(WATCH_PATIENCE, self.work(&Layout::shared_cells(), 0.0)).await,
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {
                 self.session
