@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_proto::probe::Breach;
 use rankfs_proto::control::{Beacon, Cause, ServerId};
+use rankfs_proto::probe::Breach;
 
 use crate::{quorum::View, watch::Health};
 

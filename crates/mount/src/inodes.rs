@@ -8,7 +8,10 @@ use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 
-use crate::{directories::{Directories, Place}, ops::Found};
+use crate::{
+    directories::{Directories, Place},
+    ops::Found,
+};
 
 const SHARDS: usize = 64;
 const BUSY_LOOKUPS: u64 = 256;
@@ -20,6 +23,14 @@ pub struct Inodes {
     directories: Mutex<Directories>,
 }
 
+/// What a file's cached pages are good for. The kernel keeps the pages of a write that fails at `close`,
+/// which leaves the file's own version as it was.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version {
+    pub losses: u64,
+    pub file: u64,
+}
+
 struct Known {
     handle: Handle,
     /// For a directory, as last looked up.
@@ -28,7 +39,7 @@ struct Known {
     /// As last seen. The kernel wants some with each name, but asks again before it shows them.
     counts: Counts,
     /// The kernel has no page of the file from before this version.
-    pages_since: Option<u64>,
+    pages_since: Option<Version>,
 }
 
 impl Inodes {
@@ -55,7 +66,8 @@ impl Inodes {
             return (usual, self.count(usual, handle, None, counts));
         }
         let mut directories = self.directories.lock();
-        let id = directories.enter(Place { parent: found.dir, name: found.name.clone(), ino: handle.ino }, usual);
+        let id =
+            directories.enter(Place { parent: found.dir, name: found.name.clone(), ino: handle.ino }, usual);
         (id, self.count(id, handle, Some(core), counts))
     }
 
@@ -87,9 +99,7 @@ impl Inodes {
     }
 
     pub fn update(&self, id: INodeNo, attr: Attr) -> Attr {
-        self.with(id, |known| {
-            (known.handle, known.counts) = (attr.handle, attr.counts)
-        });
+        self.with(id, |known| (known.handle, known.counts) = (attr.handle, attr.counts));
         attr
     }
 
@@ -104,12 +114,12 @@ impl Inodes {
         }
     }
 
-    pub fn has_pages_of(&self, id: INodeNo, version: u64) -> bool {
+    pub fn has_pages_of(&self, id: INodeNo, version: Version) -> bool {
         self.with(id, |known| known.pages_since == Some(version)).unwrap_or(false)
     }
 
     /// Only once the kernel has surely dropped older pages: another opening may rely on it at once.
-    pub fn note_pages_of(&self, id: INodeNo, version: u64) {
+    pub fn note_pages_of(&self, id: INodeNo, version: Version) {
         self.with(id, |known| known.pages_since = known.pages_since.max(Some(version)));
     }
 

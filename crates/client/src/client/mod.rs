@@ -204,7 +204,10 @@ impl Client {
         let open = || async {
             loop {
                 let store = cluster.store.clone();
-                match tokio::task::spawn_blocking(move || store.open_data()).await.map_err(|_| Error::Closed)? {
+                match tokio::task::spawn_blocking(move || store.open_data())
+                    .await
+                    .map_err(|_| Error::Closed)?
+                {
                     // Reads and writes wait through an outage, and so does the first.
                     Err(SetupError::Silent(_)) => {}
                     opened => return opened.map_err(|error| Error::Store(error.to_string())),

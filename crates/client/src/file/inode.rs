@@ -1,5 +1,6 @@
 //! What all the openings of one file share.
 
+use std::sync::atomic::Ordering;
 use std::{collections::VecDeque, sync::Arc, time::SystemTime};
 
 use parking_lot::Mutex;
@@ -99,6 +100,7 @@ impl Inode {
 
     pub fn note_failure(&self, errno: Errno) {
         tracing::warn!(ino = %self.handle.ino, "writes to a file were lost: {errno}");
+        self.shared.failed_writes.fetch_add(1, Ordering::SeqCst);
         let mut summary = self.summary.lock();
         summary.failures += 1;
         summary.committed = None;

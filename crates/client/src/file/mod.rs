@@ -73,12 +73,25 @@ struct Shared {
     blocks: Arc<Blocks>,
     budget: Budget,
     open: Mutex<FxHashMap<Ino, Weak<Inode>>>,
+    failed_writes: AtomicU64,
 }
 
 impl Files {
     pub fn new(client: Client) -> Files {
         let blocks = Arc::new(Blocks::new(client.clone()));
-        Files(Arc::new(Shared { client, blocks, budget: Budget::new(), open: Mutex::default() }))
+        Files(Arc::new(Shared {
+            client,
+            blocks,
+            budget: Budget::new(),
+            open: Mutex::default(),
+            failed_writes: AtomicU64::new(0),
+        }))
+    }
+
+    /// Rises whenever writes may have been lost. Bytes that were cached before may then be ones that no
+    /// version of their file ever had.
+    pub fn losses(&self) -> u64 {
+        self.0.failed_writes.load(Ordering::SeqCst) + self.0.client.stats().evictions
     }
 
     /// Opens a regular file if the caller may, and returns what it was like at that moment.

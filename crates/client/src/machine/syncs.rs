@@ -57,9 +57,14 @@ impl ClientMachine {
 
     pub(super) fn finish_syncs(&mut self) {
         self.syncs.waiting.retain(|sync| {
-            let waits = !Breach::EagerSync.planted() && self.sessions.iter().any(|(&rank, session)| {
-                session.window.early().next().is_some_and(|(_, _, oldest)| sync.covers(rank, oldest.serial))
-            });
+            let waits = !Breach::EagerSync.planted()
+                && self.sessions.iter().any(|(&rank, session)| {
+                    session
+                        .window
+                        .early()
+                        .next()
+                        .is_some_and(|(_, _, oldest)| sync.covers(rank, oldest.serial))
+                });
             if !waits {
                 self.env.finish(sync.ticket, verdict(sync.lost));
             }

@@ -9,7 +9,10 @@ use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
 use super::Found;
-use crate::serve::{Call, Result, Shared};
+use crate::{
+    inodes::Version,
+    serve::{Call, Result, Shared},
+};
 
 /// Linux sets this among the flags when `execve` opens a program.
 const FMODE_EXEC: i32 = 0x20;
@@ -18,13 +21,13 @@ pub struct OpenFile {
     pub(super) file: File,
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
-    version: u64,
+    version: Version,
     /// Those who locked the file through this opening, and have not closed it since.
     pub(super) lock_owners: Mutex<BTreeSet<u64>>,
 }
 
 impl OpenFile {
-    fn new(mount: &Shared, file: File, version: u64) -> OpenFile {
+    fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
         OpenFile { id: mount.inodes.id(file.handle().ino), file, version, lock_owners: Mutex::default() }
     }
 
@@ -41,9 +44,13 @@ impl OpenFile {
 
 impl Call {
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
+        let losses = self.mount.files.losses();
         let (place, exclusive) = ((self.handle(dir)?, &*name), flags & libc::O_EXCL != 0);
         match self.mount.files.create(&self.caller, place, mode, Access::from_flags(flags), exclusive).await {
-            Ok((file, attr)) => Ok((Found::new(dir, name, attr), OpenFile::new(&self.mount, file, attr.core.version))),
+            Ok((file, attr)) => Ok((
+                Found::new(dir, name, attr),
+                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }),
+            )),
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
             Err(errno) => Err(errno),
@@ -52,8 +59,9 @@ impl Call {
 
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        Ok(OpenFile::new(&self.mount, file, core.version))
+        Ok(OpenFile::new(&self.mount, file, Version { losses, file: core.version }))
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {

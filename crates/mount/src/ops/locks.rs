@@ -9,6 +9,7 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 
 use super::OpenFile;
+use crate::inodes::Version;
 use crate::serve::{Call, Result};
 
 pub enum Locked {
@@ -58,8 +59,9 @@ impl Call {
 
     /// So that the new holder of a lock reads what the last one wrote.
     async fn drop_old_pages(&self, open: &OpenFile) -> Result<()> {
-        let (id, version) =
-            (open.id, self.mount.client.core(&self.caller, open.file.handle()).await?.version);
+        let (id, losses) = (open.id, self.mount.files.losses());
+        let version =
+            Version { losses, file: self.mount.client.core(&self.caller, open.file.handle()).await?.version };
         if !self.mount.inodes.has_pages_of(id, version)
             && let Some(notifier) = self.mount.notifier.get().cloned()
         {

@@ -27,7 +27,9 @@ impl Undurable {
     /// The record that must be durable before `reader` learns anything of this topic.
     pub fn hidden_until(&self, topic: Topic, reader: Option<SessionNo>) -> Seq {
         match self.topics.get(&topic) {
-            Some(&(seq, author)) if (author.is_none() || author != reader) && !Breach::NoHiding.planted() => seq,
+            Some(&(seq, author)) if (author.is_none() || author != reader) && !Breach::NoHiding.planted() => {
+                seq
+            }
             _ => 0,
         }
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rankfs_database::Seq;
-use rankfs_proto::{probe::Breach, control::RankMap, machine::Conn, mark, session::ToClient, time::EVICT_AFTER};
+use rankfs_proto::{
+    control::RankMap, machine::Conn, mark, probe::Breach, session::ToClient, time::EVICT_AFTER,
+};
 
 use crate::{
     Rank,

@@ -1,12 +1,12 @@
 //! A store that is full, out of reach or damaged.
 
-use std::{fs, io, path::PathBuf, process::Command};
+use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, process::Command};
 
 use rankfs::cluster::{Plan, StoreChoice};
 use rankfs_store::{Guard, SharedStore, StoreConfig};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{eventually, Harness, Load, small_plan};
+use crate::harness::{Harness, Load, eventually, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
@@ -16,7 +16,9 @@ on_the_local_store!(
 
 pub async fn nodes_and_clients_that_start_during_an_outage_wait_for_ceph(cluster: &mut Harness) {
     let ceph = cluster.ceph().unwrap().pids();
-    let signal = |signal| ceph.iter().for_each(|&pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
+    let signal = |signal| {
+        ceph.iter().for_each(|&pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap())
+    };
     // Another spelling of the path, or this process would use a connection that it already has.
     let mut config = cluster.config().unwrap();
     let StoreConfig::Rados { ceph_conf, .. } = &mut config.store else { unreachable!() };
@@ -28,7 +30,8 @@ pub async fn nodes_and_clients_that_start_during_an_outage_wait_for_ceph(cluster
     cluster.kill_all().await;
     cluster.nodes().iter().for_each(|name| cluster.start_node(name).unwrap());
     let resume = async {
-        let has_waited = |name: &String| fs::read_to_string(cluster.log(name)).unwrap().contains("waiting for the store");
+        let has_waited =
+            |name: &String| fs::read_to_string(cluster.log(name)).unwrap().contains("waiting for the store");
         eventually("every node has tried once", async || cluster.nodes().iter().all(has_waited)).await;
         signal(Signal::CONT);
     };
@@ -115,6 +118,27 @@ async fn a_full_store_is_reported_and_waited_for() {
     cluster.kill_all().await;
     cluster.heal().await;
     remains.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mount_does_not_show_a_write_that_failed_at_close() {
+    let scratch = tempfile::tempdir().unwrap();
+    let data = scratch.path().join("data");
+    fs::create_dir(&data).unwrap();
+    let Some(disk) = SmallDisk::mount(data) else { return eprintln!("skipped: only root can mount a tmpfs") };
+    let store = StoreChoice::Given(StoreConfig::Local { dir: scratch.path().into() });
+    let cluster = Harness::start(Plan { store, ..small_plan() }).await;
+    cluster.mount(&cluster.scratch().join("mnt")).await.unwrap();
+    let path = cluster.scratch().join("mnt/file");
+    fs::write(&path, [1; 8192]).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
+
+    io::copy(&mut io::repeat(1), &mut fs::File::create(disk.0.join("filler")).unwrap()).unwrap_err();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let written = file.write_all_at(&[2; 8192], 0).and_then(|()| file.sync_all());
+    assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    drop(file);
+    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
 }
 
 struct SmallDisk(PathBuf);

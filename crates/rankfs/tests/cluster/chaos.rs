@@ -12,10 +12,17 @@ fn chaos(breach: &str, words: &str) -> (bool, Value) {
     let rankfs = |command: &mut Command| {
         let output = command.args(["--json", "--starved"]).env("RANKFS_BREACH", breach).output().unwrap();
         let report = serde_json::from_slice::<Value>(&output.stdout);
-        (output.status.success(), report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))))
+        (
+            output.status.success(),
+            report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))),
+        )
     };
-    let verdict = rankfs(Command::new(BINARY).arg("chaos").args(words.split(' ')).arg("--keep").arg(folder.path()));
-    assert_eq!(rankfs(Command::new(BINARY).args(["chaos", "check"]).arg(folder.path().join("history"))), verdict);
+    let verdict =
+        rankfs(Command::new(BINARY).arg("chaos").args(words.split(' ')).arg("--keep").arg(folder.path()));
+    assert_eq!(
+        rankfs(Command::new(BINARY).args(["chaos", "check"]).arg(folder.path().join("history"))),
+        verdict
+    );
     verdict
 }
 
@@ -24,7 +31,8 @@ fn a_short_run_on_rados_keeps_every_promise() {
     // Without those that take half a minute or more.
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
                   partition,one-way-partition,zombie,jump-clock";
-    let (kept, report) = chaos("", &format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}"));
+    let (kept, report) =
+        chaos("", &format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}"));
     assert!(kept && report["faults"].as_u64() > Some(0), "{report:#}");
 }
 

@@ -41,7 +41,9 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
 pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
     let text = fs::read_to_string(ceph.conf_path())?;
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(" = "));
-    value.map(str::to_owned).ok_or_else(|| SetupError::Wrong(format!("{} lacks {name}", ceph.conf_path().display())))
+    value
+        .map(str::to_owned)
+        .ok_or_else(|| SetupError::Wrong(format!("{} lacks {name}", ceph.conf_path().display())))
 }
 
 /// Whole or not at all, even through a loss of power.

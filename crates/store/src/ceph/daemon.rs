@@ -50,7 +50,10 @@ impl LocalCeph {
         }
         let output = String::from_utf8_lossy(&fs::read(&log_path)?).into_owned();
         let last_line = output.lines().rfind(|line| !line.trim().is_empty()).unwrap_or_default();
-        Err(SetupError::Wrong(format!("{program} failed ({status}): {last_line}; see {}", log_path.display())))
+        Err(SetupError::Wrong(format!(
+            "{program} failed ({status}): {last_line}; see {}",
+            log_path.display()
+        )))
     }
 }
 

@@ -60,15 +60,16 @@ unsafe impl Sync for Cluster {}
 impl Cluster {
     pub fn connect(login: &Login) -> Result<Self, SetupError> {
         let (conf, user) = (login.ceph_conf.display(), login.user.as_deref().unwrap_or("admin"));
-        let cluster = Self::configure(ffi::api()?, login)
-            .map_err(|error| SetupError::Wrong(format!("cannot use {conf} as Ceph's configuration: {error}")))?;
+        let cluster = Self::configure(ffi::api()?, login).map_err(|error| {
+            SetupError::Wrong(format!("cannot use {conf} as Ceph's configuration: {error}"))
+        })?;
         // SAFETY: the handle is live.
         check(unsafe { (cluster.api.connect)(cluster.handle) }).map_err(|error| {
             let failure = format!("cannot connect to the Ceph cluster of {conf} as client.{user}: {error}");
             match error.kind() {
-                io::ErrorKind::TimedOut => {
-                    SetupError::Silent(format!("{failure}; check that its monitors are running and can be reached"))
-                }
+                io::ErrorKind::TimedOut => SetupError::Silent(format!(
+                    "{failure}; check that its monitors are running and can be reached"
+                )),
                 _ => SetupError::Wrong(format!(
                     "{failure}; check mon_host, and that the keyring is readable and has this user's key"
                 )),

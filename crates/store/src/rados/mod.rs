@@ -39,8 +39,9 @@ impl RadosStore {
         static OPEN: LazyLock<Mutex<HashMap<Key, RadosStore>>> = LazyLock::new(Mutex::default);
 
         let conf = login.ceph_conf.display();
-        let text = fs::read_to_string(&login.ceph_conf)
-            .map_err(|error| SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}")))?;
+        let text = fs::read_to_string(&login.ceph_conf).map_err(|error| {
+            SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}"))
+        })?;
         let key = (login.clone(), text, pool.to_owned());
         let mut open = OPEN.lock();
         if let Some(store) = open.get(&key) {

@@ -31,9 +31,13 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
         };
         cells.entry((cell, file)).or_default().push(step);
     }
-    cells.iter_mut().filter(|((cell, _), _)| matches!(cell, Cell::Private(..))).for_each(|(_, steps)| chain(steps));
-    findings
-        .extend(cells.iter().filter_map(|((cell, _), steps)| check_cell(&model, *cell, steps, evidence.clock)));
+    cells
+        .iter_mut()
+        .filter(|((cell, _), _)| matches!(cell, Cell::Private(..)))
+        .for_each(|(_, steps)| chain(steps));
+    findings.extend(
+        cells.iter().filter_map(|((cell, _), steps)| check_cell(&model, *cell, steps, evidence.clock)),
+    );
     let vouched_for = evidence.calls.iter().filter(|call| call.synced && call.fate != Some(Fate::Safe));
     findings.extend(vouched_for.map(|call| {
         let what = format!("a change was lost after fsync had succeeded\n{}", call.show(evidence.clock));

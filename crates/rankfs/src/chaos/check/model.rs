@@ -57,7 +57,14 @@ impl<'a> Step<'a> {
             None | Some(Answer::Failed(_) | Answer::NoSpace) => return None,
             Some(answer) => (Claim::of(call.op, answer), call.answered),
         };
-        Some(Step { call, claim, deadline, optional: call.fate == Some(Fate::Unknown), follows: false, leads: false })
+        Some(Step {
+            call,
+            claim,
+            deadline,
+            optional: call.fate == Some(Fate::Unknown),
+            follows: false,
+            leads: false,
+        })
     }
 
     pub fn is_change(&self) -> bool {

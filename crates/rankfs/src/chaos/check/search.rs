@@ -60,8 +60,16 @@ pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), 
     let mut endings: Vec<_> = (0..steps.len()).filter(|&index| steps[index].deadline != NEVER).collect();
     endings.sort_by_key(|&index| steps[index].deadline);
     let ways = vec![Way { state, happened: 0, broken: false }];
-    let mut search =
-        Search { model, steps, indexes: [0; Mask::BITS as usize], open: 0, reads: 0, optional: 0, work: Cell::new(0), ways };
+    let mut search = Search {
+        model,
+        steps,
+        indexes: [0; Mask::BITS as usize],
+        open: 0,
+        reads: 0,
+        optional: 0,
+        work: Cell::new(0),
+        ways,
+    };
     let mut last_certain = Certainty { time: 0, state, outstanding: Vec::new(), next: 0 };
     let mut next = 0;
     for index in endings {
@@ -125,7 +133,11 @@ impl Search<'_> {
 
     fn take(&self, way: Way, bit: usize) -> Option<Way> {
         let step = Some(&self.steps[self.indexes[bit]]).filter(|step| !(step.follows && way.broken))?;
-        Some(Way { state: self.model.apply(way.state, step.claim)?, happened: way.happened | 1 << bit, ..way })
+        Some(Way {
+            state: self.model.apply(way.state, step.claim)?,
+            happened: way.happened | 1 << bit,
+            ..way
+        })
     }
 
     /// A read that fits the state loses nothing by happening at once.
@@ -158,7 +170,9 @@ impl BestWays {
     fn into_ways(self) -> Vec<Way> {
         let groups = self.0.into_iter();
         groups
-            .flat_map(|((state, broken, _), all)| all.into_iter().map(move |happened| Way { state, happened, broken }))
+            .flat_map(|((state, broken, _), all)| {
+                all.into_iter().map(move |happened| Way { state, happened, broken })
+            })
             .collect()
     }
 }

@@ -95,7 +95,8 @@ impl Session {
             Door::Mount(posix) => blocking(posix, move |p| p.sync(seat)).await.err().map(|e| e.to_string()),
         };
         if error.is_none() && covered.iter().any(|reply| reply.settled().is_none()) {
-            self.recorder.record(Event::Broken(Promise::Fsync, "a sync returned before a change was safe".into()));
+            self.recorder
+                .record(Event::Broken(Promise::Fsync, "a sync returned before a change was safe".into()));
         }
         self.recorder.record(Event::Synced { began, error });
     }

@@ -67,9 +67,11 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     let recorder = Recorder::create(&history, &seat.map_or("probe".into(), |seat| format!("{kind}{seat}")))?;
     seat.into_iter().for_each(|seat| recorder.record(Event::Seated(seat)));
     let jobs = match seat {
-        Some(seat) => {
-            [&[Job::Contend; 3][..], &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock]].concat()
-        }
+        Some(seat) => [
+            &[Job::Contend; 3][..],
+            &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock],
+        ]
+        .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
     };
     let door = match mount {
@@ -111,7 +113,9 @@ impl Worker<'_> {
                 self.work(&Layout::private_cells(seat), 0.0).await;
             }
             // A system call cannot be given up.
-            Job::Watch if matches!(self.session.door, Door::Mount(_)) => self.work(&Layout::shared_cells(), 0.0).await,
+            Job::Watch if matches!(self.session.door, Door::Mount(_)) => {
+                self.work(&Layout::shared_cells(), 0.0).await
+            }
             Job::Watch => _ = timeout(WATCH_PATIENCE, self.work(&Layout::shared_cells(), 0.0)).await,
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {

@@ -143,7 +143,8 @@ fn a_directory_that_another_client_has_moved_can_be_moved_on() {
     fs::rename(mounts.a.join("y/d"), mounts.a.join("one/z/d")).unwrap();
     assert_eq!((inode("one/z/d"), inode("one/z/d/below")), (before, below));
     // A move by this mount takes those who are inside along.
-    let inside = mounts.sh("top=$PWD; cd a/one/z/d/below; mv $top/a/one/z/d $top/a/x; ls $top/a/x/d/below; env pwd -P");
+    let inside = mounts
+        .sh("top=$PWD; cd a/one/z/d/below; mv $top/a/one/z/d $top/a/x; ls $top/a/x/d/below; env pwd -P");
     assert!(inside.trim_end().ends_with("/a/x/d/below"), "{inside}");
 }
 
