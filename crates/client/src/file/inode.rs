@@ -1,7 +1,10 @@
 //! What all the openings of one file share.
 
-use std::sync::atomic::Ordering;
-use std::{collections::VecDeque, sync::Arc, time::SystemTime};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+    time::SystemTime,
+};
 
 use parking_lot::Mutex;
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, RankId, Timestamp, ops::SetAttr};

@@ -33,8 +33,8 @@ impl Found {
 
 impl Call {
     /// Asks for no counts, so that it stays cached in a busy directory and works while ranks above are down.
-    pub async fn lookup(self, dir: INodeNo, name: Name) -> Result<Found> {
-        let dir = self.handle(dir)?;
+    pub async fn lookup(self, parent: INodeNo, name: Name) -> Result<Found> {
+        let dir = self.handle(parent)?;
         let step = self.mount.client.step(&self.caller, dir, &name).await?;
         let (handle, mut core) = (step.entry.handle, step.core);
         match core.kind {
@@ -47,7 +47,7 @@ impl Call {
                 && self.mount.inodes.is_busy(handle.ino)
                 && loans.lend(&self.mount.client, self.pid, dir, &name, step.entry)
         });
-        Ok(Found { dir, name, handle, core, counts: None, lent })
+        Ok(Found { dir: parent, name, handle, core, counts: None, lent })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.
