@@ -50,6 +50,7 @@ struct Search<'a> {
     indexes: [usize; Mask::BITS as usize],
     open: Mask,
     reads: Mask,
+    /// Those that are never worse for not having happened yet.
     optional: Mask,
     ways: Vec<Way>,
     work: Cell<u64>,
@@ -98,7 +99,7 @@ impl Search<'_> {
         self.indexes[bit] = index;
         self.open |= 1 << bit;
         self.reads |= Mask::from(!step.is_change()) << bit;
-        self.optional |= Mask::from(step.optional) << bit;
+        self.optional |= Mask::from(step.optional && !step.leads) << bit;
         Some(())
     }
 
@@ -112,7 +113,7 @@ impl Search<'_> {
             if !seen.offer(self, way) {
                 continue;
             }
-            if (way.happened | self.optional) & ending != 0 {
+            if way.happened & ending != 0 || self.steps[index].optional {
                 let Step { follows, leads, .. } = self.steps[index];
                 let broken = if follows || leads { leads && way.happened & ending == 0 } else { way.broken };
                 kept.offer(self, Way { happened: way.happened & !ending, broken, ..way });

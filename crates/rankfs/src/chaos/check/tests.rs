@@ -10,6 +10,7 @@ use crate::chaos::{
 };
 
 const SAFE: Answer = Done { inode: None, early: false };
+const EARLY_SET: Answer = Done { inode: None, early: true };
 const EARLY: Answer = Done { inode: Some(8), early: true };
 
 /// Times are in seconds. Clients 0 and 1 begin with inode 7 under the first name.
@@ -130,6 +131,15 @@ fn the_early_replies_that_a_dead_client_loses_are_its_last() {
     story(Some(8), None).breaks(&[]);
     story(None, None).breaks(&[]);
     story(None, Some(9)).breaks(&[Linearizable]);
+    // A change that leaves the state as it was is no gap.
+    let cell = Cell::Private(0, 0);
+    let twice = Story { cell, ..Story::new() }.call(0, 10..11, Set(0, 1), EARLY_SET).call(
+        0,
+        12..13,
+        Set(0, 1),
+        EARLY_SET,
+    );
+    twice.call(0, 14..15, Set(0, 2), EARLY_SET).read(1, 80, 0, Some(2)).breaks(&[]);
 }
 
 #[test]
