@@ -8,6 +8,7 @@ use rankfs_proto::{
     control::Action,
     ops::{Change, Outcome, SetTime, Write},
 };
+use rankfs_rank::server::Server;
 use rankfs_sim::{
     check::wire::CueKind,
     cluster::{Fault, Shape},
@@ -107,9 +108,9 @@ fn a_fresh_handle_is_not_led_astray_by_an_old_forward() {
     scene.end();
 }
 
-/// The participant needs more cold blocks than its cache keeps from one attempt to the next.
+/// The participant needs many cold blocks, and its cache might not keep them for a second attempt.
 #[test]
-fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
+fn a_slow_store_does_not_make_a_transaction_abort() {
     let tuning = Tuning { cache_bytes: 0, ..Tuning::tiny() };
     let mut scene = Scene::with(Shape { tuning, ..Shape::new(2, 0) }, 0);
     let (mut deep, d1) = (scene.dirs[0], scene.dirs[1]);
@@ -121,7 +122,13 @@ fn a_slow_store_does_not_make_a_transaction_abort_for_ever() {
     let busy = scene.dirs[0];
     scene.churn(A, busy);
     scene.world.weather.store = millis(100);
+    let attempts = |scene: &Scene| {
+        let coordinator = scene.world.machine::<Server>(scene.server(1)).and_then(Server::rank);
+        coordinator.unwrap().status().counters.transactions_total
+    };
+    let before = attempts(&scene);
     scene.promptly(A, rename((d1, "moved"), (deep, "moved")), seconds(30));
+    assert_eq!(attempts(&scene), before + 1);
     scene.world.weather.store = millis(1);
     scene.end();
 }
