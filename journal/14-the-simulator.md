@@ -1,0 +1,53 @@
+# The simulator, and how it knows that a run was right
+
+**Problem.** The shipped machines must meet every order of crashes, pauses and late writes, 100,000 times in about ten
+minutes, and something must judge each run without sharing the server's idea of what is right.
+
+## Choosing the judge
+Compared on paper; only the third was built.
+1. **Replay the journals into a model, and compare the replies.** Linear time, but it trusts the server's own order, sees
+   no cached read, and has no single order once there are several ranks.
+2. **A linearizability search per name.** Small searches, but a rename ties names together, and "both names or neither"
+   is exactly what it would cut in half.
+3. **One search over the whole file system,** against a reference that shares no code with the ranks (`src/reference`).
+
+The third is exponential in principle. It is cheap here because every result is known. Reads and refusals change nothing,
+so each is placed as soon as it holds, which can never be a mistake; only concurrent successful changes branch. A state is a
+vector of shared inodes with a running hash, and none is visited twice. A search that passes three million states *fails*,
+so nothing goes through unchecked. None has.
+
+What would have made it expensive is a dead client's changes, whose outcomes nobody knows. So a simulated client never
+quite dies: it is stopped and cut off for 55 s, which the ranks cannot tell from death, and is then woken to read its
+tombstone. That also checks that it lost exactly what it says, and `Lost::Unknown` counts as a failure.
+
+## What the judge allows
+Each of these is a place where a bug could hide, so they are listed in full.
+- A lost early change is left out, and so is what its own client read between making it and learning of the loss.
+- Link and entry counts may be off by as many transactions as their rank had prepared during the call, and the mtime is
+  not checked then (journal/01). The number comes from the rank itself; the audit requires it to end at zero.
+- Of the times, only an mtime that was set on purpose is compared. An aborted transaction still moves a ctime, or a
+  directory's mtime, forward. An early reply must equal its replay to the nanosecond.
+- A name, an inode's core and its counts are three reads, since the client caches them apart.
+- Any error that applies is accepted, whichever the rank checks first.
+- The handle of a file that is not open may be stale 3.8 s after the file left that handle's rank.
+- A client may be evicted only after more than 40 s of faults of its own, or by an administrator. Its file locks are in
+  doubt from then on. A holder may be replaced only if a fault has touched it since the cluster was last calm for 10 s.
+
+## Aiming
+A transaction lasts a few milliseconds and a run lasts many seconds, so faults at random times would mostly hit an idle
+cluster. Calls come in bursts, and each fault lies in wait for the nth step of some protocol (a vote, an early reply, a
+seal, a phase), then hits a node that took part. Each seed drops a random part of the calls and faults. Scripts use the same
+steps exhaustively: the run is repeated for step 0, 1, 2 and so on, for every set of participants.
+
+Taking safeguards out showed where the aim was poor. Without the lease, **2,000 seeds passed**: a stale read needs a holder
+*and* a client to be left behind together for longer than a cache lease. That became a fault of its own. Now:
+
+| Safeguard taken out | First seed that notices |
+|---|---|
+BREACHES
+
+## The recorded run
+RUN
+
+Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, the balancer (the load
+is too low to wake it), and more than a few dozen clients.
