@@ -261,3 +261,22 @@ fn a_migration_survives_the_retirement_of_the_rank_that_it_was_bound_for() {
         scene.end();
     }
 }
+
+/// The new name goes to a half-moved directory, so the link is a transaction though its file is local.
+#[test]
+fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
+    let mut scene = Scene::new(2, 0);
+    let (dir, elsewhere) = (scene.dirs[1], scene.by(B).mkdir_on(Handle::ROOT, "elsewhere", 1));
+    let file = scene.by(B).make(elsewhere, "f", Kind::File);
+    (0..20).for_each(|number| _ = scene.by(B).make(dir, &format!("f{number}"), Kind::File));
+    (0..3).for_each(|_| _ = scene.exists(A, dir, "zzz"));
+    scene.cut_off(A);
+    scene.by(B).change(Change::Move { dir, to: 0, pinned: true });
+    scene.run_for(seconds(1));
+    scene.stall_journal(0);
+    scene.begin(B, link(file, dir, "a"));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    scene.begin(C, unlink(elsewhere, "f"));
+    scene.run_for(millis(100));
+    scene.end();
+}
