@@ -2,6 +2,7 @@
 
 mod bystander;
 mod calls;
+mod importer;
 mod known;
 mod plan;
 mod storm;
@@ -10,6 +11,7 @@ mod workload;
 use std::time::Duration;
 
 use bystander::Bystander;
+use importer::Importer;
 pub use plan::Plan;
 use rankfs_proto::Instant;
 use storm::Storm;
@@ -37,21 +39,27 @@ pub fn run(seed: u64, trace: Trace) -> Cluster {
     let spared = plan.spared.zip(bystander.as_ref()).map(|(rank, bystander)| {
         vec![cluster.holder(rank).expect("it is active"), cluster.clients[bystander.client], STORE]
     });
+    let mut importer = plan.import.map(|rank| Importer::set_up(&mut cluster, rank));
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), spared.unwrap_or_default());
 
     let mut deadline = Instant::NEVER;
-    while storm.next_time() != Instant::NEVER || !workload.is_idle() {
+    while storm.next_time() != Instant::NEVER || !workload.is_idle() || importer.is_some() {
         if storm.next_time() == Instant::NEVER {
             deadline = deadline.min(cluster.now() + RECOVERY);
             promise!(cluster.now() < deadline, "no progress after the faults\n{}", cluster.situation());
         }
         let bystander_time = bystander.as_ref().map_or(Instant::NEVER, |bystander| bystander.next_time);
-        cluster.step(storm.next_time().min(workload.next_time()).min(bystander_time).min(deadline));
+        let importer_time = importer.as_ref().map_or(Instant::NEVER, |importer| importer.next_time);
+        cluster.step(
+            storm.next_time().min(workload.next_time()).min(bystander_time).min(importer_time).min(deadline),
+        );
         let burst = storm.poll(&mut cluster);
         if burst > 0 {
             workload.burst(cluster.now(), burst);
         }
         bystander.iter_mut().for_each(|bystander| bystander.poll(&mut cluster));
+        importer.iter_mut().for_each(|importer| importer.poll(&mut cluster));
+        importer.take_if(|importer| importer.is_done());
         workload.poll(&mut cluster);
     }
     workload.close_files(&mut cluster);

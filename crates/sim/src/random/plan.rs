@@ -32,8 +32,12 @@ pub struct Plan {
     /// The chances that a call is made in its worker's own directory, and by a user other than root.
     pub private: f64,
     pub unprivileged: f64,
+    /// How readily the other clients look at what has just been changed.
+    pub read_back: f64,
     /// No fault touches this rank's holder, so its job must never wait.
     pub spared: Option<RankId>,
+    /// Where a tree is imported meanwhile.
+    pub import: Option<RankId>,
     /// Before the audit, so that it sees only what is in the store.
     pub kill_all: bool,
 }
@@ -65,7 +69,9 @@ impl Plan {
             focus: dice.one_of(&[2, 4, 10]),
             private: dice.one_of(&[0.0, 0.2, 0.5, 0.9]),
             unprivileged: dice.one_of(&[0.0, 0.0, 0.3]),
+            read_back: dice.one_of(&[0.0, 0.2, 1.0]),
             spared: (ranks > 1 && dice.chance(0.2)).then(|| dice.below(ranks.into()) as RankId),
+            import: dice.chance(0.1).then(|| dice.below(ranks.into()) as RankId),
             kill_all: dice.chance(0.5),
         }
     }

@@ -65,6 +65,7 @@ enum Purpose {
 struct Client {
     open: Vec<Handle>,
     opening: bool,
+    read_back: Option<CallId>,
     reads: VecDeque<(Caller, Read)>,
 }
 
@@ -203,7 +204,24 @@ impl Workload {
             self.shared.learn(record, &mut self.dice);
         }
         if matches!(record.outcome(), Some(Outcome::Done | Outcome::Node(_))) && self.dice.chance(0.3) {
+            self.read_back(cluster, id);
             self.read_caches(cluster);
+        }
+    }
+
+    /// Has every client that is not still waiting for the last such read look at what a change touched.
+    fn read_back(&mut self, cluster: &mut Cluster, call: CallId) {
+        let Call::Change { change, .. } = &cluster.history.records[call].call else { return };
+        let node = change.home();
+        if cluster.history.is_public(node.ino) && self.dice.chance(self.plan.read_back) {
+            for (id, client) in self.clients.iter_mut().enumerate() {
+                if client.read_back.is_none_or(|read| cluster.history.records[read].is_finished()) {
+                    client.read_back = Some(
+                        cluster
+                            .submit(id, Call::Read { caller: Caller::root(), read: Read::GetAttr { node } }),
+                    );
+                }
+            }
         }
     }
 

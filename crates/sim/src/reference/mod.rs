@@ -18,6 +18,7 @@ use bytes::Bytes;
 pub use facts::Fact;
 pub use inode::EXPLICIT_TIMES;
 use locks::Locks;
+pub use names::fresh_core;
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, Name,
     content::Extent,
@@ -103,7 +104,7 @@ impl Node {
 impl FileSystem {
     pub fn new() -> FileSystem {
         let mut formatted = FileSystem::default();
-        let core = names::fresh_core(Kind::Directory, 0o1777, &Caller::root());
+        let core = fresh_core(Kind::Directory, 0o1777, &Caller::root());
         formatted.insert(Ino::ROOT, Node::new(core, Ino::ROOT, Bytes::new()));
         formatted
     }
