@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankfs_proto::{
-    BlockId, Ino, RankId,
+    BlockId, Ino, Name, RankId,
     ops::Outcome,
     probe::Breach,
     session::{RequestId, SessionToken},
@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    coherence::Sharers,
     rows::SessionNo,
     txn::{Prepared, TxnId},
 };
@@ -23,6 +24,8 @@ use crate::{
 /// An inode number is a rank, a range number, and this many low bits of the request that made it.
 const RANGE_BITS: u32 = 16;
 const RANK_SHIFT: u32 = 53;
+/// A session is known as the maker of the inodes in this many of its latest ranges.
+const RANGES_KEPT: usize = 16;
 const MAX_TOMBSTONES: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub struct Ledger {
     pub(crate) tombstones: BTreeMap<SessionNo, Arc<SessionRecord>>,
     /// By directory. A write grant is exclusive.
     pub(crate) write_grants: FxHashMap<Ino, SessionNo>,
+    /// By directory, and only in those where nobody has a write grant.
+    pub(crate) prefix_grants: FxHashMap<Ino, Sharers>,
     pub(crate) prepared: BTreeMap<TxnId, Arc<Prepared>>,
     /// Commits that this rank decided, and their participants.
     pub(crate) decisions: BTreeMap<TxnId, Vec<RankId>>,
@@ -132,6 +137,12 @@ pub enum Note {
     ReserveInodes {
         count: u64,
     },
+    /// All that the session now has in this directory.
+    PrefixGrants {
+        session: SessionNo,
+        dir: Ino,
+        prefixes: Vec<Name>,
+    },
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -192,6 +203,7 @@ impl Ledger {
 
     fn end(&mut self, session: SessionNo, tombstone: bool) {
         self.write_grants.retain(|_, holder| *holder != session);
+        self.prefix_grants.retain(|_, sharers| sharers.set(session, Vec::new()));
         if let Some(mut record) = self.sessions.remove(&session) {
             let remains = Arc::make_mut(&mut record);
             (remains.read_grants, remains.blocks) = Default::default();
@@ -218,21 +230,24 @@ impl SessionRecord {
         Some(Ino(number_base(rank) | range << RANGE_BITS | request & ((1 << RANGE_BITS) - 1)))
     }
 
-    /// Whether one of this session's open requests could make this inode.
+    /// Whether one of this session's open or recent requests could make this inode.
     pub fn could_make(&self, rank: RankId, ino: Ino) -> bool {
         self.ranges.values().any(|range| (number_base(rank) >> RANGE_BITS | range) == ino.0 >> RANGE_BITS)
     }
 
     fn ack(&mut self, below: RequestId) {
         self.acked = self.acked.max(below);
-        forget_below(&mut self.results, self.acked);
-        forget_below(&mut self.ranges, self.acked >> RANGE_BITS);
+        while let Some(first) = self.results.first_entry().filter(|first| *first.key() < self.acked) {
+            first.remove();
+        }
     }
-}
 
-fn forget_below<T>(map: &mut BTreeMap<u64, T>, limit: u64) {
-    while let Some(first) = map.first_entry().filter(|first| *first.key() < limit) {
-        first.remove();
+    /// Old ranges go here, not with an acknowledgement, so that no replay takes a file from under the next.
+    fn add_range(&mut self, request: RequestId, range: u64) {
+        self.ranges.insert(request >> RANGE_BITS, range);
+        if self.ranges.len() > RANGES_KEPT {
+            self.ranges.pop_first();
+        }
     }
 }
 
@@ -246,7 +261,7 @@ impl rankfs_database::Ledger for Ledger {
             Note::Range { session, request } => {
                 self.last_range += 1;
                 let range = self.last_range;
-                self.edit(session, |record| _ = record.ranges.insert(request >> RANGE_BITS, range));
+                self.edit(session, |record| record.add_range(request, range));
             }
             Note::Result { session, request, outcome } => {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));
@@ -258,7 +273,15 @@ impl rankfs_database::Ledger for Ledger {
             Note::ClearReadGrants { session } => {
                 self.edit(session, |record| record.read_grants = Arc::default())
             }
-            Note::WriteGrant { session, dir } => _ = self.write_grants.insert(dir, session),
+            Note::WriteGrant { session, dir } => {
+                self.write_grants.insert(dir, session);
+                self.prefix_grants.remove(&dir);
+            }
+            Note::PrefixGrants { session, dir, prefixes } => {
+                if !self.prefix_grants.entry(dir).or_default().set(session, prefixes) {
+                    self.prefix_grants.remove(&dir);
+                }
+            }
             Note::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
             Note::ReserveBlocks { session, first, count } => {
                 self.blocks_issued += u64::from(count);

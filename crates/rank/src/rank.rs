@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     chores::{BlocksDeleted, Chores},
-    coherence::{Capabilities, Inherited, Undurable, Writers},
+    coherence::{Capabilities, Habits, Inherited, Undurable, Writers},
     ledger::{Ledger, Note},
     outbox::Outbox,
     rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
@@ -78,6 +78,7 @@ pub struct Rank {
     pub(crate) inherited: Inherited,
     pub(crate) capabilities: Capabilities,
     pub(crate) writers: Writers,
+    pub(crate) habits: Habits,
     pub(crate) revokes_queued: BTreeSet<SessionNo>,
     pub(crate) revokes_unanswered: BTreeSet<SessionNo>,
 
@@ -123,6 +124,7 @@ impl Rank {
             inherited: Inherited::new(inherited()),
             capabilities,
             writers: Writers::default(),
+            habits: Habits::default(),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
             peers: Peers::new(first_dial),

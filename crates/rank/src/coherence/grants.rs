@@ -13,11 +13,11 @@ use super::Grant;
 use crate::{
     Rank,
     ledger::Note,
-    namespace::{Mode, Plan},
+    namespace::{Claim, Mode, Plan},
     rows::{Key, SessionNo},
 };
 
-const IDLE: Duration = Duration::from_secs(2);
+pub(super) const IDLE: Duration = Duration::from_secs(2);
 /// A directory counts as shared for this long after two writers met in it.
 const SHARED: Duration = Duration::from_secs(5);
 
@@ -54,15 +54,20 @@ impl Rank {
         let granted = |dir| grants.get(&dir) == Some(&session);
         plan.remote.is_empty()
             && !plan.safe_only
-            && plan.claims.iter().all(|claim| claim.scope.is_none_or(granted))
+            && plan.claims.iter().all(|claim| claim.by_prefix || claim.scope.is_none_or(granted))
     }
 
     pub(crate) fn may_reply_early(&self, session: SessionNo, plan: &Plan) -> bool {
+        let grant = |claim: &Claim| {
+            claim
+                .scope
+                .map(|dir| if claim.by_prefix { Grant::Prefix(session, dir) } else { Grant::Write(dir) })
+        };
         !plan.claims.is_empty()
             && self.within_write_grants(session, plan)
             && plan.claims.iter().all(|claim| {
                 !self.locks.is_held(claim.topic)
-                    && claim.scope.is_none_or(|dir| !self.undurable.includes(Grant::Write(dir)))
+                    && grant(claim).is_none_or(|grant| !self.undurable.includes(grant))
             })
     }
 
@@ -72,31 +77,32 @@ impl Rank {
         let mut dirs: SmallVec<[Ino; 8]> = written.filter_map(|claim| claim.scope).collect();
         dirs.sort_unstable();
         dirs.dedup();
-        // A link earns a grant where the name goes, not where the file happens to live.
-        let named = || {
-            plan.local
-                .writes
-                .keys()
-                .filter_map(|key| if let Key::Entry(dir, _) = key { Some(*dir) } else { None })
-        };
         for dir in dirs {
             let alone = self.writers.saw(dir, author, self.now.instant);
-            let earned = alone
-                && !plan.earns_no_grant
-                && plan.remote.is_empty()
-                && (named().next().is_none() || named().any(|other| other == dir));
             match (self.db.ledger().write_grants.get(&dir).copied(), author) {
                 (holder @ Some(_), _) if holder != author => {
                     mark!("rank: drops a contended write grant");
                     plan.notes.push(Note::DropWriteGrant { dir });
                 }
-                (None, Some(session)) if earned => {
+                (None, Some(session)) if alone && self.earns_all_of(dir, session, plan) => {
                     plan.notes.push(Note::WriteGrant { session, dir });
                     self.undurable.granted(Grant::Write(dir), self.db.submitted() + 1);
                 }
-                _ => {}
+                (None, _) => self.update_prefix_grants(dir, author, plan),
+                (Some(_), _) => {}
             }
         }
+    }
+
+    fn earns_all_of(&self, dir: Ino, session: SessionNo, plan: &Plan) -> bool {
+        // A link earns a grant where the name goes, not where the file happens to live.
+        let keys = plan.local.writes.keys();
+        let mut named =
+            keys.filter_map(|key| if let Key::Entry(dir, _) = key { Some(*dir) } else { None }).peekable();
+        let sharers = self.db.ledger().prefix_grants.get(&dir);
+        plan.may_earn_grants()
+            && (named.peek().is_none() || named.any(|other| other == dir))
+            && sharers.is_none_or(|sharers| sharers.sessions().all(|sharer| sharer == session))
     }
 
     /// These count at once: if the record is lost so is the directory, and the replay grants them again.
@@ -109,12 +115,12 @@ impl Rank {
     }
 
     pub(crate) fn drop_idle_write_grants(&mut self) {
-        let now = self.now.instant;
+        let (now, mut notes) = (self.now.instant, self.idle_prefix_grants());
         self.writers.recent.retain(|_, recent| now < recent.idle_at.max(recent.shared_until));
         let in_use = |dir| self.writers.recent.get(dir).is_some_and(|recent| now < recent.idle_at);
         let grants = self.db.ledger().write_grants.iter();
         let idle = grants.filter(|&(dir, &session)| !self.inherited.contains(session) && !in_use(dir));
-        let notes: Vec<_> = idle.map(|(&dir, _)| Note::DropWriteGrant { dir }).collect();
+        notes.extend(idle.map(|(&dir, _)| Note::DropWriteGrant { dir }));
         if !notes.is_empty() {
             self.db.commit([], notes);
         }

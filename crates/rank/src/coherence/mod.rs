@@ -8,6 +8,7 @@ mod capabilities;
 mod grants;
 mod inherited;
 mod lessor;
+mod prefixes;
 mod revokes;
 mod undurable;
 
@@ -15,5 +16,6 @@ pub use capabilities::{CacheId, Capabilities};
 pub use grants::Writers;
 pub use inherited::Inherited;
 pub use lessor::Lessor;
+pub use prefixes::{Habits, Portion, Sharers};
 pub use revokes::Revokes;
 pub use undurable::{Grant, Undurable};

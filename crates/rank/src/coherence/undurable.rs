@@ -10,28 +10,41 @@ use crate::rows::SessionNo;
 pub enum Grant {
     Read(SessionNo, Ino),
     Write(Ino),
+    Prefix(SessionNo, Ino),
 }
 
 #[derive(Default)]
 pub struct Undurable {
-    /// The last record to write each topic, and the session that got an early reply for it.
-    topics: FxHashMap<Topic, (Seq, Option<SessionNo>)>,
+    topics: FxHashMap<Topic, Hidden>,
     grants: FxHashMap<Grant, Seq>,
+}
+
+#[derive(Default)]
+struct Hidden {
+    /// The last record to write the topic.
+    seq: Seq,
+    /// The session that got an early reply for that record, and the last one that it may not see.
+    author: Option<(SessionNo, Seq)>,
+}
+
+impl Hidden {
+    fn until(&self, reader: Option<SessionNo>) -> Seq {
+        self.author.filter(|&(author, _)| Some(author) == reader).map_or(self.seq, |(_, seq)| seq)
+    }
 }
 
 impl Undurable {
     pub fn hide(&mut self, topic: Topic, seq: Seq, early_for: Option<SessionNo>) {
-        self.topics.insert(topic, (seq, early_for));
+        let hidden = self.topics.entry(topic).or_default();
+        *hidden = Hidden { seq, author: early_for.map(|author| (author, hidden.until(early_for))) };
     }
 
     /// The record that must be durable before `reader` learns anything of this topic.
     pub fn hidden_until(&self, topic: Topic, reader: Option<SessionNo>) -> Seq {
-        match self.topics.get(&topic) {
-            Some(&(seq, author)) if (author.is_none() || author != reader) && !Breach::NoHiding.planted() => {
-                seq
-            }
-            _ => 0,
-        }
+        self.topics
+            .get(&topic)
+            .filter(|_| !Breach::NoHiding.planted())
+            .map_or(0, |hidden| hidden.until(reader))
     }
 
     pub fn granted(&mut self, grant: Grant, seq: Seq) {
@@ -44,7 +57,7 @@ impl Undurable {
 
     pub fn advance(&mut self, durable: Seq) {
         let batch = self.topics.len();
-        self.topics.retain(|_, (seq, _)| *seq > durable);
+        self.topics.retain(|_, hidden| hidden.seq > durable);
         // `retain` visits the whole table, so one burst must not leave it large.
         self.topics.shrink_to(4 * batch + 1024);
         self.grants.retain(|_, seq| *seq > durable);

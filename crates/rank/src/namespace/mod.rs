@@ -4,6 +4,7 @@
 //! it either leaves a [`Plan`], or stops and is run again from the start.
 
 mod files;
+mod inherited;
 mod nodes;
 mod plan;
 pub mod shadows;

@@ -12,6 +12,7 @@ use rankfs_proto::{
 
 use super::{Adjust, Claim, Mode, Step, Stop, View, never_negative, require, shadows};
 use crate::{
+    coherence::Portion,
     rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table},
     tasks::Wait,
 };
@@ -145,6 +146,8 @@ impl View<'_> {
 
     /// The counts as they were a moment ago, with this operation's own adjustments.
     pub fn rough_counts(&mut self, node: &Node) -> Step<Counts> {
+        // Each sharer's replay would find them different.
+        self.plan.safe_only |= self.db.ledger().prefix_grants.contains_key(&node.ino);
         let mut counts = Counts::from(self.stored_counts(node.handle())?);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
@@ -173,11 +176,12 @@ impl View<'_> {
                 self.require_a_sure_link(adjust.ino)?;
             }
             let scope = self.scope(&key)?;
+            let is_directory = scope == Some(adjust.ino);
             // With nobody absent, revoking what no one holds is cheaper than finding that out.
-            let revokes = self.inherited.is_empty()
-                || scope == Some(adjust.ino)
-                || self.stored_counts(handle)?.are_steady(false);
-            self.claim(Claim { topic: key.topic(), mode: Mode::Intent, scope, revokes })?;
+            let revokes =
+                self.inherited.is_empty() || is_directory || self.stored_counts(handle)?.are_steady(false);
+            let portion = if is_directory { Portion::Common } else { Portion::File(adjust.ino) };
+            self.claim(Claim::new(key.topic(), Mode::Intent, scope, revokes), portion)?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())

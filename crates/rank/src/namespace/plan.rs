@@ -38,6 +38,10 @@ impl Plan {
         locks
     }
 
+    pub fn may_earn_grants(&self) -> bool {
+        !self.earns_no_grant && self.remote.is_empty()
+    }
+
     /// An error changes nothing, but what it was based on must still be found true.
     pub fn keep_only_reads(&mut self) {
         self.local = Part::default();
@@ -86,6 +90,18 @@ pub struct Claim {
     pub scope: Option<Ino>,
     /// It changes something that a client may have cached.
     pub revokes: bool,
+    /// Its author's prefix grants cover it.
+    pub by_prefix: bool,
+}
+
+impl Claim {
+    pub fn new(topic: Topic, mode: Mode, scope: Option<Ino>, revokes: bool) -> Claim {
+        Claim { topic, mode, scope, revokes, by_prefix: false }
+    }
+
+    pub fn reading(topic: Topic, scope: Option<Ino>) -> Claim {
+        Claim::new(topic, Mode::Shared, scope, false)
+    }
 }
 
 /// A change to an inode's counts that does not depend on their value.

@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::{Database, Key as RawKey, Value};
-use rankfs_proto::{
-    Core, Entry, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, mark,
-};
+use rankfs_proto::{Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap};
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 use super::{Claim, Mode, Part, Plan, Step, Stop};
 use crate::{
-    coherence::{Capabilities, Inherited, Undurable},
+    coherence::{Capabilities, Inherited, Portion, Undurable},
     ledger::Ledger,
     rows::{self, Key, Place, SessionNo},
     tasks::Wait,
@@ -50,8 +48,8 @@ pub struct View<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Whereabouts {
     core: Core,
-    parent: Ino,
-    scope: Ino,
+    pub(super) parent: Ino,
+    pub(super) scope: Ino,
 }
 
 impl Whereabouts {
@@ -125,7 +123,7 @@ impl View<'_> {
     pub fn rely_on(&mut self, rank: RankId, key: Key) -> Step<()> {
         if rank == self.rank {
             let scope = self.scope(&key)?;
-            return self.claim(Claim { topic: key.topic(), mode: Mode::Shared, scope, revokes: false });
+            return self.claim(Claim::reading(key.topic(), scope), Portion::read(&key, scope));
         }
         if let Some(value) = self.remote.fetched.get(&(rank, key.clone())).cloned() {
             self.part(rank).reads.insert(key, value);
@@ -165,8 +163,8 @@ impl View<'_> {
 
     /// Keeps every name in a local directory, and every shadow name below it, as it is.
     pub fn claim_listing(&mut self, dir: Ino) -> Step<()> {
-        self.wait_for_writer(dir)?;
-        self.claim(Claim { topic: Topic::counts(dir), mode: Mode::Shared, scope: Some(dir), revokes: false })
+        self.wait_for_writers(dir, Portion::Whole)?;
+        self.claim(Claim::reading(Topic::counts(dir), Some(dir)), Portion::Whole)
     }
 
     pub fn put(&mut self, rank: RankId, key: Key, row: &impl Serialize) -> Step<()> {
@@ -190,7 +188,7 @@ impl View<'_> {
         let mut revokes = scope.is_some();
         match *key {
             Key::Entry(dir, _) | Key::ShadowName(dir, _) => {
-                self.claim(Claim { topic: Topic::counts(dir), mode: Mode::Intent, scope, revokes })?;
+                self.claim(Claim::new(Topic::counts(dir), Mode::Intent, scope, revokes), Portion::Common)?;
             }
             Key::Inode(ino) => {
                 let old = self.whereabouts(ino)?;
@@ -203,17 +201,21 @@ impl View<'_> {
             _ => {}
         }
         self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
-        self.claim(Claim { topic, mode: Mode::Exclusive, scope, revokes })
+        self.claim(Claim::new(topic, Mode::Exclusive, scope, revokes), Portion::written(key, scope))
     }
 
-    pub fn claim(&mut self, claim: Claim) -> Step<()> {
+    pub fn claim(&mut self, mut claim: Claim, portion: Portion) -> Step<()> {
         if self.locks.conflicts(claim.topic, claim.mode) {
             return Err(Wait::Unlock(claim.topic).into());
         }
         if let Some(scope) = claim.scope.filter(|_| claim.mode != Mode::Shared) {
-            self.wait_for_writer(scope)?;
+            self.wait_for_writers(scope, portion)?;
         }
-        self.depend_on(claim.topic);
+        // Counting a name reveals nothing of the others that were counted.
+        if (claim.mode, portion) != (Mode::Intent, Portion::Common) {
+            self.depend_on(claim.topic);
+        }
+        claim.by_prefix = self.actor.zip(claim.scope).is_some_and(|(no, dir)| self.shares(no, dir, portion));
         self.plan.claims.push(claim);
         Ok(())
     }
@@ -235,7 +237,7 @@ impl View<'_> {
         })
     }
 
-    fn whereabouts(&mut self, ino: Ino) -> Step<Option<Whereabouts>> {
+    pub(super) fn whereabouts(&mut self, ino: Ino) -> Step<Option<Whereabouts>> {
         if let Some(&(_, found)) = self.recent.iter().rfind(|(recent, _)| *recent == ino) {
             return Ok(found);
         }
@@ -254,50 +256,6 @@ impl View<'_> {
             self.recent.remove(0);
         }
         self.recent.push((ino, found));
-    }
-
-    fn writer(&self, dir: Ino) -> Option<SessionNo> {
-        self.db.ledger().write_grants.get(&dir).copied()
-    }
-
-    fn wait_for_writer(&self, dir: Ino) -> Step<()> {
-        if self.inherited.is_empty() {
-            return Ok(());
-        }
-        self.wait_for(self.writer(dir))
-    }
-
-    fn wait_for(&self, writer: Option<SessionNo>) -> Step<()> {
-        match writer {
-            Some(session) if writer != self.actor && self.inherited.blocks(session) => {
-                mark!("rank: waits for an absent session's write grant");
-                Err(Wait::Session(session).into())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Waits if a session that is not back yet may have changed this row early.
-    ///
-    /// A directory's own name and permissions change early only under grants on both it and its parent.
-    /// So paths still lead through a directory whose writer has died.
-    fn respect_inherited(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
-        let (parent, dir) = match *key {
-            Key::Shadow(_) | Key::ShadowName(..) | Key::Locks(_) | Key::Inode(Ino::ROOT) => return Ok(()),
-            Key::Entry(parent, _) => match value.and_then(rows::decode::<Entry>) {
-                Some(entry) if entry.kind == Kind::Directory => (parent, entry.handle.ino),
-                _ => (parent, parent),
-            },
-            Key::Inode(ino) => match self.whereabouts(ino)? {
-                Some(found) => (found.parent, found.scope),
-                None => return self.wait_for(self.inherited.maker_of(self.db.ledger(), self.rank, ino)),
-            },
-            _ => match self.scope(key)? {
-                Some(scope) => (scope, scope),
-                None => return Ok(()),
-            },
-        };
-        self.wait_for(self.writer(dir).filter(|&writer| self.writer(parent) == Some(writer)))
     }
 }
 

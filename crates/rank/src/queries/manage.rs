@@ -31,7 +31,10 @@ impl Rank {
     fn clients(&self) -> Vec<ClientInfo> {
         let ledger = self.db.ledger();
         let mut write_grants = FxHashMap::<SessionNo, u64>::default();
-        ledger.write_grants.values().for_each(|&no| *write_grants.entry(no).or_default() += 1);
+        let sharers = ledger.prefix_grants.values().flat_map(|sharers| sharers.sessions());
+        for no in ledger.write_grants.values().copied().chain(sharers) {
+            *write_grants.entry(no).or_default() += 1;
+        }
         let clients = self.sessions.iter().filter_map(|(no, session)| {
             let record = ledger.sessions.get(no)?;
             Some(ClientInfo {

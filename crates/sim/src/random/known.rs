@@ -39,6 +39,7 @@ pub struct Choices<'a> {
     /// `known` is the worker's own, so it may use inodes that no other client could have heard of.
     pub private: bool,
     pub names: usize,
+    pub initial: Option<u8>,
     /// Files that its client has open.
     pub open: &'a [Handle],
 }
@@ -155,7 +156,8 @@ impl Choices<'_> {
     }
 
     pub fn name(&mut self) -> Name {
-        Name::new([b'a' + self.dice.below(self.names) as u8])
+        let letter = b'a' + self.dice.below(self.names) as u8;
+        self.initial.map_or(Name::new([letter]), |initial| Name::new([initial, letter]))
     }
 
     /// A name that probably exists.

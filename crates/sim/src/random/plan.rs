@@ -40,6 +40,8 @@ pub struct Plan {
     pub import: Option<RankId>,
     /// Before the audit, so that it sees only what is in the store.
     pub kill_all: bool,
+    /// Each client begins the names that it invents with a letter of its own, and so earns prefix grants.
+    pub initials: bool,
 }
 
 impl Plan {
@@ -73,6 +75,7 @@ impl Plan {
             spared: (ranks > 1 && dice.chance(0.2)).then(|| dice.below(ranks.into()) as RankId),
             import: dice.chance(0.1).then(|| dice.below(ranks.into()) as RankId),
             kill_all: dice.chance(0.5),
+            initials: dice.chance(0.3),
         }
     }
 }

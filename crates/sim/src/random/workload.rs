@@ -151,7 +151,9 @@ impl Workload {
         let wants_private = dice.chance(plan.private);
         let private = wants_private && !worker.own.is_empty();
         let (known, history) = (if private { &worker.own } else { &*shared }, &cluster.history);
-        let mut choices = Choices { dice, history, known, private, names: plan.names, open: &client.open };
+        let initial = plan.initials.then_some(b'A' + (id % 26) as u8);
+        let mut choices =
+            Choices { dice, history, known, private, names: plan.names, initial, open: &client.open };
         let mut purpose = if private { Purpose::Private } else { Purpose::Shared };
         let call = match (kind, worker.block) {
             _ if wants_private && !private => {

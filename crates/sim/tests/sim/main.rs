@@ -12,5 +12,6 @@ mod monitors;
 mod regressions;
 mod scene;
 mod seeds;
+mod shared_directories;
 mod store;
 mod takeover;
