@@ -87,6 +87,12 @@ fn failover_reports_its_stall_and_can_be_plotted() {
 }
 
 #[test]
+fn a_peer_that_was_felled_is_not_counted_as_deposed() {
+    let result = finish(start("slow-store --scale 0.01 --calm 0.2"));
+    assert!(result["phases_s"]["replay"].is_number());
+}
+
+#[test]
 fn mdtest_has_every_stage() {
     let result = finish(start("mdtest --clients 2 --seconds 0.2"));
     let stages = result["stages"].as_object().unwrap();

@@ -66,6 +66,8 @@ pub struct Conductor<'a> {
     window_began: Micros,
     last_report: Micros,
     meetings: usize,
+    /// Ranks whose holders were killed outside any [`Outage`].
+    felled: Vec<RankId>,
     /// For each report in the open window: when it came, and the p99 of its reads in milliseconds.
     read_p99s: Vec<(Micros, f64)>,
 }

@@ -31,6 +31,14 @@ struct Holder {
     back: Option<(Micros, RankState)>,
 }
 
+impl Conductor<'_> {
+    /// Kills a holder as the background to a later outage. Calls that need its rank count in no stall.
+    pub fn fell(&mut self, rank: RankId) -> Result<()> {
+        self.felled.push(rank);
+        Outage::begin(self, "killing", &[rank])?.kill(rank)
+    }
+}
+
 impl Outage {
     /// The fault should follow at once, since time runs from here.
     pub fn begin(conductor: &mut Conductor, what: &str, ranks: &[RankId]) -> Result<Outage> {
@@ -132,7 +140,7 @@ impl Outage {
             phases: successor.phases,
             successor_peak_memory_mib: peak,
             successor_added_memory_mib: peak.zip(memory_before).map(|(peak, before)| peak - before),
-            ..self.stalls(&conductor.keep_window(TAKEOVERS, None)?)
+            ..self.stalls(&conductor.keep_window(TAKEOVERS, None)?, &conductor.felled)
         };
         conductor.progress.print(&takeover.to_string());
         conductor.record.takeovers.push(takeover);
@@ -157,11 +165,13 @@ impl Outage {
     }
 
     /// A job that waits for a read cannot ask for its next safe reply, so every call's wait counts.
-    fn stalls(&self, seen: &Tally) -> Takeover {
+    fn stalls(&self, seen: &Tally, felled: &[RankId]) -> Takeover {
         let ranks: Vec<_> = self.holders.iter().map(|holder| holder.rank).collect();
-        let failed = ranks.iter().fold(Needs::DEAD_CLIENT, |needs, &rank| needs.and(Needs::rank(rank)));
+        let and_rank = |needs: Needs, &rank: &RankId| needs.and(Needs::rank(rank));
+        let excused = felled.iter().fold(Needs::DEAD_CLIENT, and_rank);
+        let failed = ranks.iter().fold(excused, and_rank);
         let first_safe = ranks.iter().filter_map(|&rank| self.first_safe(seen, rank)).max();
-        let outside = seen.longest_where(|needs| !needs.any_of(Needs::DEAD_CLIENT));
+        let outside = seen.longest_where(|needs| !needs.any_of(excused));
         Takeover {
             ranks,
             at: self.began,

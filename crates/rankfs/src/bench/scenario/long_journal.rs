@@ -9,7 +9,7 @@ use crate::bench::{
 };
 
 const JOURNAL_BYTES: u64 = 4 << 30;
-const WRITERS: u64 = 256;
+pub const WRITERS: u64 = 256;
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let rank = conductor.layout.busiest();
@@ -48,6 +48,6 @@ pub fn note_journal(conductor: &mut Conductor) -> Result<()> {
     Ok(())
 }
 
-fn journal_bytes(conductor: &mut Conductor) -> Result<u64> {
+pub fn journal_bytes(conductor: &mut Conductor) -> Result<u64> {
     Ok(conductor.testbed.ranks()?[usize::from(conductor.layout.busiest())].counters.journal_bytes)
 }

@@ -14,6 +14,7 @@ mod mdtest;
 mod pipeline;
 mod saturation;
 mod silent;
+mod slow_store;
 mod storm;
 mod worst_day;
 
@@ -45,6 +46,8 @@ pub enum Scenario {
     DeadClients,
     /// A cold standby replays a journal of 4 GiB
     LongJournal,
+    /// The highest write rate, with a peer down and the store slowed; then a cold standby replays
+    SlowStore,
     /// Two ranks fail amid 400 half-committed renames, and one deposed server keeps coming back
     DoubleFailure,
     /// The pipeline, while ranks are moved to standbys on purpose
@@ -80,6 +83,7 @@ impl Scenario {
             Scenario::Storm => (warm(2), storm::run),
             Scenario::DeadClients => (warm(4), dead_clients::run),
             Scenario::LongJournal => (cold(2), long_journal::run),
+            Scenario::SlowStore => (Shape { standbys: 0, ..warm(2) }, slow_store::run),
             Scenario::DoubleFailure => (warm(4), double_failure::run),
             Scenario::Handover => (warm(4), handover::run),
             Scenario::WorstDay => (cold(4), worst_day::run),
