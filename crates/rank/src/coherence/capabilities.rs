@@ -1,25 +1,24 @@
 //! Who may have what in cache. A capability is a hash and a number: no inode is loaded to hold one.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{collections::hash_map::Entry, hint::black_box, time::Duration};
 
 use rankfs_proto::{Instant, Topic, session::MAX_CAPABILITIES, time::CACHE_LEASE};
-use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::{SmallVec, smallvec};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::{namespace::Mode, rows::SessionNo};
 
 /// Many small tables, so that growing or sweeping one never stalls the rank.
 const SHARDS: usize = 256;
+const RECLAIM_BATCH: usize = 64;
 /// Counts that changed under a cache are likely to change again.
 const COOLING: Duration = Duration::from_secs(1);
 
 /// One life of a session's cache. Emptying the cache retires its number, which costs nothing per capability.
 pub type CacheId = u32;
 
-enum Holders {
-    One(CacheId),
-    Many(Box<FxHashSet<CacheId>>),
-}
+/// Sorted. After a takeover millions are added at once, and that time goes to the processor's cache misses.
+type Holders = SmallVec<[CacheId; 4]>;
 
 struct Cache {
     session: SessionNo,
@@ -88,28 +87,40 @@ impl Capabilities {
             if cache.held >= MAX_CAPABILITIES {
                 return false;
             }
-            let added = match self.shards[shard_of(topic)].entry(topic) {
-                Entry::Vacant(slot) => {
-                    slot.insert(Holders::One(id));
-                    true
-                }
-                Entry::Occupied(slot) => slot.into_mut().insert(id),
-            };
-            cache.held += usize::from(added);
+            let holders = self.shards[shard_of(topic)].entry(topic).or_default();
+            if let Err(at) = holders.binary_search(&id) {
+                holders.insert(at, id);
+                cache.held += 1;
+            }
         }
         true
+    }
+
+    /// Like `add`, for a session that is back. A first pass, in which no step waits for the one before,
+    /// lets the processor fetch many topics' holders at once.
+    pub fn reclaim(&mut self, id: CacheId, topics: &[Topic]) -> bool {
+        topics.chunks(RECLAIM_BATCH).all(|batch| {
+            let found: SmallVec<[_; RECLAIM_BATCH]> =
+                batch.iter().filter_map(|topic| self.shards[shard_of(*topic)].get(topic)).collect();
+            black_box(
+                found
+                    .into_iter()
+                    .filter_map(|holders| holders.first().zip(holders.last()))
+                    .fold(0, |sum, (first, last)| sum ^ first ^ last),
+            );
+            self.add(id, batch)
+        })
     }
 
     pub fn release(&mut self, id: CacheId, topics: &[Topic]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
         for &topic in topics {
             let Entry::Occupied(mut slot) = self.shards[shard_of(topic)].entry(topic) else { continue };
-            let (removed, now_empty) = match slot.get_mut() {
-                Holders::One(holder) => (*holder == id, *holder == id),
-                Holders::Many(holders) => (holders.remove(&id), holders.is_empty()),
-            };
-            cache.held -= usize::from(removed);
-            if now_empty {
+            if let Ok(at) = slot.get().binary_search(&id) {
+                slot.get_mut().remove(at);
+                cache.held -= 1;
+            }
+            if slot.get().is_empty() {
                 slot.remove();
             }
         }
@@ -117,11 +128,7 @@ impl Capabilities {
 
     /// Takes a topic away from all who hold it, and names them.
     pub fn take(&mut self, topic: Topic) -> SmallVec<[SessionNo; 4]> {
-        let holders: SmallVec<[CacheId; 4]> = match self.shards[shard_of(topic)].remove(&topic) {
-            None => return SmallVec::new(),
-            Some(Holders::One(holder)) => smallvec![holder],
-            Some(Holders::Many(holders)) => holders.into_iter().collect(),
-        };
+        let holders = self.shards[shard_of(topic)].remove(&topic).unwrap_or_default();
         let sessions = holders.into_iter().filter_map(|id| {
             let cache = self.caches.get_mut(&id)?;
             cache.held -= 1;
@@ -170,26 +177,10 @@ impl Capabilities {
         }
         (self.sweeps_due, self.next_sweep) = (self.sweeps_due - 1, (self.next_sweep + 1) % SHARDS);
         let shard = &mut self.shards[self.next_sweep];
-        shard.retain(|_, holders| match holders {
-            Holders::One(holder) => self.caches.contains_key(holder),
-            Holders::Many(holders) => {
-                holders.retain(|holder| self.caches.contains_key(holder));
-                !holders.is_empty()
-            }
+        shard.retain(|_, holders| {
+            holders.retain(|holder| self.caches.contains_key(holder));
+            !holders.is_empty()
         });
         shard.shrink_to(2 * shard.len());
-    }
-}
-
-impl Holders {
-    fn insert(&mut self, id: CacheId) -> bool {
-        match self {
-            Holders::One(holder) if *holder == id => false,
-            Holders::One(holder) => {
-                *self = Holders::Many(Box::new([*holder, id].into_iter().collect()));
-                true
-            }
-            Holders::Many(holders) => holders.insert(id),
-        }
     }
 }

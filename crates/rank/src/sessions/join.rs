@@ -115,7 +115,7 @@ impl Rank {
         let Some(Session { stage: Stage::Rejoining(_), cache, .. }) = self.sessions.get(&no) else {
             return Err(Violation("a rejoin out of turn"));
         };
-        if !self.capabilities.add(*cache, topics) {
+        if !self.capabilities.reclaim(*cache, topics) {
             self.empty_cache(no);
         }
         Ok(())

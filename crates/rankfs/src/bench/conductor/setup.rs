@@ -117,7 +117,8 @@ impl Conductor<'_> {
 
         if self.part.index == 0 {
             let faults =
-                self.record.takeovers.iter().map(|takeover| takeover.ranks.len() as u64).sum::<u64>() + self.felled.len() as u64;
+                self.record.takeovers.iter().map(|takeover| takeover.ranks.len() as u64).sum::<u64>()
+                    + self.felled.len() as u64;
             self.record.healthy_servers_deposed = self.holders_so_far()?.saturating_sub(holders + faults);
             if !self.record.counts_hits {
                 let expected = evictions + self.record.dead_clients as u64;

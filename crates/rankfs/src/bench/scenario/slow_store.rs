@@ -29,7 +29,8 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, rank) = (conductor.options, conductor.layout.busiest());
     ensure!(conductor.layout.ranks >= 2, "a rank needs a peer to lose");
     let peer = conductor.layout.by_traffic(1);
-    let writers = conductor.hire(Workload::Churn(Churn { clients: options.scaled(WRITERS) as usize, rank }))?;
+    let writers =
+        conductor.hire(Workload::Churn(Churn { clients: options.scaled(WRITERS) as usize, rank }))?;
     let shuttle = Shuttle { clients: options.scaled(RENAMERS) as usize, between: [peer, rank] };
     let renamers = conductor.hire(Workload::Shuttle(shuttle))?;
     conductor.begin(writers, Stage::Fill, None)?;
