@@ -34,6 +34,9 @@ pub struct Options {
     /// How long each measured stage lasts
     #[arg(long, help_heading = "Sizes", value_parser = positive)]
     pub seconds: Option<f64>,
+    /// How many seconds saturation's last stage lasts, if not as long as the others
+    #[arg(long, help_heading = "Sizes", value_parser = positive)]
+    pub overload: Option<f64>,
     /// Requests a second from all clients together (calls, if not the library). 0 is a closed loop
     #[arg(long, help_heading = "Sizes")]
     pub rate: Option<u32>,

@@ -22,8 +22,9 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 
     let rivals = options.scaled(conductor.record.cores as u64);
     conductor.note("competing_threads", rivals as f64);
+    let seconds = options.overload.unwrap_or(options.seconds(1800.0));
     amid_busy_threads(rivals, || {
-        conductor.measure_stage("safe_changes_contended", crew, Stage::Load, Some(options.seconds(1800.0)))
+        conductor.measure_stage("safe_changes_contended", crew, Stage::Load, Some(seconds))
     })?;
     conductor.audit(crew)
 }
