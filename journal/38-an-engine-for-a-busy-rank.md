@@ -34,3 +34,9 @@ wakes one thread, which wakes the others. Turning off the allocator's purging se
 
 **The bottleneck now** is the kernel. Three quarters of a busy holder's CPU time is in its I/O threads, mostly sending on
 sockets and waking their readers, and the engine waits on memory for most of the rest.
+
+## A flood deposed a healthy holder
+The test of a flooding client failed once, on a busy machine: the holder "fell silent". A turn ran up to 1,024 tasks, on the
+assumption that each takes microseconds, and the flood's were listings of 1,024 names. So one turn outlasted the monitors'
+patience, and every other client queued behind it. A turn is now bounded by the rows that it touches, and sessions take turns.
+The simulator could not have seen it, because there a turn takes no time.

@@ -9,6 +9,7 @@ mod changes;
 mod chores;
 mod coherence;
 mod commit;
+mod fair_queue;
 pub mod import;
 mod ledger;
 mod namespace;

@@ -14,14 +14,16 @@ use crate::{
     Rank,
     changes::ChangeTask,
     chores::Chore,
+    fair_queue::FairQueue,
     namespace::{Plan, RemoteRows, Step, Stop, View},
     queries::QueryTask,
     rows::SessionNo,
     txn::{PeerRead, TxnId},
 };
 
-/// How many tasks run before the driver gets its turn again.
-const BATCH: usize = 1024;
+/// Tasks run until they have touched this many rows, a few milliseconds' worth. Then the driver gets its turn,
+/// so that beacons go out however costly the requests are.
+const ROWS_PER_TURN: usize = 4096;
 /// A task that has waited for more blocks than this may be losing them as fast as it gets them.
 const USUAL_MISSES: u32 = 32;
 
@@ -63,17 +65,34 @@ pub struct Task {
 pub struct Tasks {
     /// These reveal nothing until they are durable, so they need no lease.
     settling: VecDeque<Task>,
-    ready: VecDeque<Task>,
+    ready: FairQueue<Origin, Task>,
     parked: FxHashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
+    rows_touched: usize,
+}
+
+/// Whose turn a task takes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Origin {
+    Session(SessionNo),
+    Chores,
+    /// Each of a peer's requests stands for a client of its own.
+    PeerRead(Conn, u64),
+    Prepare(TxnId),
 }
 
 impl Tasks {
     pub fn push(&mut self, task: Task) {
-        match task.goal {
-            Goal::Commit(_) | Goal::Finish { .. } => self.settling.push_back(task),
-            _ => self.ready.push_back(task),
-        }
+        let origin = match task.goal {
+            Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
+            Goal::Query(QueryTask { session, .. })
+            | Goal::Change(ChangeTask { session, .. })
+            | Goal::Welcome(session, _) => Origin::Session(session),
+            Goal::Chore(_) => Origin::Chores,
+            Goal::PeerRead(PeerRead { conn, id, .. }) => Origin::PeerRead(conn, id),
+            Goal::Prepare(txn) => Origin::Prepare(txn),
+        };
+        self.ready.push(origin, task);
     }
 
     pub fn park(&mut self, wait: Wait, task: Task) {
@@ -108,10 +127,11 @@ impl Tasks {
         !self.settling.is_empty() || (serving && !self.ready.is_empty())
     }
 
-    pub fn discard(&mut self, unwanted: impl Fn(&Goal) -> bool) {
-        self.ready.retain(|task| !unwanted(&task.goal));
+    pub fn discard_queries(&mut self, session: SessionNo) {
+        let wanted = |task: &Task| !matches!(&task.goal, Goal::Query(query) if query.session == session);
+        self.ready.retain(Origin::Session(session), wanted);
         self.parked.retain(|_, tasks| {
-            tasks.retain(|task| !unwanted(&task.goal));
+            tasks.retain(wanted);
             !tasks.is_empty()
         });
     }
@@ -134,9 +154,11 @@ impl Rank {
 
     pub(crate) fn run_tasks(&mut self) {
         let serving = self.is_serving() && !(Breach::StallWithPeer.planted() && self.lacks_a_peer());
-        for _ in 0..BATCH {
+        self.tasks.rows_touched = 0;
+        while self.tasks.rows_touched < ROWS_PER_TURN {
+            self.tasks.rows_touched += 1;
             let next = self.tasks.settling.pop_front();
-            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop_front())?) else { return };
+            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop())?) else { return };
             self.run(task);
         }
     }
@@ -205,6 +227,7 @@ impl Rank {
             undurable: &self.undurable,
             inherited: &self.inherited,
             capabilities: &mut self.capabilities,
+            rows_touched: &mut self.tasks.rows_touched,
             remote,
             plan: Plan::default(),
             recent: Default::default(),

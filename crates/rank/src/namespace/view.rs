@@ -16,6 +16,8 @@ use crate::{
     txn::Locks,
 };
 
+const SHORT_SCAN_ROWS: usize = 256;
+
 /// What a task has fetched from other ranks so far, and what it will ask for next.
 #[derive(Default)]
 pub struct RemoteRows {
@@ -38,6 +40,8 @@ pub struct View<'a> {
     pub undurable: &'a Undurable,
     pub inherited: &'a Inherited,
     pub capabilities: &'a mut Capabilities,
+    /// Counts the work done.
+    pub rows_touched: &'a mut usize,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
     /// The last few local inodes that it read, as they are stored.
@@ -95,6 +99,7 @@ impl View<'_> {
     }
 
     pub fn peek_raw(&mut self, rank: RankId, key: &Key) -> Step<Option<Value>> {
+        *self.rows_touched += 1;
         if let Some(written) = self.planned(rank).and_then(|part| part.writes.get(key)) {
             return Ok(written.clone());
         }
@@ -147,6 +152,8 @@ impl View<'_> {
             rows.extend(Key::decode(key).map(|key| (key, Value::from_slice(value))));
             rows.len() < limit
         })?;
+        // One that stops short has probably stepped over as many tombstones as it may.
+        *self.rows_touched += if resume.is_some() { rows.len().max(SHORT_SCAN_ROWS) } else { rows.len() };
         Ok(Scanned { rows, resume })
     }
 
@@ -179,6 +186,7 @@ impl View<'_> {
         if rank == self.rank {
             self.claim_for_writing(&key, value.as_deref())?;
         }
+        *self.rows_touched += 1;
         self.part(rank).writes.insert(key, value);
         Ok(())
     }

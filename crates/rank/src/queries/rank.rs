@@ -24,6 +24,7 @@ pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {
         bytes += key.len() + value.len();
         bytes < PAGE_BYTES
     })?;
+    *view.rows_touched += rows.len();
     if next.is_none() {
         let ledger = view.db.ledger();
         let open = ledger.prepared.keys().chain(ledger.decisions.keys());

@@ -90,7 +90,7 @@ impl Rank {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         (session.conn, session.stage) = (None, Stage::Away);
         if std::mem::take(&mut session.open_queries) > 0 {
-            self.tasks.discard(|goal| matches!(goal, Goal::Query(query) if query.session == no));
+            self.tasks.discard_queries(no);
         }
     }
 
