@@ -74,11 +74,16 @@ pub enum Mode {
     /// For adjustments, which commute with each other but not with an exact read.
     Intent,
     Exclusive,
+    /// For casting a shadow. That changes nothing that readers rely on, so they need not wait for it.
+    Casting,
 }
 
 impl Mode {
+    pub const ALL: [Mode; 4] = [Mode::Shared, Mode::Intent, Mode::Exclusive, Mode::Casting];
+
     pub fn conflicts_with(self, other: Mode) -> bool {
-        self != other || self == Mode::Exclusive
+        use Mode::{Casting, Intent, Shared};
+        !matches!((self, other), (Shared, Shared | Casting) | (Casting, Shared) | (Intent, Intent))
     }
 }
 

@@ -5,7 +5,7 @@
 use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark};
 
 use super::{Node, Step, View};
-use crate::rows::{Key, Place, Shadow};
+use crate::rows::{self, Inode, Key, Place, Shadow};
 
 /// No real path is this deep, so a longer chain is a loop made of rows fetched at different times.
 const MAX_DEPTH: usize = 4096;
@@ -62,6 +62,29 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
         dir = node.parent();
     }
     Err(Errno::Loop.into())
+}
+
+/// Whether a write only makes a new shadow, or adds to a directory's list of them. It is judged from the
+/// rows, because a transaction's participant sees nothing else.
+pub fn is_casting(view: &mut View, key: &Key, value: Option<&[u8]>) -> Step<bool> {
+    let Some(value) = value else { return Ok(false) };
+    match key {
+        Key::Shadow(_) | Key::ShadowName(..) => Ok(view.db.get(&key.encode())?.is_none()),
+        Key::Inode(_) => {
+            let new = split_off_ranks(value).filter(|(_, ranks)| !ranks.is_empty());
+            let Some((new, after)) = new else { return Ok(false) };
+            let old = view.db.get(&key.encode())?.and_then(split_off_ranks);
+            Ok(old.is_some_and(|(old, before)| old == new && before != after && after.starts_with(&before)))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// A stored directory without its list of shadows, and that list.
+fn split_off_ranks(value: &[u8]) -> Option<(Inode, Vec<RankId>)> {
+    let Place::Here(mut inode) = rows::decode(value)? else { return None };
+    let ranks = std::mem::take(&mut inode.directory.as_mut()?.shadows);
+    Some((inode, ranks))
 }
 
 /// Stores a directory that has a new parent or a new rank, with all the shadows that this calls for.

@@ -7,7 +7,7 @@ use rankfs_proto::{Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, co
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use super::{Claim, Mode, Part, Plan, Step, Stop};
+use super::{Claim, Mode, Part, Plan, Step, Stop, shadows};
 use crate::{
     coherence::{Capabilities, Inherited, Portion, Undurable},
     ledger::Ledger,
@@ -209,7 +209,8 @@ impl View<'_> {
             _ => {}
         }
         self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
-        self.claim(Claim::new(topic, Mode::Exclusive, scope, revokes), Portion::written(key, scope))
+        let mode = if shadows::is_casting(self, key, value)? { Mode::Casting } else { Mode::Exclusive };
+        self.claim(Claim::new(topic, mode, scope, revokes), Portion::written(key, scope))
     }
 
     pub fn claim(&mut self, mut claim: Claim, portion: Portion) -> Step<()> {

@@ -23,7 +23,7 @@ pub struct Locks {
 struct Lock {
     holders: SmallVec<[(Age, Mode); 1]>,
     /// How many of them have each mode.
-    counts: [u32; 3],
+    counts: [u32; Mode::ALL.len()],
     gate_closed_at: Option<Instant>,
 }
 
@@ -51,10 +51,9 @@ impl Locks {
     }
 
     pub fn conflicts(&self, topic: Topic, wanted: Mode) -> bool {
-        let modes = [Mode::Shared, Mode::Intent, Mode::Exclusive];
         self.held
             .get(&topic)
-            .is_some_and(|lock| modes.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted)))
+            .is_some_and(|lock| Mode::ALL.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted)))
     }
 
     pub fn holder(&self, topic: Topic) -> Option<TxnId> {

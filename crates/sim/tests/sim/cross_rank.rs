@@ -136,6 +136,32 @@ fn two_ranks_die_amid_400_renames_and_the_first_back_serves_all_but_the_names_in
     lose_two_ranks_amid_renames();
 }
 
+/// The directory stays on its rank, which must therefore gain a shadow of the new parent. That rank is
+/// the coordinator, or the parent's own.
+#[test]
+fn a_directory_move_in_doubt_leaves_its_new_parent_in_service() {
+    for rank in [1, 2] {
+        let mut scene = Scene::new(3, 0);
+        let (d1, d2) = (scene.dirs[1], scene.dirs[2]);
+        scene.by(A).mkdir_on(d1, "moved", rank);
+        let parent = scene.by(B).make(d2, "parent", Kind::Directory);
+        let stalled = scene.stall_journal(2);
+        let moving = scene.begin(A, rename((d1, "moved"), (parent, "moved")));
+        scene.expect("rank 2 prepares", seconds(1), |cluster| cluster.prepared(2) > 0);
+        let killed = scene.kill(1);
+        scene.lift(stalled);
+
+        let in_doubt = scene.begin_lookup(C, parent, "moved");
+        scene.promptly(B, create(parent, "unrelated"), seconds(1));
+        let passing = scene.begin_lookup(C, d2, "parent");
+        scene.expect("a path leads through", seconds(1), |cluster| cluster.history.records[passing].is_finished());
+        scene.stays_blocked(in_doubt, seconds(2));
+        scene.lift(killed);
+        assert_eq!(scene.finish(moving), Some(Outcome::Done));
+        scene.end();
+    }
+}
+
 /// Starts two changes together, kills each rank in turn at each step, and returns the outcomes.
 fn race(prepare: fn(&mut Scene) -> [Change; 2], check: fn([Outcome; 2])) {
     for victim in 0..3 {
