@@ -46,6 +46,14 @@ fn file_handle(call: &Call) -> Option<Handle> {
     })
 }
 
+/// The directory that gains a name, which may be what is stale.
+fn second_handle(call: &Call) -> Option<Handle> {
+    match *call {
+        Call::Change { change: Change::Link { dir, .. } | Change::Rename { to_dir: dir, .. }, .. } => Some(dir),
+        _ => None,
+    }
+}
+
 impl Cluster {
     pub fn submit(&mut self, client: ClientId, call: Call) -> CallId {
         let (node, id) = (self.clients[client], self.history.begin(self.now(), client, call.clone()));
@@ -120,11 +128,9 @@ impl Cluster {
             || record.result() == Some(&Err(Errno::Stale.into()));
         let purged =
             matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
-        // These name a second inode, which may be what is stale.
-        let alone =
-            !matches!(record.call, Call::Change { change: Change::Link { .. } | Change::Rename { .. }, .. });
-        if alone
-            && self.open.get(&(client, file)).is_some_and(|&since| since <= id)
+        let is_open = |handle| self.open.get(&(client, handle)).is_some_and(|&since| since <= id);
+        if is_open(file)
+            && second_handle(&record.call).is_none_or(is_open)
             && !self.history.is_evictable(client, self.now())
         {
             promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
