@@ -51,9 +51,9 @@ impl Locks {
     }
 
     pub fn conflicts(&self, topic: Topic, wanted: Mode) -> bool {
-        self.held
-            .get(&topic)
-            .is_some_and(|lock| Mode::ALL.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted)))
+        self.held.get(&topic).is_some_and(|lock| {
+            Mode::ALL.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted))
+        })
     }
 
     pub fn holder(&self, topic: Topic) -> Option<TxnId> {

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    time::{Duration, Instant},
 };
 
 use rankfs_proto::{
@@ -38,16 +39,29 @@ fn get(cluster: &Harness, path: &str) -> String {
     fetch().unwrap_or_default()
 }
 
+/// A new directory comes with a write grant, which lapses after two idle seconds. So this makes
+/// directories until the answer comes with most of that time still left, and returns the last one's name.
+async fn earn_a_fresh_grant(session: &mut Raw) -> String {
+    let mut id = 0;
+    loop {
+        let (name, asked) = (format!("dir{id}"), Instant::now());
+        let node = NewNode { kind: Kind::Directory, mode: 0o755, rdev: 0, target: Default::default() };
+        session.change(id, Change::Make { dir: Handle::ROOT, name: Name::new(&name), node }).await;
+        if asked.elapsed() < Duration::from_millis(500) {
+            return name;
+        }
+        id += 1;
+    }
+}
+
 async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harness) {
     let holder = cluster.holder(0).await.unwrap();
     let mut dead = Raw::join(cluster, 0xdead, 0).await;
-    // A new directory comes with a write grant.
-    let node = NewNode { kind: Kind::Directory, mode: 0o755, rdev: 0, target: Default::default() };
-    dead.change(0, Change::Make { dir: Handle::ROOT, name: Name::new("dir"), node }).await;
+    let dir = within("a fresh grant", earn_a_fresh_grant(&mut dead)).await;
     cluster.kill(&holder).await;
 
     let fs = cluster.client().await;
-    let job = tokio::spawn(async move { fs.create("/dir/waits", 0o644).await.map(drop) });
+    let job = tokio::spawn(async move { fs.create(format!("/{dir}/waits"), 0o644).await.map(drop) });
     eventually("status gives the remedy", async || cluster.run("status").contains("`rankfs client evict`"))
         .await;
     eventually("the job is listed", async || {

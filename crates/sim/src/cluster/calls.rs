@@ -49,7 +49,9 @@ fn file_handle(call: &Call) -> Option<Handle> {
 /// The directory that gains a name, which may be what is stale.
 fn second_handle(call: &Call) -> Option<Handle> {
     match *call {
-        Call::Change { change: Change::Link { dir, .. } | Change::Rename { to_dir: dir, .. }, .. } => Some(dir),
+        Call::Change { change: Change::Link { dir, .. } | Change::Rename { to_dir: dir, .. }, .. } => {
+            Some(dir)
+        }
         _ => None,
     }
 }

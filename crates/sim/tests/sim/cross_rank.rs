@@ -154,7 +154,9 @@ fn a_directory_move_in_doubt_leaves_its_new_parent_in_service() {
         let in_doubt = scene.begin_lookup(C, parent, "moved");
         scene.promptly(B, create(parent, "unrelated"), seconds(1));
         let passing = scene.begin_lookup(C, d2, "parent");
-        scene.expect("a path leads through", seconds(1), |cluster| cluster.history.records[passing].is_finished());
+        scene.expect("a path leads through", seconds(1), |cluster| {
+            cluster.history.records[passing].is_finished()
+        });
         scene.stays_blocked(in_doubt, seconds(2));
         scene.lift(killed);
         assert_eq!(scene.finish(moving), Some(Outcome::Done));
