@@ -10,6 +10,8 @@ use crate::{Core, Errno, Handle, Kind, Name};
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
+
+const NOBODY: u32 = 65534;
 pub const MAX_VIAS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,17 @@ impl Caller {
 
     pub fn is_root(&self) -> bool {
         self.uid == 0
+    }
+
+    /// Whom a credential that squashes root makes of this caller.
+    pub fn squashed(&self) -> Caller {
+        let squash = |id: &u32| if *id == 0 { NOBODY } else { *id };
+        Caller {
+            uid: squash(&self.uid),
+            gid: squash(&self.gid),
+            groups: self.groups.iter().map(squash).collect(),
+            ..self.clone()
+        }
     }
 
     pub fn in_group(&self, gid: u32) -> bool {

@@ -12,8 +12,8 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Entry, Handle, Ino, RankId, control::RankMap};
 use rankfs_store::{SetupError, SharedStore, StoreConfig};
+use rankfs_proto::{Caller, Core, Entry, Errno, Handle, Ino, Kind, RankId, access::WRITE, control::RankMap};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
     time::sleep,
@@ -168,6 +168,15 @@ impl Client {
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
         Held { client: Arc::downgrade(&self.0), ino }
+    }
+
+    /// Checks a permission as a rank would for this credential, for what no rank is asked about.
+    pub fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
+        let identity = self.0.cluster.credential.identity();
+        if identity.read_only && wanted & WRITE != 0 && matches!(core.kind, Kind::File | Kind::Directory) {
+            return Err(Errno::ReadOnly);
+        }
+        if identity.root_squash { caller.squashed().may(wanted, core) } else { caller.may(wanted, core) }
     }
 
     /// Lends a cached name to the kernel for up to `time`. No revoke of it is answered until it is repaid.

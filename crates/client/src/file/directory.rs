@@ -51,7 +51,7 @@ impl Directory {
         if core.kind != Kind::Directory {
             return Err(Errno::NotDirectory);
         }
-        caller.may(READ, &core)?;
+        client.may(caller, READ, &core)?;
         Ok(Directory { client: client.clone(), caller: caller.clone(), handle, pages: Vec::new(), _held })
     }
 

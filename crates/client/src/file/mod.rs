@@ -100,7 +100,7 @@ impl Files {
         let file = self.share(caller, handle);
         let mut core = self.0.client.core(caller, handle).await?;
         match core.kind {
-            Kind::File => caller.may(access.wanted(), &core)?,
+            Kind::File => self.0.client.may(caller, access.wanted(), &core)?,
             Kind::Directory => return Err(Errno::IsDirectory),
             Kind::Symlink => return Err(Errno::Loop),
             _ => return Err(Errno::Unsupported),

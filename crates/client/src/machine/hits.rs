@@ -8,9 +8,6 @@ use rankfs_proto::{
 
 use super::{ClientMachine, Page, PageEntry, Read, Step, Value, cache::Table};
 
-/// Whom a rank takes root for, if the credential squashes root.
-const NOBODY: u32 = 65534;
-
 /// None: the cache does not know.
 type Hit<T> = Option<Result<T, Errno>>;
 
@@ -118,8 +115,8 @@ impl ClientMachine {
     }
 
     fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
-        if self.env.config.root_squash && caller.is_root() {
-            return Caller { uid: NOBODY, gid: NOBODY, ..Caller::default() }.may(wanted, core);
+        if self.env.config.root_squash {
+            return caller.squashed().may(wanted, core);
         }
         caller.may(wanted, core)
     }

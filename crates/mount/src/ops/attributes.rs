@@ -31,7 +31,8 @@ impl Call {
     }
 
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
-        self.caller.may(wanted, &self.mount.client.core(&self.caller, self.handle(id)?).await?)
+        let client = &self.mount.client;
+        client.may(&self.caller, wanted, &client.core(&self.caller, self.handle(id)?).await?)
     }
 
     pub async fn statfs(self) -> Result<StatFs> {

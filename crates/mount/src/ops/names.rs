@@ -53,14 +53,15 @@ impl Call {
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.
     /// This covers a plain `open`; only `default_permissions` stops a user who tries to get round it.
     fn check_open_of_special(&self, core: &Core) -> Result<()> {
-        if self.caller.may(READ | WRITE, core).is_ok() {
+        let may = |wanted| self.mount.client.may(&self.caller, wanted, core);
+        if may(READ | WRITE).is_ok() {
             return Ok(());
         }
         const EXCLUSIVE: i32 = libc::O_CREAT | libc::O_EXCL;
         let fails_anyway =
             |flags: &i32| flags & (libc::O_PATH | libc::O_DIRECTORY) != 0 || flags & EXCLUSIVE == EXCLUSIVE;
         match process::open_flags(self.pid).filter(|flags| !fails_anyway(flags)) {
-            Some(flags) => self.caller.may(Access::from_flags(flags).wanted(), core),
+            Some(flags) => may(Access::from_flags(flags).wanted()),
             None => Ok(()),
         }
     }

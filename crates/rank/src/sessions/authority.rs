@@ -9,8 +9,6 @@ use rankfs_proto::{
 
 use crate::namespace::{Step, View, require};
 
-const NOBODY: u32 = 65534;
-
 /// Why this credential can have no session, if so.
 pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
     if !matches!(identity.role, Role::Client | Role::Admin) {
@@ -24,11 +22,7 @@ pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
 
 pub fn squash(identity: &Identity, caller: &mut Caller) {
     if identity.root_squash {
-        for id in
-            [&mut caller.uid, &mut caller.gid].into_iter().chain(&mut caller.groups).filter(|id| **id == 0)
-        {
-            *id = NOBODY;
-        }
+        *caller = caller.squashed();
     }
 }
 

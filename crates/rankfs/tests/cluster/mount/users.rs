@@ -39,6 +39,20 @@ fn each_user_has_their_own_permissions() {
 }
 
 #[test]
+fn open_heeds_the_limits_of_the_credential() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh(r#"
+        install -m 600 -o 1001 /dev/null a/one/private; install -m 666 /dev/null a/one/public
+        $RANKFS credential issue guest --root-squash --read-only --path /one
+        mkdir c; $RANKFS --cluster guest mount c -o root=/one
+        trap 'fusermount3 -uz c' EXIT
+        cat c/public
+        { cat c/private 2>&1 && exit 1; true; } | grep 'Permission denied'
+        { sh -c 'exec 3>>c/public' 2>&1 && exit 1; true; } | grep Read-only
+    "#);
+}
+
+#[test]
 fn a_helper_for_fstab_mounts_a_directory_in_the_background() {
     let Some(mounts) = as_root() else { return };
     mounts.sh(r#"
