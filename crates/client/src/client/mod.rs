@@ -12,8 +12,8 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_store::{SetupError, SharedStore, StoreConfig};
 use rankfs_proto::{Caller, Core, Entry, Errno, Handle, Ino, Kind, RankId, access::WRITE, control::RankMap};
+use rankfs_store::{SetupError, SharedStore, StoreConfig};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
     time::sleep,
