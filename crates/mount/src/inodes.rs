@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     directories::{Directories, Place},
     ops::Found,
+    unlinks::Unlinks,
 };
 
 const SHARDS: usize = 64;
@@ -40,6 +41,7 @@ struct Known {
     counts: Counts,
     /// The kernel has no page of the file from before this version.
     pages_since: Option<Version>,
+    unlinks: Unlinks,
 }
 
 impl Inodes {
@@ -85,7 +87,14 @@ impl Inodes {
 
     fn count(&self, id: INodeNo, handle: Handle, directory: Option<Core>, counts: Option<Counts>) -> Counts {
         let mut shard = self.shard(id).lock();
-        let new = Known { handle, directory, lookups: 0, counts: Counts::default(), pages_since: None };
+        let new = Known {
+            handle,
+            directory,
+            lookups: 0,
+            counts: Counts::default(),
+            pages_since: None,
+            unlinks: Unlinks::default(),
+        };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
         (known.handle, known.directory) = (handle, directory);
@@ -112,6 +121,10 @@ impl Inodes {
                 directories.forget(id);
             }
         }
+    }
+
+    pub fn unlinks<T>(&self, id: INodeNo, act: impl FnOnce(&mut Unlinks) -> T) -> Option<T> {
+        self.with(id, |known| act(&mut known.unlinks))
     }
 
     pub fn has_pages_of(&self, id: INodeNo, version: Version) -> bool {

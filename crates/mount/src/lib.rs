@@ -14,6 +14,7 @@ mod options;
 mod process;
 mod serve;
 mod table;
+mod unlinks;
 
 use std::{
     io,

@@ -25,6 +25,7 @@ use crate::{
     ops::{LockWaits, OpenDirectory, OpenFile},
     options::Options,
     process::{self, Callers},
+    unlinks::LastLookups,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -43,6 +44,7 @@ pub struct Shared {
     pub open_files: Handles<OpenFile>,
     pub open_directories: Handles<OpenDirectory>,
     pub lock_waits: LockWaits,
+    pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
     pub loans: Option<Loans>,
     callers: Callers,
@@ -73,6 +75,7 @@ impl Shared {
             open_files: Handles::new(),
             open_directories: Handles::new(),
             lock_waits: LockWaits::default(),
+            last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
             loans: options.cache_directories.then(Loans::default),
             callers: Callers::default(),

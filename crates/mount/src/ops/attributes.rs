@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::StatFs;
 use rankfs_proto::{
-    Attr, Errno, Name,
+    Attr, Errno, Kind, Name,
     ops::{SetAttr, XattrMode},
 };
 
@@ -21,8 +21,21 @@ impl Call {
         match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
             // A rank forgets a directory at once. Its name may have a new one, so ENOENT would be wrong.
             Err(Errno::Stale) => self.mount.inodes.remains(id).ok_or(Errno::Stale),
-            attr => Ok(self.mount.inodes.update(id, attr?)),
+            attr => Ok(self.shield_link_count(id, self.mount.inodes.update(id, attr?))),
         }
+    }
+
+    /// The kernel keeps no attributes that it asked for before the latest invalidation. See [`crate::unlinks`].
+    fn shield_link_count(&self, id: INodeNo, attr: Attr) -> Attr {
+        if attr.core.kind != Kind::Directory
+            && attr.counts.links == 1
+            && self.mount.inodes.unlinks(id, |unlinks| unlinks.may_be_uncounted()) == Some(true)
+            && let Some(notifier) = self.mount.notifier.get()
+        {
+            // A negative offset leaves the pages alone, and so waits for nothing.
+            _ = notifier.inval_inode(id, -1, 0);
+        }
+        attr
     }
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {

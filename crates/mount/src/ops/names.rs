@@ -12,6 +12,7 @@ use rankfs_proto::{
 use crate::{
     process,
     serve::{Call, Result},
+    unlinks::Unlinks,
 };
 
 /// An inode that the kernel is about to learn of.
@@ -35,7 +36,10 @@ impl Call {
     /// Asks for no counts, so that it stays cached in a busy directory and works while ranks above are down.
     pub async fn lookup(self, parent: INodeNo, name: Name) -> Result<Found> {
         let dir = self.handle(parent)?;
-        let step = self.mount.client.step(&self.caller, dir, &name).await?;
+        let step = self.mount.client.step(&self.caller, dir, &name).await;
+        let found = step.as_ref().map_or(parent, |step| self.mount.inodes.id(step.entry.handle.ino));
+        self.mount.last_lookups.set(self.pid, found);
+        let step = step?;
         let (handle, mut core) = (step.entry.handle, step.core);
         match core.kind {
             Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
@@ -79,8 +83,17 @@ impl Call {
     }
 
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<()> {
-        self.mount.client.unlink(&self.caller, self.handle(dir)?, &name).await?;
+        self.unlinking(self.mount.client.unlink(&self.caller, self.handle(dir)?, &name)).await?;
         Ok(())
+    }
+
+    /// Runs a change that may take a name from the inode that this thread has just looked up.
+    async fn unlinking<T>(&self, change: impl Future<Output = T>) -> T {
+        let victim = self.mount.last_lookups.get(self.pid);
+        self.mount.inodes.unlinks(victim, Unlinks::begin);
+        let outcome = change.await;
+        self.mount.inodes.unlinks(victim, Unlinks::end);
+        outcome
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<()> {
@@ -97,7 +110,8 @@ impl Call {
         };
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
         self.mount.files.commit_named(&self.caller, source).await;
-        self.mount.client.rename(&self.caller, source, target, mode).await?;
+        let rename = self.mount.client.rename(&self.caller, source, target, mode);
+        if mode == RenameMode::Replace { self.unlinking(rename).await } else { rename.await }?;
         self.mount.inodes.renamed(from, to, mode == RenameMode::Exchange);
         Ok(())
     }

@@ -156,3 +156,18 @@ fn a_directory_that_another_client_has_removed_has_no_links() {
     fs::remove_dir(mounts.b.join("d")).unwrap();
     assert_eq!(directory.metadata().unwrap().nlink(), 0);
 }
+
+#[test]
+fn a_file_that_loses_one_of_two_names_during_a_stat_can_still_be_linked_to() {
+    use rustix::fs::{AtFlags, CWD, linkat};
+    let mounts = Mounts::start();
+    let (file, second) = (File::create(mounts.a.join("first")).unwrap(), mounts.a.join("one/second"));
+    let by_descriptor = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+    for _ in 0..300 {
+        linkat(CWD, &by_descriptor, CWD, &second, AtFlags::SYMLINK_FOLLOW).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| while file.metadata().unwrap().nlink() > 1 {});
+            fs::remove_file(&second).unwrap();
+        });
+    }
+}
