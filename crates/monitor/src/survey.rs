@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use rankfs_proto::control::{Beacon, Cause, ServerId};
-use rankfs_proto::probe::Breach;
 
 use crate::{quorum::View, watch::Health};
 
@@ -38,7 +37,7 @@ impl<'a> Survey<'a> {
                 Health::Exited => tally.exited += 1,
             }
         }
-        Survey { servers, majority: if Breach::HastyTakeover.planted() { 1 } else { majority } }
+        Survey { servers, majority }
     }
 
     /// How the server died, if a majority of all the monitors say that it did.

@@ -75,7 +75,7 @@ pub enum Breach {
     NoLocks,
     /// A client is evicted after a second of silence.
     HastyEviction,
-    /// One monitor's word deposes a holder.
+    /// Each rank's first holder is deposed for nothing, after some seconds.
     HastyTakeover,
     /// A dead holder is not replaced.
     NoTakeover,

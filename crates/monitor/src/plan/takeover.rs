@@ -39,7 +39,9 @@ impl<'a> Draft<'a> {
         let Some(beacon) = self.survey.living(holder) else {
             return self.survey.death(holder).filter(|_| !Breach::NoTakeover.planted());
         };
-        if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
+        if Breach::HastyTakeover.planted() && self.slot(rank).epoch == 1 && beacon.serial > 50 {
+            Some(Cause::Silent)
+        } else if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
             Some(Cause::StoreUnreachable)
         } else if !beacon.standing.hears_monitors
             && self.survey.is_deaf(holder)

@@ -65,6 +65,6 @@ is_noticed! {
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
     #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
     #[ignore = "slow"] a_stalled_rank_is_noticed: StallWithPeer => OtherRanks, "--seconds 40 --overlap 1 --faults kill-with-standbys";
-    #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 90 --faults partition";
+    #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 20 --overlap 0";
     #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
 }
