@@ -27,7 +27,8 @@ pub async fn is_possible() -> bool {
 pub async fn run_inside(folder: &Path) -> Result<()> {
     let mut command = enter();
     command.arg(env::current_exe()?).args(env::args_os().skip(1)).env(FOLDER, folder);
-    ensure!(command.status().await?.success(), "the run could not be completed");
+    let status = command.status().await?;
+    ensure!(status.success(), "the run could not be completed: {status}");
     Ok(())
 }
 
