@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(200);
 /// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
+    /// An imported tree must get its name before any of it moves. No new one is taken in.
+    Imports,
     /// Directories leave by migration, and take most files along.
     Directories,
     /// Files with several names, or none.
@@ -47,13 +49,7 @@ pub struct Drain {
 impl Drain {
     pub(super) fn new(now: Instant) -> Drain {
         let patrol = Patrol::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
-        Drain {
-            patrol,
-            stage: Stage::Directories,
-            quiet_since: 0,
-            reopen: false,
-            bequeathed: BTreeSet::new(),
-        }
+        Drain { patrol, stage: Stage::Imports, quiet_since: 0, reopen: false, bequeathed: BTreeSet::new() }
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -83,6 +79,8 @@ impl Rank {
         let mut inodes = Vec::new();
         for (key, value) in rows {
             match (&key, drain.stage) {
+                (Key::Arrival(_), _) => drain.patrol.noticed(),
+                (_, Stage::Imports) => {}
                 (Key::Inode(ino), stage) => match rows::decode(&value) {
                     Some(Place::Moved { .. }) if stage == Stage::Stubs => inodes.push(*ino),
                     Some(Place::Here(_)) if stage >= Stage::Stubs => drain.reopen = true,
@@ -93,8 +91,7 @@ impl Rank {
                 },
                 (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => drain.patrol.noticed(),
                 (Key::Session(..) | Key::Purge(..), _) => {}
-                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_) | Key::Arrival(_), Stage::Directories)
-                | (_, Stage::Files) => {
+                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
                     drain.patrol.noticed();
                 }
                 (_, stage) => drain.reopen |= stage >= Stage::Stubs,
@@ -124,6 +121,7 @@ impl Rank {
         let unchanged = drain.quiet_since == self.db.submitted() && drain.quiet_since <= self.db.durable();
         drain.stage = match drain.stage {
             _ if std::mem::take(&mut drain.reopen) => Stage::Directories,
+            Stage::Imports if !found => Stage::Directories,
             Stage::Directories if !found => Stage::Files,
             Stage::Files if !found && settled => Stage::Stubs,
             Stage::Stubs => Stage::Leftovers,
