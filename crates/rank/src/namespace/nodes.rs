@@ -172,8 +172,8 @@ impl View<'_> {
             return self.put(rank, key, &counts);
         }
         if rank == self.rank {
-            if adjust.links > 0 {
-                self.require_a_sure_link(adjust.ino)?;
+            if adjust.links != 0 {
+                self.require_a_sure_link(adjust.ino, adjust.links.min(0))?;
             }
             let scope = self.scope(&key)?;
             let is_directory = scope == Some(adjust.ino);
@@ -187,19 +187,19 @@ impl View<'_> {
         Ok(())
     }
 
-    /// Waits if all of a local inode's links may be ones that are only prepared. Should those abort, a new
-    /// link would have brought a deleted file back.
-    fn require_a_sure_link(&mut self, ino: Ino) -> Step<()> {
+    /// Waits if all the links that a local inode keeps, after `removed` (zero or less), are only prepared.
+    /// Whether the file lives would then hang on changes that nobody can see yet, and that may abort.
+    fn require_a_sure_link(&mut self, ino: Ino, removed: i32) -> Step<()> {
         let (key, topic) = (Key::Counts(ino), Topic::counts(ino));
         let holders = self.locks.holders(topic) as i64;
         if holders == 0 {
             return Ok(());
         }
         let stored: StoredCounts = self.peek(self.rank, &key)?.ok_or(Stop::Retry)?;
-        let links = i64::from(Counts::from(stored).links.cast_signed());
-        let prepared = || self.db.ledger().prepared.values().map(|txn| txn.links_added(ino)).sum();
-        if links <= holders && links <= prepared() {
-            mark!("rank: a link waits to learn whether its file still has a name");
+        let links = i64::from(Counts::from(stored).links.cast_signed()) + i64::from(removed);
+        let prepared = || self.db.ledger().prepared.values().map(|txn| txn.links_added(ino)).sum::<i64>();
+        if links <= holders && prepared() >= links.max(1) {
+            mark!("rank: a change waits to learn whether a file keeps a name");
             return Err(Wait::Unlock(topic).into());
         }
         Ok(())

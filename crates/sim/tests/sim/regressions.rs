@@ -155,7 +155,8 @@ fn a_link_in_flight_does_not_let_another_revive_a_deleted_file() {
     scene.block(participant, &[coordinator]);
     scene.block(coordinator, &[participant]);
     assert!(scene.run_to_step(0, |cue| cue.kind == CueKind::PeerSends, |_| false));
-    scene.by(B).change(unlink(d0, "f"));
+    scene.begin(B, unlink(d0, "f"));
+    scene.run_for(millis(100));
     scene.begin(B, link(file, d0, "again"));
     scene.run_for(seconds(1));
     scene.fail_over(1);
@@ -277,6 +278,22 @@ fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
     scene.begin(C, unlink(elsewhere, "f"));
+    scene.run_for(millis(100));
+    scene.end();
+}
+
+/// Otherwise the link must have come before the unlink, and yet its directory does not count it.
+#[test]
+fn a_files_last_name_stays_until_a_link_in_flight_is_decided() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1, coordinator, participant) = (scene.dirs[0], scene.dirs[1], scene.server(1), scene.server(0));
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    scene.begin(A, link(file, d1, "g"));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    scene.block(participant, &[coordinator]);
+    scene.begin(B, unlink(d0, "f"));
+    scene.run_for(millis(100));
+    scene.begin_read(C, Read::GetAttr { node: d1 });
     scene.run_for(millis(100));
     scene.end();
 }
