@@ -1,4 +1,7 @@
 //! The object store: the only durable part of rankfs, and the part that does the fencing.
+//!
+//! [`Store`] is the contract, and [`conformance`] tests it. [`RadosStore`] keeps it on a Ceph pool,
+//! [`LocalStore`] in a directory, and [`MemoryStore`] for tests. [`ceph`] starts a Ceph cluster on loopback.
 
 pub mod ceph;
 mod config;
@@ -22,9 +25,6 @@ pub use rados::{Login, RadosStore};
 pub type Pending<T> = BoxFuture<'static, Result<T, StoreError>>;
 
 pub type SharedStore = Arc<dyn Store>;
-
-/// Keep objects within this size: RADOS refuses a write of over 90 MiB, and an object of over 128 MiB.
-pub const MAX_OBJECT_BYTES: usize = 90 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -64,6 +64,8 @@ pub struct Guard {
 ///
 /// An object is either a journal (created empty, then appended to) or a document (swapped, or never
 /// changed). The name of a deleted object is not used again.
+///
+/// Keep objects small: RADOS refuses a write of over 90 MiB, and an object of over 128 MiB.
 pub trait Store: Send + Sync + 'static {
     /// Up to `length` bytes from `offset`; fewer, or none, at the object's end.
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes>;

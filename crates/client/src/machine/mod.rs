@@ -150,11 +150,6 @@ impl ClientMachine {
         self.sessions.get(&id.rank).is_some_and(|session| session.id == id)
     }
 
-    /// Whether every read has been answered and every change is safe.
-    pub fn is_settled(&self) -> bool {
-        self.reads.is_empty() && self.tallies.is_empty() && !self.has_changes()
-    }
-
     /// The newest map seen. It has no ranks until a monitor has answered.
     pub fn map(&self) -> &RankMap {
         &self.routes.map

@@ -29,10 +29,6 @@ pub(super) struct Tallies {
 }
 
 impl Tallies {
-    pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
-    }
-
     pub fn contains(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket)
     }
