@@ -71,7 +71,7 @@ async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
         .with_message("reading");
     let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1)?);
     let map = client.map();
-    let ranks = (0..map.ranks.len() as RankId).filter(|&rank| map.resolve(rank) == rank);
+    let ranks = map.living();
     try_join_all(ranks.map(|rank| read_rank(client, rank, &spill, &progress))).await?;
 
     progress.reset();

@@ -1,10 +1,8 @@
 //! What is wrong with a cluster, and what to do about it. The command line, the page and the metrics
 //! all show these same warnings.
 
-use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service};
+use rankfs_proto::control::{ClusterStatus, Phase, RankInfo};
 use serde::Serialize;
-
-use crate::report::phase_name;
 
 #[derive(Debug, Serialize)]
 pub struct Warning {
@@ -38,14 +36,10 @@ fn warning(code: &'static str, cause: String, remedy: impl Into<String>) -> Warn
 
 /// Those about ranks come first, because they are why a job waits.
 pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
-    let mut warnings: Vec<_> = living_ranks(status).flat_map(|rank| of_rank(status, rank)).collect();
+    let mut warnings: Vec<_> = status.living_ranks().flat_map(|rank| of_rank(status, rank)).collect();
     warnings.extend(of_standbys(status));
     warnings.extend(of_monitors(status));
     warnings
-}
-
-pub fn living_ranks(status: &ClusterStatus) -> impl Iterator<Item = &RankInfo> {
-    status.ranks.iter().filter(|rank| !matches!(rank.service, Service::Retired { .. }))
 }
 
 fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
@@ -67,7 +61,7 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
         return vec![warning("rank_down", format!("rank {rank} has no live holder"), remedy)];
     };
     let recovering = (status.phase != Phase::Active).then(|| {
-        let cause = format!("rank {rank} is being taken over, and is in {}", phase_name(status.phase));
+        let cause = format!("rank {rank} is being taken over, and is in {}", status.phase);
         warning("rank_recovering", cause, "Its jobs wait, and then go on by themselves.")
     });
     let remedy = match status.counters.absent_sessions {

@@ -1,6 +1,6 @@
 use std::process::ExitCode;
 
-use rankfs::commands::{Cli, OutputClosed};
+use rankfs::{commands::Cli, output::OutputClosed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

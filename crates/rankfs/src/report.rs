@@ -2,10 +2,12 @@
 
 use std::fmt::{self, Display};
 
-use comfy_table::{Table, presets::NOTHING};
 use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
 
-use crate::health::{self, Warning};
+use crate::{
+    health::{self, Warning},
+    output::{or_dash, table},
+};
 
 const TAKEOVERS_SHOWN: usize = 3;
 
@@ -22,7 +24,7 @@ impl Display for Report<'_> {
 }
 
 fn ranks(status: &ClusterStatus) -> String {
-    let rows = health::living_ranks(status).map(|rank| {
+    let rows = status.living_ranks().map(|rank| {
         let counters = rank.status.as_ref().map(|status| status.counters);
         [
             rank.rank.to_string(),
@@ -42,7 +44,7 @@ fn ranks(status: &ClusterStatus) -> String {
 pub(crate) fn state(rank: &RankInfo) -> String {
     let phase = match rank.phase {
         _ if rank.damage.is_some() => "damaged".to_owned(),
-        Some(phase) => phase_name(phase),
+        Some(phase) => phase.to_string(),
         None => "down".to_owned(),
     };
     match rank.service {
@@ -95,23 +97,6 @@ fn takeovers(status: &ClusterStatus) -> String {
 
 fn phases(micros: &[(Phase, u64)]) -> String {
     let recovery = micros.iter().filter(|(phase, _)| *phase != Phase::Active);
-    let times =
-        recovery.map(|&(phase, micros)| format!("{} {:.0}", phase_name(phase), micros as f64 / 1000.0));
+    let times = recovery.map(|&(phase, micros)| format!("{phase} {:.0}", micros as f64 / 1000.0));
     times.collect::<Vec<_>>().join(", ")
-}
-
-pub(crate) fn phase_name(phase: Phase) -> String {
-    format!("{phase:?}").to_lowercase()
-}
-
-pub(crate) fn or_dash(value: Option<impl Display>) -> String {
-    value.map_or("-".to_owned(), |value| value.to_string())
-}
-
-/// Aligned columns, or nothing if there are no rows.
-pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let mut table = Table::new();
-    table.load_preset(NOTHING).set_header(header).add_rows(rows);
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    if table.is_empty() { String::new() } else { table.trim_fmt() }
 }

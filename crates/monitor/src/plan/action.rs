@@ -38,7 +38,7 @@ impl Draft<'_> {
     /// False if the rank has moved on, perhaps through an earlier copy of this very request.
     fn is_at(&self, rank: RankId, epoch: Epoch) -> Result<bool, String> {
         let slot = self.existing(rank)?;
-        if matches!(slot.service, Service::Retired { .. }) {
+        if slot.service.is_retired() {
             Err(format!("rank {rank} has retired"))
         } else if slot.epoch < epoch {
             Err(format!("rank {rank} is only at epoch {}", slot.epoch))

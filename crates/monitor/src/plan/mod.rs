@@ -63,9 +63,8 @@ impl<'a> Draft<'a> {
 
     /// The ranks that should have a holder.
     fn wanted_ranks(&self) -> Vec<RankId> {
-        let wanted = |rank: &RankId| {
-            !matches!(self.slot(*rank).service, Service::Retired { .. }) && self.note(*rank).damage.is_none()
-        };
+        let wanted =
+            |rank: &RankId| !self.slot(*rank).service.is_retired() && self.note(*rank).damage.is_none();
         (0..).take(self.record.notes.len()).filter(wanted).collect()
     }
 

@@ -20,6 +20,17 @@ pub struct ClusterStatus {
     pub balancer: bool,
 }
 
+impl ClusterStatus {
+    /// The ranks that have not retired.
+    pub fn living_ranks(&self) -> impl Iterator<Item = &RankInfo> {
+        self.ranks.iter().filter(|rank| !rank.service.is_retired())
+    }
+
+    pub fn is_serving(&self) -> bool {
+        !self.ranks.is_empty() && self.living_ranks().all(|rank| rank.phase == Some(Phase::Active))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankInfo {
     pub rank: RankId,

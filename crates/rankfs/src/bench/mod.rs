@@ -28,7 +28,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 
 use self::{options::Options, report::Record, scenario::Scenario};
-use crate::commands::say;
+use crate::output::say;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]

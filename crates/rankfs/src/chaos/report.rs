@@ -10,7 +10,7 @@ use super::{
     faults::Kind,
     history::{Answer, Event, Fate, History},
 };
-use crate::commands::say;
+use crate::output::say;
 
 /// Of each promise. The first usually explains the rest.
 const BREACHES_SHOWN: usize = 3;

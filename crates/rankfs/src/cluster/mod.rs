@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     RankId,
-    control::{ClusterStatus, Phase, Service},
+    control::{ClusterStatus, Phase},
 };
 use rankfs_store::ceph::LocalCeph;
 use rustix::fs::{FlockOperation, flock};
@@ -228,7 +228,7 @@ impl LocalCluster {
             {
                 bail!("rank {rank} is damaged: {damage}");
             }
-            Ok((is_serving(status) && self.are_all_known(status)).then(|| status.clone()))
+            Ok((status.is_serving() && self.are_all_known(status)).then(|| status.clone()))
         });
         self.unless_a_node_exits(serving).await
     }
@@ -267,14 +267,6 @@ impl Drop for LocalCluster {
             let _ = self.ceph().map(|ceph| ceph.stop());
         }
     }
-}
-
-/// Whether every rank that has not retired is active.
-pub fn is_serving(status: &ClusterStatus) -> bool {
-    let mut ranks = status.ranks.iter();
-    !status.ranks.is_empty()
-        && ranks
-            .all(|rank| rank.phase == Some(Phase::Active) || matches!(rank.service, Service::Retired { .. }))
 }
 
 fn own_ceph(dir: &Path) -> LocalCeph {

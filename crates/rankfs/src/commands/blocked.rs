@@ -7,10 +7,10 @@ use rankfs_proto::{
 };
 
 use super::{
-    Format, say, session,
+    Format, session,
     survey::{self, AtRank},
 };
-use crate::report::table;
+use crate::output::{say, table};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::run(dir, "admin", Caller::root(), async |paths| {

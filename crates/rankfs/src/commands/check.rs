@@ -3,8 +3,11 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use rankfs_proto::Caller;
 
-use super::{Format, say, session};
-use crate::check::{Verdict, check};
+use super::{Format, session};
+use crate::{
+    check::{Verdict, check},
+    output::say,
+};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::run(dir, "admin", Caller::root(), async |paths| {

@@ -9,10 +9,10 @@ use rankfs_proto::{
 };
 
 use super::{
-    Format, say, session,
+    Format, session,
     survey::{self, AtRank, Survey},
 };
-use crate::report::table;
+use crate::output::{say, table};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 

@@ -5,8 +5,12 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rankfs_net::Authority;
 use rankfs_proto::{Identity, Role, control::Action};
 
-use super::{Format, say};
-use crate::{admin::Admin, kit, report::table};
+use super::Format;
+use crate::{
+    admin::Admin,
+    kit,
+    output::{say, table},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Args {

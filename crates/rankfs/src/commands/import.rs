@@ -11,8 +11,11 @@ use rankfs_net::ClusterConfig;
 use rankfs_proto::{Caller, RankId};
 use rankfs_rank::import::MAX_INODES;
 
-use super::{say, session};
-use crate::import::{Archive, FIND_FORMAT, Imported, Source, import};
+use super::session;
+use crate::{
+    import::{Archive, FIND_FORMAT, Imported, Source, import},
+    output::say,
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]

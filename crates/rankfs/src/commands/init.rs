@@ -5,7 +5,7 @@ use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::MAP_OBJECT};
 use rankfs_store::{Login, RadosStore, Store, StoreConfig, StoreError};
 
-use super::say;
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -11,7 +11,7 @@ use rankfs_proto::{RankId, ids::MAX_RANKS};
 use rankfs_rank::{Ledger, Note, rows::Key};
 use rankfs_store::SharedStore;
 
-use super::say;
+use crate::output::say;
 
 #[derive(clap::Subcommand)]
 pub enum Args {

@@ -24,8 +24,7 @@ mod top;
 mod up;
 
 use std::{
-    fmt,
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
 
@@ -33,7 +32,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::{bench, chaos};
+use crate::{bench, chaos, runtime::block_on};
 
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
@@ -139,14 +138,6 @@ impl Cli {
     }
 }
 
-/// Runs a command that needs only one thread.
-pub(crate) fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(command);
-    runtime.shutdown_background();
-    result
-}
-
 /// `RANKFS_LOG` overrides the level, in the syntax of `RUST_LOG`.
 fn start_logging(level: &str) {
     // fuser warns of each request that the kernel has a fallback for, such as every `isatty`.
@@ -156,27 +147,10 @@ fn start_logging(level: &str) {
     tracing_subscriber::fmt().with_env_filter(filter).with_ansi(colors).with_writer(io::stderr).init();
 }
 
-/// Whoever was reading standard output has gone.
-#[derive(Debug, thiserror::Error)]
-#[error("standard output is closed")]
-pub struct OutputClosed;
-
-/// Prints a line. Unlike `println!`, it does not panic on a closed pipe.
-pub(crate) fn say(line: impl fmt::Display) -> Result<()> {
-    say_bytes(line.to_string().as_bytes())
-}
-
 /// The option of each command that can report to a script.
 #[derive(clap::Args)]
 pub struct Format {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-}
-
-pub(crate) fn say_bytes(line: &[u8]) -> Result<()> {
-    match io::stdout().write_all(&[line, b"\n"].concat()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
-        written => Ok(written?),
-    }
 }

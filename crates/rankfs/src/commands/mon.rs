@@ -7,6 +7,7 @@ use rankfs_proto::Role;
 
 use crate::{
     daemon::{self, DaemonArgs, StopRequests},
+    runtime::block_on,
     web,
 };
 
@@ -41,7 +42,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         pid: std::process::id(),
         incarnation: rand::random(),
     };
-    super::block_on(async {
+    block_on(async {
         let mut stop = StopRequests::new()?;
         let driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
         let driver = Arc::new(driver);

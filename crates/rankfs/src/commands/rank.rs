@@ -6,8 +6,7 @@ use rankfs_proto::{
     control::{Action, ClusterStatus, Phase, RankInfo, Service},
 };
 
-use super::say;
-use crate::{admin::Admin, cluster::is_serving};
+use crate::{admin::Admin, output::say};
 
 const TAKEOVER_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -60,7 +59,7 @@ async fn add(admin: &Admin, status: &ClusterStatus, count: u16) -> Result<()> {
     admin.act(Action::Grow { serving }).await?;
     let ranks = status.ranks.len() + usize::from(count);
     admin
-        .wait_for(TAKEOVER_PATIENCE, |now| Ok((now.ranks.len() >= ranks && is_serving(now)).then_some(())))
+        .wait_for(TAKEOVER_PATIENCE, |now| Ok((now.ranks.len() >= ranks && now.is_serving()).then_some(())))
         .await?;
     (status.ranks.len()..ranks).try_for_each(|rank| say(format_args!("rank {rank} is active")))
 }
@@ -68,9 +67,7 @@ async fn add(admin: &Admin, status: &ClusterStatus, count: u16) -> Result<()> {
 async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {
     admin.act(Action::Drain { rank, heir }).await?;
     eprintln!("Draining rank {rank} to rank {heir}. That goes on even if you interrupt this command.");
-    let retired = |status: &ClusterStatus| {
-        Ok(matches!(find(status, rank)?.service, Service::Retired { .. }).then_some(()))
-    };
+    let retired = |status: &ClusterStatus| Ok(find(status, rank)?.service.is_retired().then_some(()));
     admin.wait_for(Duration::MAX, retired).await?;
     say(format_args!("rank {rank} has retired"))
 }

@@ -6,7 +6,10 @@ use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
-use crate::daemon::{self, DaemonArgs, StopRequests};
+use crate::{
+    daemon::{self, DaemonArgs, StopRequests},
+    runtime::block_on,
+};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -46,7 +49,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     tracing::info!("server {} listens on {bound}", id.name);
 
     let config = ServerConfig { id, pid: std::process::id(), monitors, tuning: database_tuning(&tuning) };
-    super::block_on(async {
+    block_on(async {
         let mut stop = StopRequests::new()?;
         let driver =
             Driver::start_on(threads, Server::new(config, metadata, data), credential, Some(listener));

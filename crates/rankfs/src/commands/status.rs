@@ -3,8 +3,8 @@ use std::path::Path;
 use anyhow::Result;
 use rankfs_net::ClusterConfig;
 
-use super::{Format, say};
-use crate::{admin::Admin, health::Overview, report::Report, web};
+use super::Format;
+use crate::{admin::Admin, health::Overview, output::say, report::Report, web};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     let status = Admin::open_to_watch(dir)?.status().await?;

@@ -43,7 +43,7 @@ pub async fn ask_all<T>(
     items: impl Fn(Report) -> Vec<T>,
 ) -> Result<Survey<T>> {
     let map = client.map();
-    let ranks = (0..map.ranks.len() as RankId).filter(|&rank| map.resolve(rank) == rank);
+    let ranks = map.living();
     let answers = ranks.map(async |rank| (rank, timeout(PATIENCE, ask(client, rank, question)).await));
     let mut survey = Survey { found: Vec::new(), silent_ranks: Vec::new() };
     for (rank, answer) in join_all(answers).await {

@@ -8,11 +8,10 @@ use std::{
 use anyhow::Result;
 use rankfs_proto::control::{ClusterStatus, RankCounters, RankInfo};
 
-use super::say;
 use crate::{
     admin::Admin,
-    health::living_ranks,
-    report::{self, or_dash, table},
+    output::{or_dash, say, table},
+    report,
 };
 
 const REFRESH: Duration = Duration::from_secs(2);
@@ -43,7 +42,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 
 fn load(before: &ClusterStatus, now: &ClusterStatus, elapsed: Duration) -> String {
     let counters = |rank: &RankInfo| rank.status.as_ref().map(|status| status.counters);
-    let rows = living_ranks(now).map(|rank| {
+    let rows = now.living_ranks().map(|rank| {
         // Totals start again with each epoch.
         let old = before.ranks.get(usize::from(rank.rank)).filter(|old| old.epoch == rank.epoch);
         let (old, new) = (old.and_then(counters), counters(rank));

@@ -5,9 +5,9 @@ use rankfs_net::ClusterConfig;
 use rankfs_proto::control::{Action, Service};
 use rankfs_store::StoreConfig;
 
-use super::say;
 use crate::{
     cluster::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice},
+    output::say,
     report::Report,
 };
 

@@ -10,10 +10,7 @@ use prometheus_client::{
 };
 use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo};
 
-use crate::{
-    health::{self, living_ranks},
-    report::phase_name,
-};
+use crate::health;
 
 type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.
@@ -54,8 +51,8 @@ pub fn render(status: &ClusterStatus) -> String {
 
 fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
     let label = |info: &RankInfo| vec![("rank", info.rank.to_string())];
-    let by_phase = |info, phase| [label(info), vec![("phase", phase_name(phase))]].concat();
-    let reports = || living_ranks(status).filter_map(|info| Some((info, info.status.as_ref()?)));
+    let by_phase = |info, phase: Phase| [label(info), vec![("phase", phase.to_string())]].concat();
+    let reports = || status.living_ranks().filter_map(|info| Some((info, info.status.as_ref()?)));
     for (name, help, value) in TOTALS {
         let family = Family::<Labels, Counter>::default();
         reports().for_each(|(info, report)| {
@@ -71,9 +68,9 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
             reports().map(|(info, report)| (label(info), value(&report.counters) as f64)),
         );
     }
-    let epochs = living_ranks(status).map(|info| (label(info), info.epoch as f64));
+    let epochs = status.living_ranks().map(|info| (label(info), info.epoch as f64));
     gauge(registry, "epoch", "Rises with each takeover", epochs);
-    let phases = living_ranks(status).flat_map(|info| {
+    let phases = status.living_ranks().flat_map(|info| {
         Phase::ALL.map(|phase| (by_phase(info, phase), f64::from(info.phase == Some(phase))))
     });
     gauge(registry, "phase", "1 for the phase that the rank is in, and for none while it is down", phases);

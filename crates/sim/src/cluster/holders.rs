@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_proto::{
     Epoch, RankId,
-    control::{Phase, RankMap, ServerId, Service},
+    control::{Phase, RankMap, ServerId},
 };
 use rankfs_rank::server::Server;
 
@@ -62,18 +62,12 @@ impl Cluster {
     }
 
     pub fn live_ranks(&self) -> Vec<RankId> {
-        let slots = (0..).zip(&self.map().ranks);
-        slots
-            .filter(|(_, slot)| !matches!(slot.service, Service::Retired { .. }))
-            .map(|(rank, _)| rank)
-            .collect()
+        self.map().living().collect()
     }
 
     pub fn is_active(&self) -> bool {
-        let active = |(rank, slot): (RankId, &rankfs_proto::control::RankSlot)| {
-            matches!(slot.service, Service::Retired { .. }) || self.phase(rank) == Some(Phase::Active)
-        };
-        !self.map().ranks.is_empty() && (0..).zip(&self.map().ranks).all(active)
+        !self.map().ranks.is_empty()
+            && self.map().living().all(|rank| self.phase(rank) == Some(Phase::Active))
     }
 
     fn server_named(&self, name: &str) -> Option<NodeId> {
@@ -131,7 +125,7 @@ impl Cluster {
             promise!(after.epoch >= before.epoch, "rank {rank} went back from {before:?} to {after:?}");
             let Some(holder) = &before.holder else { continue };
             let stays = after.holder.as_ref() == Some(holder) && after.epoch == before.epoch;
-            let planned = matches!(after.service, Service::Retired { .. })
+            let planned = after.service.is_retired()
                 || self.holders.excused.contains(&(rank, before.epoch))
                 || self.holders.stopping.contains(holder);
             let troubled = self

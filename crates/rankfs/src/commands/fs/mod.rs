@@ -13,7 +13,8 @@ use std::{
 use anyhow::{Context, Result};
 use rankfs_client::Paths;
 
-use super::{OutputClosed, session};
+use super::session;
+use crate::output::OutputClosed;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -7,7 +7,7 @@ use rankfs_client::Paths;
 use rankfs_proto::{Attr, Core, Errno, Kind, Name, Timestamp, ops::MAX_PAGE_ENTRIES};
 
 use crate::{
-    commands::{say, say_bytes},
+    output::{say, say_bytes},
     subtree::locate,
 };
 

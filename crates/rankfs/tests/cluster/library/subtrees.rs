@@ -7,7 +7,7 @@ use rankfs::subtree;
 use rankfs_client::Paths;
 use rankfs_proto::{
     Attr, Handle, RankId,
-    control::{Action, Service},
+    control::Action,
     ops::{RenameMode, SetAttr},
 };
 
@@ -120,9 +120,7 @@ async fn a_rank_is_added_and_drained_under_load() {
     pause(200).await;
 
     rig.admin().act(Action::Drain { rank: 2, heir: 1 }).await.unwrap();
-    rig.wait_for(|status| matches!(status.ranks[2].service, Service::Retired { .. }).then_some(()))
-        .await
-        .unwrap();
+    rig.wait_for(|status| status.ranks[2].service.is_retired().then_some(())).await.unwrap();
     pause(200).await;
     check_workers(&rig, workers, 1).await;
     assert_eq!(rig.admin.stat("/stray").await.unwrap().handle, Handle { rank: 1, ..stray });

@@ -1,0 +1,96 @@
+//! The rank map: who holds which rank, and at which epoch.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, RankId};
+
+/// One run of a server process. A restarted server is a stranger.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ServerId {
+    pub name: String,
+    pub incarnation: u64,
+    pub address: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    Serving,
+    /// Moving all that it has to `heir`.
+    Draining {
+        heir: RankId,
+    },
+    /// Gone for good. A handle that names it means `heir`.
+    Retired {
+        heir: RankId,
+    },
+}
+
+impl Service {
+    pub fn is_retired(self) -> bool {
+        matches!(self, Service::Retired { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankSlot {
+    /// Rises with each new holder. The first has epoch 1.
+    pub epoch: Epoch,
+    pub holder: Option<ServerId>,
+    pub service: Service,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankMap {
+    pub version: u64,
+    /// Indexed by rank.
+    pub ranks: Vec<RankSlot>,
+    /// Names of credentials that may no longer connect.
+    pub revoked: Vec<String>,
+    pub balancer: bool,
+}
+
+impl RankMap {
+    /// The rank that answers for `rank`: itself, unless it has retired.
+    pub fn resolve(&self, mut rank: RankId) -> RankId {
+        // Counted, so that a damaged map whose heirs form a circle cannot hang its reader.
+        for _ in &self.ranks {
+            let Some(Service::Retired { heir }) = self.service(rank) else { break };
+            rank = heir;
+        }
+        rank
+    }
+
+    /// The rank that the map gives to `server`, and its epoch.
+    pub fn held_by(&self, server: &ServerId) -> Option<(RankId, Epoch)> {
+        let held = (0..=RankId::MAX).zip(&self.ranks).find(|(_, slot)| slot.holder.as_ref() == Some(server));
+        held.map(|(rank, slot)| (rank, slot.epoch))
+    }
+
+    pub fn service(&self, rank: RankId) -> Option<Service> {
+        self.ranks.get(usize::from(rank)).map(|slot| slot.service)
+    }
+
+    /// The ranks that have not retired.
+    pub fn living(&self) -> impl Iterator<Item = RankId> + '_ {
+        (0..).zip(&self.ranks).filter(|(_, slot)| !slot.service.is_retired()).map(|(rank, _)| rank)
+    }
+
+    /// The ranks that accept new subtrees.
+    pub fn serving(&self) -> impl Iterator<Item = RankId> + '_ {
+        (0..).zip(&self.ranks).filter(|(_, slot)| slot.service == Service::Serving).map(|(rank, _)| rank)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heirs_are_followed_to_the_end_but_not_round_a_circle() {
+        let retired = |heir| RankSlot { epoch: 1, holder: None, service: Service::Retired { heir } };
+        let mut map = RankMap { ranks: vec![retired(2), retired(0), retired(1)], ..RankMap::default() };
+        assert!(map.resolve(2) < 3);
+        map.ranks[0].service = Service::Serving;
+        assert_eq!(map.resolve(2), 0);
+    }
+}

@@ -1,0 +1,66 @@
+//! What a holder says of its rank.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Replay,
+    Resolve,
+    Reconnect,
+    Rejoin,
+    ClientReplay,
+    Active,
+}
+
+impl Phase {
+    pub const ALL: [Phase; 6] =
+        [Phase::Replay, Phase::Resolve, Phase::Reconnect, Phase::Rejoin, Phase::ClientReplay, Phase::Active];
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankStatus {
+    pub phase: Phase,
+    /// Microseconds spent in each phase of this takeover so far.
+    pub phase_micros: Vec<(Phase, u64)>,
+    /// In words: what the phase, or the locks that it left behind, are waiting for.
+    pub waiting_for: Vec<String>,
+    pub counters: RankCounters,
+    /// Where most of the last few seconds' requests went, the busiest first.
+    pub hot_subtrees: Vec<HotSubtree>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotSubtree {
+    pub path: String,
+    pub requests_per_s: u64,
+}
+
+/// Totals count from the start of this epoch; the rest are levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankCounters {
+    pub queries_total: u64,
+    pub changes_total: u64,
+    pub early_replies_total: u64,
+    pub transactions_total: u64,
+    pub revokes_total: u64,
+    pub evictions_total: u64,
+    pub directories_exported_total: u64,
+    pub inodes: u64,
+    pub sessions: u64,
+    pub absent_sessions: u64,
+    pub capabilities: u64,
+    pub prepared_transactions: u64,
+    pub blocked_requests: u64,
+    pub journal_bytes: u64,
+    pub table_bytes: u64,
+    pub cache_bytes: u64,
+}
