@@ -280,6 +280,13 @@ pub struct Export {
     pub copied_through: Name,
 }
 
+impl Export {
+    /// With nothing copied yet.
+    pub fn new(to: RankId, forced: bool) -> Export {
+        Export { to, forced, copied_through: Name::default() }
+    }
+}
+
 /// An imported tree whose top directory is yet to get the name that its inode asks for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrival {

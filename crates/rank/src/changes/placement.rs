@@ -1,6 +1,6 @@
 //! Choosing a subtree's rank: `rankfs pin` and `rankfs spread`.
 
-use rankfs_proto::{Errno, Ino, Name, RankId, control::Service, ops::Outcome};
+use rankfs_proto::{Errno, Ino, RankId, control::Service, ops::Outcome};
 
 use crate::{
     namespace::{Node, Step, View, require, shadows},
@@ -18,7 +18,7 @@ pub fn start_move(view: &mut View, dir: Ino, to: RankId, pinned: bool) -> Step<O
     dir.directory_mut()?.pinned = pinned;
     let parent = view.node(dir.parent())?.handle();
     shadows::settle(view, &mut dir, parent)?;
-    view.put(dir.rank, Key::Export(dir.ino), &Export { to, forced: true, copied_through: Name::default() })?;
+    view.put(dir.rank, Key::Export(dir.ino), &Export::new(to, true))?;
     Ok(Outcome::Done)
 }
 

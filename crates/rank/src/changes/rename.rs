@@ -44,30 +44,50 @@ pub fn rename(
     }
     check_permissions(caller, (&from, &source), (&to, target.as_ref()), exchange)?;
 
-    // Both old shadow names go before either new one is written, since an exchange swaps them.
-    shadows::unname(view, &source)?;
-    let subdirectories = |node: &Node| i32::from(node.is_directory());
-    let (left, displaced) = (subdirectories(&source), target.as_ref().map_or(0, subdirectories));
-    let gained = i32::from(target.is_none());
     match target {
-        Some(target) if exchange => {
-            shadows::unname(view, &target)?;
-            arrive(view, target, &from, from_name)?;
-            view.count_entries(&from, 0, displaced - left)?;
-        }
-        target => {
-            match target {
-                Some(target) if target.is_directory() => remove_empty(view, target)?,
-                Some(target) => view.count_links(&target, -1)?,
-                None => {}
-            }
-            view.set_entry(&from, from_name, None)?;
-            view.count_entries(&from, -1, -left)?;
-        }
+        Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
+        target => replace(view, (&from, from_name, source), (&to, to_name, target))?,
     }
-    arrive(view, source, &to, to_name)?;
-    view.count_entries(&to, gained, left - displaced)?;
     Ok(Outcome::Done)
+}
+
+fn swap(
+    view: &mut View,
+    (from, from_name, source): (&Node, &Name, Node),
+    (to, to_name, target): (&Node, &Name, Node),
+) -> Step<()> {
+    let links = parent_links(&source) - parent_links(&target);
+    // Both old shadow names go before either new one is written, since each is the other's.
+    shadows::unname(view, &source)?;
+    shadows::unname(view, &target)?;
+    arrive(view, target, from, from_name)?;
+    view.count_entries(from, 0, -links)?;
+    arrive(view, source, to, to_name)?;
+    view.count_entries(to, 0, links)
+}
+
+fn replace(
+    view: &mut View,
+    (from, from_name, source): (&Node, &Name, Node),
+    (to, to_name, target): (&Node, &Name, Option<Node>),
+) -> Step<()> {
+    let (moved, displaced) = (parent_links(&source), target.as_ref().map_or(0, parent_links));
+    let gained = i32::from(target.is_none());
+    shadows::unname(view, &source)?;
+    match target {
+        Some(target) if target.is_directory() => remove_empty(view, target)?,
+        Some(target) => view.count_links(&target, -1)?,
+        None => {}
+    }
+    view.set_entry(from, from_name, None)?;
+    view.count_entries(from, -1, -moved)?;
+    arrive(view, source, to, to_name)?;
+    view.count_entries(to, gained, moved - displaced)
+}
+
+/// What a node adds to its parent's link count: a directory's `..`.
+fn parent_links(node: &Node) -> i32 {
+    i32::from(node.is_directory())
 }
 
 /// Fails if `node`, a child of `parent`, is `dir` or lies above it. What this reads stays locked until the

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use rankfs_proto::{Handle, Ino, Instant, Name, RankId, control::HotSubtree};
+use rankfs_proto::{Handle, Ino, Instant, RankId, control::HotSubtree};
 
 use super::Chore;
 use crate::{
@@ -160,11 +160,7 @@ pub fn survey(view: &mut View, survey: &Survey) -> Step<Vec<HotSubtree>> {
     for (dir, to) in tree.choose(survey.offers.clone(), rate) {
         if view.get_raw(view.rank, Key::Export(dir))?.is_none() {
             tracing::info!(rank = view.rank, %dir, to, "the balancer moves a subtree");
-            view.put(
-                view.rank,
-                Key::Export(dir),
-                &Export { to, forced: false, copied_through: Name::default() },
-            )?;
+            view.put(view.rank, Key::Export(dir), &Export::new(to, false))?;
         }
     }
     Ok(hottest)

@@ -3,9 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{
-    Handle, Ino, Instant, Name, RankId, control::Service, machine::Effect, mark, session::ToClient,
-};
+use rankfs_proto::{Handle, Ino, Instant, RankId, control::Service, mark, session::ToClient};
 
 use super::{Chore, patrol::Patrol};
 use crate::{
@@ -13,11 +11,11 @@ use crate::{
     ledger::Tombstone,
     namespace::{Step, Stop, View},
     rows::{self, Export, Key, Place, Purge, SessionNo},
-    sessions::Stage as SessionStage,
     tasks::Goal,
 };
 
 const ROWS_PER_STEP: usize = 128;
+const BYTES_PER_STEP: usize = 1 << 20;
 const TOMBSTONES_PER_STEP: usize = 16;
 const REST: Duration = Duration::from_millis(200);
 
@@ -55,6 +53,28 @@ impl Drain {
     pub(super) fn is_closed(&self) -> bool {
         self.stage >= Stage::Stubs
     }
+
+    /// Notes what a row means for this stage, and returns its inode if that is to be evacuated.
+    fn inspect(&mut self, key: &Key, value: &[u8]) -> Option<Ino> {
+        match (key, self.stage) {
+            (Key::Arrival(_), _) => self.patrol.noticed(),
+            (_, Stage::Imports) => {}
+            (Key::Inode(ino), stage) => match rows::decode(value)? {
+                Place::Moved { .. } => return (stage == Stage::Stubs).then_some(*ino),
+                Place::Here(_) if self.is_closed() => self.reopen = true,
+                Place::Here(inode) => {
+                    return (stage == Stage::Files || inode.directory.is_some()).then_some(*ino);
+                }
+            },
+            (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => self.patrol.noticed(),
+            (Key::Session(..) | Key::Purge(..), _) => {}
+            (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
+                self.patrol.noticed()
+            }
+            _ => self.reopen |= self.is_closed(),
+        }
+        None
+    }
 }
 
 impl Rank {
@@ -76,27 +96,7 @@ impl Rank {
         }
         let (now, drain) = (self.now.instant, &mut self.chores.drain);
         let Some(rows) = drain.patrol.next(&mut self.db, now, ROWS_PER_STEP) else { return };
-        let mut inodes = Vec::new();
-        for (key, value) in rows {
-            match (&key, drain.stage) {
-                (Key::Arrival(_), _) => drain.patrol.noticed(),
-                (_, Stage::Imports) => {}
-                (Key::Inode(ino), stage) => match rows::decode(&value) {
-                    Some(Place::Moved { .. }) if stage == Stage::Stubs => inodes.push(*ino),
-                    Some(Place::Here(_)) if stage >= Stage::Stubs => drain.reopen = true,
-                    Some(Place::Here(inode)) if stage == Stage::Files || inode.directory.is_some() => {
-                        inodes.push(*ino)
-                    }
-                    _ => {}
-                },
-                (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => drain.patrol.noticed(),
-                (Key::Session(..) | Key::Purge(..), _) => {}
-                (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
-                    drain.patrol.noticed();
-                }
-                (_, stage) => drain.reopen |= stage >= Stage::Stubs,
-            }
-        }
+        let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
         if !inodes.is_empty() {
             drain.patrol.started();
             self.spawn(Goal::Chore(Chore::Evacuate(inodes)));
@@ -135,10 +135,7 @@ impl Rank {
         drain.patrol.restart(self.now.instant + REST);
         self.chores.shadows.hurry(self.now.instant);
         if drain.is_closed() {
-            let welcomed =
-                self.sessions.values().filter(|session| matches!(session.stage, SessionStage::Welcomed));
-            let leave = |conn| Effect::Send { conn, message: ToClient::Leave.into() };
-            self.out.extend(welcomed.filter_map(|session| session.conn).map(leave));
+            self.tell_all_welcomed(ToClient::Leave);
         }
     }
 }
@@ -154,13 +151,9 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
         let Some(mut node) = view.local(ino)? else { continue };
         if node.directory().is_ok_and(|directory| !directory.removed) {
             if view.get_raw(here, Key::Export(ino))?.is_none() {
-                view.put(
-                    here,
-                    Key::Export(ino),
-                    &Export { to: heir, forced: true, copied_through: Name::default() },
-                )?;
+                view.put(here, Key::Export(ino), &Export::new(heir, true))?;
             }
-        } else if view.planned(heir).is_none_or(|part| part.bytes() < 1 << 20) {
+        } else if view.planned(heir).is_none_or(|part| part.bytes() < BYTES_PER_STEP) {
             if view.exact_counts(&node)?.links == 0 {
                 view.part(heir).purges.push(Purge::Orphan(ino));
             }

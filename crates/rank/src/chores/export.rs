@@ -5,7 +5,7 @@ use rankfs_proto::{Entry, Ino, Kind, Name, RankId, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, Stop, View, shadows},
-    rows::{Export, Key, Place, Table},
+    rows::{Export, Key, Table},
 };
 
 const NAMES_PER_STEP: usize = 256;
@@ -18,7 +18,7 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     if dir.directory()?.leaving && view.map.resolve(export.to) != export.to {
         // A rank retires only when it is empty, so none of the copied names can be left.
         dir.directory_mut()?.leaving = false;
-        view.put(here, Key::Inode(dir.ino), &Place::Here(dir.inode))?;
+        view.save_alone(&dir)?;
         return view.put(here, key, &Export { copied_through: Name::default(), ..export });
     }
     let directory = dir.directory()?;
@@ -52,7 +52,7 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     mark!("rank: copies part of a large directory");
     if !leaving {
         dir.directory_mut()?.leaving = true;
-        view.put(here, Key::Inode(dir.ino), &Place::Here(dir.inode))?;
+        view.save_alone(&dir)?;
     }
     view.put(here, key, &Export { copied_through, ..export })
 }

@@ -20,7 +20,6 @@ use crate::{
     Rank, RankDone,
     namespace::{Node, Step, View, blocks_in},
     rows::{self, Key, Place, Purge, SessionNo, Stamp, Table},
-    sessions::Stage,
     tasks::Goal,
 };
 
@@ -134,11 +133,8 @@ impl Rank {
         let purger = &mut self.chores.purge;
         purger.census += 1;
         purger.state = State::Counting { awaited: self.sessions.keys().copied().collect() };
-        let welcomed = self.sessions.values().filter(|session| matches!(session.stage, Stage::Welcomed));
-        let census = || ToClient::Census(purger.census).into();
-        self.out.extend(
-            welcomed.filter_map(|session| Some(Effect::Send { conn: session.conn?, message: census() })),
-        );
+        let census = ToClient::Census(purger.census);
+        self.tell_all_welcomed(census);
     }
 
     fn purge_some(&mut self) {

@@ -5,7 +5,7 @@ use rankfs_proto::{Ino, Name, mark};
 
 use crate::{
     namespace::{Step, View, shadows},
-    rows::{Key, Place, Shadow, Table},
+    rows::{Key, Shadow, Table},
 };
 
 pub fn unshadow(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
@@ -27,5 +27,5 @@ pub fn unshadow(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     view.claim_listing(dir)?;
     let mut dir = view.node(shadow.handle)?;
     shadows::remove(view, &mut dir, here)?;
-    view.put(dir.rank, Key::Inode(dir.ino), &Place::Here(dir.inode))
+    view.save_alone(&dir)
 }

@@ -136,8 +136,13 @@ impl View<'_> {
 
     /// Stores a changed inode, and its shadows.
     pub fn save(&mut self, node: &Node) -> Step<()> {
-        self.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))?;
+        self.save_alone(node)?;
         shadows::refresh(self, node)
+    }
+
+    /// For a change that no shadow shows, and that therefore need not wait for the ranks that keep one.
+    pub fn save_alone(&mut self, node: &Node) -> Step<()> {
+        self.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))
     }
 
     pub fn stored_counts(&mut self, Handle { ino, rank }: Handle) -> Step<StoredCounts> {
@@ -277,7 +282,7 @@ impl View<'_> {
         let key = Key::Export(entry.handle.ino);
         let beside = entry.kind == Kind::Directory && self.map.resolve(entry.handle.rank) == from;
         if beside && self.get_raw(from, key.clone())?.is_none() {
-            self.put(from, key, &Export { to, forced: false, copied_through: Name::default() })?;
+            self.put(from, key, &Export::new(to, false))?;
         }
         Ok(())
     }

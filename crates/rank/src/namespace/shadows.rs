@@ -57,8 +57,7 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
         }
         missing.iter().try_for_each(|&rank| put(view, &node, rank))?;
         node.directory_mut()?.shadows.extend(missing);
-        // Not `save`: the shadows that exist already do not change, and their ranks may be down.
-        view.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))?;
+        view.save_alone(&node)?;
         dir = node.parent();
     }
     Err(Errno::Loop.into())

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rankfs_database::Seq;
 use rankfs_proto::{
     Identity, Instant, Role, Timestamp,
-    machine::Conn,
+    machine::{Conn, Effect},
     session::{Request, RequestId, ToClient, ToRank},
     time::{CACHE_LEASE, outwait},
 };
@@ -108,6 +108,12 @@ impl Rank {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn tell_all_welcomed(&mut self, message: ToClient) {
+        let welcomed = self.sessions.values().filter(|session| matches!(session.stage, Stage::Welcomed));
+        let send = |conn| Effect::Send { conn, message: message.clone().into() };
+        self.out.extend(welcomed.filter_map(|session| session.conn).map(send));
     }
 
     fn renew(&mut self, no: SessionNo, conn: Conn, sent: Instant, acked: RequestId) {
