@@ -2,7 +2,17 @@
 //!
 //! A request becomes a task ([`tasks`]), which runs one of the [`queries`] or [`changes`] over the
 //! [`namespace`]. A change's plan waits for caches ([`coherence`]), and is then one journal record
-//! ([`commit`]) or, if it reaches other ranks, a transaction ([`txn`]).
+//! ([`commit`]) or, if it reaches other ranks, a transaction ([`txn`]). Its answer waits in the [`outbox`]
+//! until that is durable.
+//!
+//! | module | job |
+//! |---|---|
+//! | [`server`] | the process: a standby, or the holder of one [`Rank`] |
+//! | [`takeover`] | a new holder's phases |
+//! | [`links`], [`sessions`] | who is connected, and what each client may do |
+//! | [`rows`], [`ledger`] | what is stored: in tables, and wholly in memory |
+//! | [`chores`], [`import`] | migration, purging, draining, balancing and bulk loading |
+//! | [`audit`] | the rules that stored rows must keep |
 
 pub mod audit;
 mod changes;
@@ -12,6 +22,7 @@ mod commit;
 mod fair_queue;
 pub mod import;
 mod ledger;
+mod links;
 mod namespace;
 mod outbox;
 mod queries;

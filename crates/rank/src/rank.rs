@@ -4,11 +4,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rankfs_database::{Database, Done, Halt, Seq};
 use rankfs_proto::{
-    Core, Counts, Epoch, Identity, Ino, Instant, Kind, Message, Now, RankId,
-    control::{Control, Phase, RankCounters, RankMap},
+    Core, Counts, Epoch, Ino, Instant, Kind, Now, RankId,
+    control::{Phase, RankCounters, RankMap},
     machine::{Conn, Effect, Event, Machine},
     probe::Breach,
-    session::ToRank,
 };
 use rankfs_store::SharedStore;
 use rustc_hash::FxHashMap;
@@ -17,12 +16,13 @@ use crate::{
     chores::{BlocksDeleted, Chores},
     coherence::{Capabilities, Habits, Inherited, Undurable, Writers},
     ledger::{Ledger, Note},
+    links::Link,
     outbox::Outbox,
     rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
-    sessions::{Session, Violation},
+    sessions::Session,
     takeover::Takeover,
     tasks::{Tasks, Wait},
-    txn::{Locks, PeerMessage, Peers, Transactions},
+    txn::{Locks, Peers, Transactions},
 };
 
 const TICK: Duration = Duration::from_millis(100);
@@ -45,16 +45,6 @@ pub struct Setup {
 pub enum RankDone {
     Database(Done<Ledger>),
     Blocks(BlocksDeleted),
-}
-
-/// Who is at the far end of a connection.
-pub(crate) enum Link {
-    /// It has not said hello yet.
-    New(Identity),
-    Client(SessionNo),
-    /// A client whose session is over, and its tombstone.
-    Ended(Option<SessionNo>),
-    Peer(RankId, Epoch),
 }
 
 pub struct Rank {
@@ -193,55 +183,6 @@ impl Rank {
 
     fn has_stopped(&self) -> bool {
         self.handover == Handover::Begun || self.halted().is_some()
-    }
-
-    fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
-        let Some(link) = self.links.get(&conn) else { return Ok(()) };
-        match (link, message) {
-            (&Link::Client(session), Message::ToRank(message)) => {
-                self.client_message(session, conn, message)?
-            }
-            (&Link::Peer(rank, _), Message::Peer(bytes)) => {
-                self.peer_message(
-                    rank,
-                    conn,
-                    PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?,
-                );
-            }
-            (Link::New(identity), Message::ToRank(ToRank::Hello(hello))) => {
-                self.hello(conn, identity.clone(), hello)
-            }
-            (Link::New(identity), Message::Control(control)) => {
-                let Control::PeerHello { from, from_epoch, to, to_epoch } = *control else {
-                    return Err(Violation("a message that is meant for a monitor"));
-                };
-                self.peer_hello(conn, &identity.clone(), (from, from_epoch), (to, to_epoch));
-            }
-            (&Link::Ended(tombstone), Message::ToRank(ToRank::Goodbye)) => {
-                self.erase_tombstone(conn, tombstone)
-            }
-            (Link::Ended(_), _) => {}
-            _ => return Err(Violation("a message out of turn")),
-        }
-        Ok(())
-    }
-
-    pub(crate) fn reject(&mut self, conn: Conn, Violation(what): Violation) {
-        tracing::warn!(rank = self.id, ?conn, "closing a connection that sent {what}");
-        self.close(conn);
-    }
-
-    pub(crate) fn close(&mut self, conn: Conn) {
-        self.out.push(Effect::Close { conn });
-        self.closed(conn);
-    }
-
-    fn closed(&mut self, conn: Conn) {
-        match self.links.remove(&conn) {
-            Some(Link::Client(session)) => self.detach(session),
-            Some(Link::Peer(rank, _)) => self.peer_lost(rank, conn),
-            Some(Link::New(_) | Link::Ended(_)) | None => {}
-        }
     }
 
     fn notice_database(&mut self) {

@@ -10,6 +10,7 @@ mod connection;
 mod engine;
 mod lanes;
 mod link;
+mod panics;
 mod shared;
 mod timer;
 mod vigil;

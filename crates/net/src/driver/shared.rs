@@ -20,6 +20,7 @@ use super::{
     engine::{Engine, Gauge},
     lanes::{self, Threads},
     link::Link,
+    panics::{AbortOnPanic, abort},
 };
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
@@ -134,7 +135,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
 
     pub fn turn<R>(self: &Arc<Self>, act: impl FnOnce(&mut Core<M>, Now) -> R) -> R {
         let mut core = self.lock();
-        let abort_on_panic = AbortOnPanic { unwinding: std::thread::panicking() };
+        let abort_on_panic = AbortOnPanic::arm();
         // Leases are checked against this, so it is read after any wait for the lock.
         let now = clock::now();
         let result = act(&mut core, now);
@@ -262,23 +263,4 @@ fn flush_at_home(mut links: Vec<Arc<Link>>) {
             links.extract_if(.., |link| link.home().is_some_and(|other| other.id() == home.id())).collect();
         home.spawn(async move { lot.iter().for_each(|link| link.flush()) });
     }
-}
-
-/// A machine that has panicked is in no state to go on, and a standby is waiting.
-struct AbortOnPanic {
-    /// The turn was taken by a destructor, during somebody else's panic.
-    unwinding: bool,
-}
-
-impl Drop for AbortOnPanic {
-    fn drop(&mut self) {
-        if std::thread::panicking() && !self.unwinding {
-            abort()
-        }
-    }
-}
-
-fn abort() -> ! {
-    eprintln!("rankfs: stopping, because a state machine or one of its jobs panicked");
-    std::process::abort()
 }

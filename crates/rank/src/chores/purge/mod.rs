@@ -3,30 +3,30 @@
 //! Opening a file never reaches the rank. Instead a census asks every session what it has open, and what was
 //! queued well before it began and is on nobody's list goes.
 
+mod inodes;
+
 use std::time::Duration;
 
 use rankfs_proto::{
-    BlockId, Ino, Instant, RankId,
+    BlockId, Ino, Instant,
     control::Service,
     machine::{Effect, Job},
-    mark,
     session::ToClient,
 };
 use rankfs_store::SharedStore;
 use rustc_hash::FxHashSet;
 
+pub use self::inodes::purge;
 use super::{Chore, patrol::Patrol};
 use crate::{
     Rank, RankDone,
-    namespace::{Node, Step, View, blocks_in},
-    rows::{self, Key, Place, Purge, SessionNo, Stamp, Table},
+    rows::{self, Key, Purge, SessionNo, Table},
     tasks::Goal,
 };
 
 /// Between choosing what to purge and the census: a client that has just been given a handle opens it in far less.
 const GRACE: Duration = Duration::from_secs(4);
 const ITEMS_PER_STEP: usize = 128;
-const CHUNKS_PER_STEP: usize = 4096;
 /// If the clients claim to have more open than this, the round is given up.
 const MAX_HELD: usize = 1 << 24;
 
@@ -178,86 +178,4 @@ async fn delete_blocks(data: SharedStore, blocks: Vec<(Key, BlockId)>) -> Blocks
         key
     });
     BlocksDeleted(futures::future::join_all(deletions).await)
-}
-
-/// What cannot go yet is queued again, for a later round.
-pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> Step<()> {
-    let here = view.rank;
-    for (_, item, _) in items {
-        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = *item {
-            view.prefetch(here, Key::Inode(ino));
-        }
-    }
-    let mut orphans = Vec::new();
-    for (key, item, held) in items {
-        view.delete(here, key.clone())?;
-        match *item {
-            // A rank that is draining passes its stubs to its heir.
-            Purge::Stub(..) if draining => {}
-            _ if *held => {
-                mark!("rank: keeps an inode or a stub that is still open");
-                view.plan.local.purges.push(*item);
-            }
-            Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp)?,
-            Purge::Orphan(ino) => orphans.extend(view.local(ino)?),
-            Purge::Block(_) => {}
-        }
-    }
-    orphans.sort_unstable_by_key(|orphan| orphan.ino);
-    orphans.dedup_by_key(|orphan| orphan.ino);
-    for orphan in &orphans {
-        former_ranks(view, &orphan.inode.came_from)
-            .into_iter()
-            .for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
-    }
-    orphans.iter().try_for_each(|orphan| purge_orphan(view, orphan))
-}
-
-fn former_ranks(view: &View, came_from: &[RankId]) -> Vec<RankId> {
-    came_from.iter().map(|&rank| view.map.resolve(rank)).filter(|&rank| rank != view.rank).collect()
-}
-
-fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
-    let (here, key) = (view.rank, Key::Inode(ino));
-    let Some(Place::Moved { expires: Some(expiry), .. }) = view.get(here, key.clone())? else {
-        return Ok(());
-    };
-    if expiry.stamp != stamp {
-        mark!("rank: spares a stub that is newer than its purge");
-        return Ok(());
-    }
-    for rank in former_ranks(view, &expiry.came_from) {
-        if let Some(Place::Moved { to, expires: Some(_) }) = view.peek(rank, &key)?
-            && view.map.resolve(to) == here
-        {
-            view.plan.local.purges.push(Purge::Stub(ino, stamp));
-            return Ok(());
-        }
-    }
-    view.delete(here, key)
-}
-
-fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
-    let (here, ino) = (view.rank, orphan.ino);
-    if view.exact_counts(orphan)?.links > 0 {
-        return Ok(());
-    }
-    // A client that opened it on another rank may have no session here. That rank's stub lasts until it lets go.
-    for rank in former_ranks(view, &orphan.inode.came_from) {
-        if let Some(Place::Moved { expires: Some(_), .. }) = view.peek(rank, &Key::Inode(ino))? {
-            view.plan.local.purges.push(Purge::Orphan(ino));
-            return Ok(());
-        }
-    }
-    let (chunks, more) = view.chunks(orphan, 0, CHUNKS_PER_STEP)?;
-    for (index, extents) in chunks {
-        view.save_chunk(orphan, index, &[], blocks_in(&extents))?;
-    }
-    if more.is_some() {
-        view.plan.local.purges.push(Purge::Orphan(ino));
-        return Ok(());
-    }
-    view.side_rows(orphan)?.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
-    view.plan.local.inodes_added -= 1;
-    view.delete(here, Key::Inode(ino))
 }

@@ -1,0 +1,174 @@
+//! What names a row, and the order in which rows are stored.
+
+use rankfs_database::{Key as RawKey, Seq};
+use rankfs_proto::{Ino, Name, RankId, Topic};
+use serde::{Deserialize, Serialize};
+
+use super::{SessionNo, decode, encode};
+use crate::TxnId;
+
+/// Each variant says what its row holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    /// An [`Entry`](rankfs_proto::Entry).
+    Entry(Ino, Name),
+    /// A [`Place`](super::Place).
+    Inode(Ino),
+    /// [`StoredCounts`](super::StoredCounts).
+    Counts(Ino),
+    /// A symlink's target.
+    Target(Ino),
+    /// All extended attributes, as a sorted list of names and values.
+    Xattrs(Ino),
+    /// A list of [`HeldLock`](super::HeldLock)s.
+    Locks(Ino),
+    /// A sorted list of [`Extent`](rankfs_proto::content::Extent)s.
+    Chunk(Ino, u64),
+    /// A [`Shadow`](super::Shadow).
+    Shadow(Ino),
+    /// The inode number of the shadow with this parent and name.
+    ShadowName(Ino, Name),
+    /// An [`Export`](super::Export).
+    Export(Ino),
+    /// The directory has left, and its old entries are still to be deleted, from this key on if any.
+    Sweep(Ino),
+    /// An [`Arrival`](super::Arrival).
+    Arrival(Ino),
+    /// Empty. It exists while the session does, which is what keeps its file locks alive.
+    Session(RankId, SessionNo),
+    /// A [`Purge`](super::Purge), queued by this record at this position.
+    Purge(Seq, u64),
+    /// Never stored. A dump of the rows ends with one for each transaction that the ledger has open.
+    Transaction(TxnId),
+}
+
+/// A key's first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Table {
+    Entries = 1,
+    Inodes,
+    Shadows,
+    ShadowNames,
+    Exports,
+    Sessions,
+    Purges,
+    Transactions,
+}
+
+impl Table {
+    pub fn start(self) -> RawKey {
+        RawKey::from_slice(&[self as u8])
+    }
+
+    pub fn end(self) -> RawKey {
+        RawKey::from_slice(&[self as u8 + 1])
+    }
+
+    /// Every key of this table whose number is `number` lies below this one.
+    pub fn end_of(self, number: u64) -> RawKey {
+        number.checked_add(1).map_or(self.end(), |next| self.key(next, &[], &[]))
+    }
+
+    fn key(self, number: u64, part: &[u8], rest: &[u8]) -> RawKey {
+        let mut key = self.start();
+        for piece in [&number.to_be_bytes()[..], part, rest] {
+            key.extend_from_slice(piece);
+        }
+        key
+    }
+}
+
+impl Key {
+    pub fn encode(&self) -> RawKey {
+        match self {
+            Key::Entry(dir, name) => Table::Entries.key(dir.0, &[], name),
+            Key::Inode(ino) => Table::Inodes.key(ino.0, &[0], &[]),
+            Key::Counts(ino) => Table::Inodes.key(ino.0, &[1], &[]),
+            Key::Target(ino) => Table::Inodes.key(ino.0, &[2], &[]),
+            Key::Xattrs(ino) => Table::Inodes.key(ino.0, &[3], &[]),
+            Key::Locks(ino) => Table::Inodes.key(ino.0, &[4], &[]),
+            Key::Chunk(ino, index) => Table::Inodes.key(ino.0, &[5], &index.to_be_bytes()),
+            Key::Shadow(ino) => Table::Shadows.key(ino.0, &[], &[]),
+            Key::ShadowName(dir, name) => Table::ShadowNames.key(dir.0, &[], name),
+            Key::Export(dir) => Table::Exports.key(dir.0, &[0], &[]),
+            Key::Sweep(dir) => Table::Exports.key(dir.0, &[1], &[]),
+            Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
+            Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
+            Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
+            Key::Transaction(txn) => Table::Transactions.key(0, &[], &encode(txn)),
+        }
+    }
+
+    pub fn decode(raw: &[u8]) -> Option<Key> {
+        let (&table, raw) = raw.split_first()?;
+        let (number, rest) = raw.split_first_chunk()?;
+        let number = u64::from_be_bytes(*number);
+        let ino = Ino(number);
+        let index = |bytes: &[u8]| bytes.try_into().ok().map(u64::from_be_bytes);
+        Some(match (table, rest) {
+            (1, name) => Key::Entry(ino, Name::new(name)),
+            (2, [0]) => Key::Inode(ino),
+            (2, [1]) => Key::Counts(ino),
+            (2, [2]) => Key::Target(ino),
+            (2, [3]) => Key::Xattrs(ino),
+            (2, [4]) => Key::Locks(ino),
+            (2, [5, rest @ ..]) => Key::Chunk(ino, index(rest)?),
+            (3, []) => Key::Shadow(ino),
+            (4, name) => Key::ShadowName(ino, Name::new(name)),
+            (5, [0]) => Key::Export(ino),
+            (5, [1]) => Key::Sweep(ino),
+            (5, [2]) => Key::Arrival(ino),
+            (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
+            (7, rest) => Key::Purge(number, index(rest)?),
+            (8, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
+            _ => return None,
+        })
+    }
+
+    /// What must be locked, or revoked, to change this row.
+    pub fn topic(&self) -> Topic {
+        match self {
+            Key::Entry(dir, name) | Key::ShadowName(dir, name) => Topic::name(*dir, name),
+            Key::Inode(ino) | Key::Target(ino) | Key::Xattrs(ino) | Key::Chunk(ino, _) | Key::Shadow(ino) => {
+                Topic::core(*ino)
+            }
+            Key::Counts(ino) => Topic::counts(*ino),
+            _ => Topic::name(Ino(0), &self.encode()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_has_only_one_key() {
+        let key = Key::Transaction(TxnId { coordinator: 1, epoch: 2, serial: 3 });
+        assert_eq!(Key::decode(&[&key.encode()[..], &[0]].concat()), None);
+        assert_eq!(Key::decode(&key.encode()), Some(key));
+    }
+
+    #[test]
+    fn every_key_decodes_to_itself() {
+        let (ino, name) = (Ino(0x0102_0304), Name::new("a"));
+        for key in [
+            Key::Entry(ino, name.clone()),
+            Key::Inode(ino),
+            Key::Counts(ino),
+            Key::Target(ino),
+            Key::Xattrs(ino),
+            Key::Locks(ino),
+            Key::Chunk(ino, 7),
+            Key::Shadow(ino),
+            Key::ShadowName(ino, name),
+            Key::Export(ino),
+            Key::Sweep(ino),
+            Key::Arrival(ino),
+            Key::Session(3, 9),
+            Key::Purge(5, 6),
+        ] {
+            assert_eq!(Key::decode(&key.encode()), Some(key));
+        }
+    }
+}

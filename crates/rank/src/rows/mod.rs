@@ -1,0 +1,181 @@
+//! The namespace as it is stored: keys, and the rows behind them.
+
+mod key;
+
+use rankfs_database::{Seq, Value};
+use rankfs_proto::{BlockId, Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
+
+pub use self::key::{Key, Table};
+
+/// Numbers a rank's sessions. It is never reused.
+pub type SessionNo = u64;
+
+pub fn encode(row: &impl Serialize) -> Value {
+    postcard::to_extend(row, Value::new()).expect("every row can be encoded")
+}
+
+pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    postcard::from_bytes(value).ok()
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Here(Inode),
+    /// A stub that forwards old handles. One that `expires` is purged once nobody has the inode open.
+    Moved {
+        to: RankId,
+        expires: Option<Expiry>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// Tells the stub from one that the inode left here earlier, whose purge may still be queued.
+    pub stamp: Stamp,
+    /// Ranks whose stubs may lead here. Their clients may have no session with this rank.
+    pub came_from: SmallVec<[RankId; 2]>,
+}
+
+/// The rank that wrote a stub, and how far its journal had come.
+pub type Stamp = (RankId, Seq);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    pub core: Core,
+    /// For a file, the directory where it was made or last renamed to.
+    pub parent: Ino,
+    /// Where the parent was last seen.
+    pub parent_rank: RankId,
+    /// Ranks that may still forward an open handle here.
+    pub came_from: SmallVec<[RankId; 2]>,
+    pub directory: Option<Box<Directory>>,
+}
+
+impl Inode {
+    /// The directory whose grants cover this inode.
+    pub fn scope(&self, ino: Ino) -> Ino {
+        if self.directory.is_some() { ino } else { self.parent }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub name: Name,
+    pub removed: bool,
+    pub pinned: bool,
+    pub spread: bool,
+    /// Some entries are already copied to another rank; its [`Export`] says which.
+    pub leaving: bool,
+    /// The ranks that keep a [`Shadow`] of it. Its parent's list includes this one.
+    pub shadows: Vec<RankId>,
+}
+
+/// [`Counts`], without the times that equal `ctime`, as most do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoredCounts {
+    links: u32,
+    entries: u64,
+    ctime: Timestamp,
+    mtime: Option<Timestamp>,
+    atime: Option<Timestamp>,
+    /// It has had three links at once, so more will come and go, though it may be down to one just now.
+    popular: bool,
+}
+
+impl StoredCounts {
+    pub fn changed(self, change: impl FnOnce(&mut Counts)) -> StoredCounts {
+        let mut counts = self.into();
+        change(&mut counts);
+        StoredCounts { popular: self.popular || counts.links.cast_signed() >= 3, ..counts.into() }
+    }
+
+    /// Whether clients may cache them. If not, a link waits for no revoke, and for no absent client.
+    pub fn are_steady(&self, is_directory: bool) -> bool {
+        is_directory || (self.links <= 1 && !self.popular)
+    }
+}
+
+impl From<Counts> for StoredCounts {
+    fn from(Counts { links, entries, atime, mtime, ctime }: Counts) -> StoredCounts {
+        let unless_ctime = |time| (time != ctime).then_some(time);
+        let (mtime, atime) = (unless_ctime(mtime), unless_ctime(atime));
+        StoredCounts { links, entries, ctime, mtime, atime, popular: false }
+    }
+}
+
+impl From<StoredCounts> for Counts {
+    fn from(StoredCounts { links, entries, ctime, mtime, atime, .. }: StoredCounts) -> Counts {
+        Counts { links, entries, ctime, mtime: mtime.unwrap_or(ctime), atime: atime.unwrap_or(ctime) }
+    }
+}
+
+/// A rank's own copy of a directory at or above one of its subtrees: enough to walk a path through it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shadow {
+    pub handle: Handle,
+    pub parent: Ino,
+    pub name: Name,
+    pub core: Core,
+    pub pinned: bool,
+    pub spread: bool,
+}
+
+impl Shadow {
+    pub fn of(handle: Handle, inode: &Inode, directory: &Directory) -> Shadow {
+        let Directory { pinned, spread, .. } = *directory;
+        Shadow {
+            handle,
+            parent: inode.parent,
+            name: directory.name.clone(),
+            core: inode.core,
+            pinned,
+            spread,
+        }
+    }
+
+    /// The root is its own parent, but must not be found among its own children.
+    pub fn named_in(ino: Ino, inode: &Inode) -> Ino {
+        if ino == Ino::ROOT { Ino(0) } else { inode.parent }
+    }
+}
+
+/// A directory that is to move to another rank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    pub to: RankId,
+    /// It moves even if it is pinned.
+    pub forced: bool,
+    /// Names up to this one are on both ranks.
+    pub copied_through: Name,
+}
+
+impl Export {
+    /// With nothing copied yet.
+    pub fn new(to: RankId, forced: bool) -> Export {
+        Export { to, forced, copied_through: Name::default() }
+    }
+}
+
+/// An imported tree whose top directory is yet to get the name that its inode asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub inodes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLock {
+    pub client: u64,
+    pub rank: RankId,
+    pub session: SessionNo,
+    pub lock: FileLock,
+}
+
+/// Something to delete once no client can still be using it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purge {
+    Orphan(Ino),
+    Stub(Ino, Stamp),
+    Block(BlockId),
+}
