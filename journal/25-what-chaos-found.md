@@ -27,7 +27,7 @@ All were at the edges that the simulator replaces: the kernel, librados, and the
    good for a version *and* a count of the client's lost writes and evictions. The evictions matter because a lost early
    write's version number is given out again. *The simulator has no page cache.*
 
-4. **`link` failed with `ENOENT` on a file that had a name** (seed 330, and once more: twice in some 5 million calls).
+4. **`link` failed with `ENOENT` on a file that had a name** (seed 330, and one other run).
    Both times, another thread of that mount had just removed the file's second name. A `stat` answered between the
    rank's unlink and the kernel's gave the kernel a count of 1, the kernel then took 1 away, and it refuses to link to a
    file with none. Holding the `stat` back until the unlink is answered would not do, since the two threads wake in any
