@@ -1,7 +1,8 @@
 //! The client library. It hides takeovers from its caller: a call waits, and takes effect exactly once.
 //!
 //! [`machine::ClientMachine`] holds all of the protocol and does no I/O. [`Client`] drives it over
-//! real sockets and offers operations by handle, and [`Paths`] offers them by path.
+//! real sockets and offers operations by handle, and [`Paths`] offers them by path. [`file`](mod@file) has open
+//! files: their buffers, their blocks in the data pool, and their locks.
 
 mod client;
 mod error;

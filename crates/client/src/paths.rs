@@ -106,7 +106,7 @@ impl Paths {
     /// Makes each directory on the path that is missing, and returns the last.
     pub async fn mkdir_all(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Handle> {
         let path = checked(path.as_ref())?;
-        let mut dir = if path.starts_with(b"/") { self.root } else { self.working_dir };
+        let mut dir = self.start_of(path, self.working_dir);
         for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
             dir = loop {
                 match self.walk(dir, name, true).await {
@@ -208,18 +208,11 @@ impl Paths {
     }
 
     async fn walk(&self, from: Handle, path: &[u8], follow: bool) -> Result<Entry> {
-        let mut at = directory_entry(from);
+        let mut at = directory_entry(self.start_of(path, from));
         let mut spliced: Vec<u8>;
         let mut rest = path;
         let mut followed = 0;
-        let mut restart = true;
-        loop {
-            if std::mem::take(&mut restart) && rest.starts_with(b"/") {
-                at = directory_entry(self.root);
-            }
-            if rest.is_empty() {
-                return Ok(at);
-            }
+        while !rest.is_empty() {
             let dir = directory(at)?;
             rest = &rest[rest.iter().take_while(|&&byte| byte == b'/').count()..];
             let name;
@@ -235,8 +228,13 @@ impl Paths {
             }
             let target = gone_if_stale(self.client.readlink(&self.caller, found.handle).await)?;
             spliced = [checked(&target)?, rest].concat();
-            (rest, restart) = (&spliced, true);
+            (at, rest) = (directory_entry(self.start_of(&spliced, dir)), &spliced);
         }
+        Ok(at)
+    }
+
+    fn start_of(&self, path: &[u8], relative_to: Handle) -> Handle {
+        if path.starts_with(b"/") { self.root } else { relative_to }
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {

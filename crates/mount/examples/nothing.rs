@@ -1,5 +1,5 @@
 //! A file system that only keeps names in memory, and that the kernel may not cache. No mount that
-//! answers for every name is faster on this machine, so it is the limit to measure against.
+//! answers for every name is faster, so it is the limit to measure against.
 //!
 //! `cargo run --release --example nothing PATH`, and `fusermount3 -u PATH` to end it.
 

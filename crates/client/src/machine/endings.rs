@@ -56,15 +56,12 @@ impl ClientMachine {
             self.env.stats.evictions += 1;
         }
         // Without a session, no census would ask what we hold open.
-        if failure.is_none()
-            && matches!(self.life, Life::Open)
-            && (why == Ending::Evicted || self.sessions.is_empty())
-        {
-            self.session(if why == Ending::Evicted {
-                self.routes.map.resolve(rank)
-            } else {
-                Handle::ROOT.rank
-            });
+        if failure.is_none() && matches!(self.life, Life::Open) {
+            if why == Ending::Evicted {
+                self.session(self.routes.map.resolve(rank));
+            } else if self.sessions.is_empty() {
+                self.session(Handle::ROOT.rank);
+            }
         }
         if !new || why != Ending::Closed {
             self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
@@ -131,8 +128,9 @@ impl ClientMachine {
         }
     }
 
-    /// Whatever we hold open must stay known to the rank that has it, which is about to be the heir. And a drain is in no hurry, so it
-    /// waits for the session's file locks rather than take them from a running job.
+    /// Whatever we hold open must stay known to the rank that has it, which is about to be the heir.
+    /// And a drain is in no hurry, so it waits for the session's file locks rather than take them from
+    /// a running job.
     fn try_to_leave(&mut self, rank: RankId) {
         let stays_known = self.held.is_empty()
             || match self.routes.map.service(rank) {

@@ -11,7 +11,7 @@ use crate::chaos::{
 
 /// The longest that a healthy rank may keep a request waiting that needs no other.
 const STALL_LIMIT: Time = 5 * SECOND;
-/// The brief's limit on a takeover.
+/// The promised limit on a takeover.
 const TAKEOVER_LIMIT: Time = 60 * SECOND;
 
 pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
