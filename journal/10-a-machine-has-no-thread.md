@@ -9,7 +9,7 @@ echoes 64 bytes, over TLS on loopback, with every answer checked. A 32-core virt
 kept between a fifth and fully busy. Alternatives ran alternately, three times each, and every run is in the
 ranges. Compare within a table, not across tables.
 
-**The design.** The starting design has a thread per rank with I/O threads around it. That is two hand-offs a
+**The design.** The obvious design has a thread per rank with I/O threads around it. That is two hand-offs a
 request, and here one wake-up costs about 30 µs (a lone client's round trip is 75 µs when both ends sleep and
 12 µs when neither does), so it was not built. Instead, whichever thread read a request takes the machine's
 lock, runs it, lets go, and then encodes, encrypts and writes the answer: one read, one write, no hand-off.

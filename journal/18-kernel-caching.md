@@ -1,4 +1,4 @@
-# Trade-off 4: the kernel caches no names, unless asked to
+# The kernel caches no names, unless asked to
 
 **Problem.** With timeouts of zero, each component of a path is a trip out of the kernel. A `stat` nine levels down is ten
 trips, however well the client's cache does, and a file system that does nothing is not much faster than ours.
@@ -24,7 +24,7 @@ average of 65 to 77** from other work, so only the ratios mean much. Thousands a
 | ceph-fuse | 1.5, 1.8, 1.8 | 4.7, 4.2, 5.3 | 3.6, 3.6, 4.4 | 1.3, 1.5, 1.5 | 1.7, 3.1, 3.0 |
 | rankfs | 5.0, 5.3, 5.1 | 29.9, 29.5, 27.0 | 24.0, 25.6, 22.4 | 6.3, 7.7, 8.3 | 7.3, 8.3, 11.0 |
 | rankfs, lending | 4.3, 4.9, 6.0 | 51.9, 54.1, 77.2 | 44.4, 40.0, 45.3 | 8.9, 11.8, 12.1 | 53.3, 41.5, 38.5 |
-| does nothing, uncached | 20.2, 20.7, 23.3 | 22.3, 30.4, 30.3 | 24.8, 28.0, 26.1 | 31.9, 31.3, 28.5 | 15.4, 13.1, 16.8 |
+| does nothing (`examples/nothing.rs`), uncached | 20.2, 20.7, 23.3 | 22.3, 30.4, 30.3 | 24.8, 28.0, 26.1 | 31.9, 31.3, 28.5 | 15.4, 13.1, 16.8 |
 
 By medians, rankfs is 2.9 times ceph-fuse in creates, 6.3 in stats and 5.1 in unlinks, and has 25%, 97% and 24% of the rate of
 doing nothing. Lending nearly doubles stats, makes deep ones 5 times as fast, and does nothing for creates.

@@ -1,0 +1,47 @@
+# A review of the fault tests that were changed
+
+When a fault test fails, the system is fixed, unless the test itself is wrong. Then its replacement must be as strict,
+and be checked apart from the change. This is that check, of every change to a test, a checker or a workload up to
+e9629de. Those marked † were made before the test's first commit, so only the result could be judged.
+
+## Two had become too weak
+**The 400 renames in doubt†** were given two "guest" directories, so that each parent had its shadows beforehand. The test
+was wrong to expect 400 moves prepared at once, since all need the shadow that the first one casts. But the guests also hid
+a real fault: casting a shadow locked the new parent *exclusively*. While such a move was in doubt, nobody could make a
+name in that directory or walk through it, and only the names in doubt should wait.
+
+| Remedy | |
+|---|---|
+| Cast shadows in a transaction of their own | Not built: that one can be in doubt just as well |
+| A lock mode, `Casting`, that lets readers through and stops other writers | **Built** (3239580) |
+
+`a_directory_move_in_doubt_leaves_its_new_parent_in_service` has no guests, and failed before the fix. Afterwards 6,000
+seeds passed. What still waits: changes to the parent itself, and other moves that need a new shadow of it.
+
+**The simulator's check that an open inode never goes stale** had excused every link and rename (d628f4d), because the
+other end may be what is stale. It now excuses them only if that other end is not open too (c27b682).
+
+## The rest are as strict as before
+| Test | Change | Verdict |
+|---|---|---|
+| `a_late_creation_…`† | Waits until the old segments are gone | Needed: only then does the late creation bring a trimmed one back |
+| `without_the_fence_…` | Expects "acknowledged", not "successor" (6f5feb4) | Both matching panics report a lost record. The old word also matched a mere overlap of leases |
+| Monitors' administration† | Which rank the standby follows | The tests had guessed it. They now assert it |
+| The model of fencing† | A new invariant | Stricter: see [09](09-models.md) |
+| `a_resumed_holder_…` | Cuts the holder off, where it paused the monitors (4b86cee) | Stricter: no order can be waiting in its socket |
+| `a_retry_gets_…` | Waits for the newest journal object to go, not for all (b20f8fd) | The result must still come from a checkpoint. `what_crashes_leak_is_deleted_in_the_end` covers the older ones |
+| `a_dead_client_is_found_…` | How the client gets its grant† | Sound, but the grant lapses in 2 s. The setup now goes on until it has a fresh one (47adeac); no assertion changed |
+| `no_forged_replay_leads_out` | Waits 6 s first (ff3bede) | Stricter: a directory counts as shared for 5 s, in which the forger earns no grant |
+| `a_file_that_is_open_…` | Names the blocks that must stay (b6665a6) | Stricter than "half of them" |
+| `every_source_arrives_whole_…` | 180 directories, not 182 (d4b3817) | Counted afresh: 175 samples, 3 runs, 1 project and the top |
+| Two regression scripts | Harsher settings (49a139c, 4838113) | Stricter, with the same deadlines |
+| `three_successors_in_a_row_…` | A client comes late (bdb6186) | Stricter: the later phases now last long enough to die in |
+| `a_link_in_flight_…` | No longer waits for the unlink, which the fix holds up (33eaa14) | It still fails with the safeguard taken out |
+| `leaving_waits_for_…` | The heir, not any rank, must know what is held (fbd677e) | Stricter, with the fix |
+| Tests of mounts | The shared harness's 120 s for a hang, not 90 s (953aac3); mounts start in turn (ed0a29e) | No promise rests on either |
+| The simulator's needless takeovers | Excuses a server that was asked to stop (ad6d074) | Came with that new fault |
+| The chaos search | A bound on work (091caf4); each lasting file alone (63a6f27); 20fc895 | The bound fails the run. Files are independent registers. 20fc895 mends a false alarm of a new, stricter rule, whose test still passes |
+| Three planted breaches | Longer or other faults (4559d27, 6bfb26b) | The breach had not happened: see [26](26-planted-breaches.md). The needless takeover is now planted outright, so it tests the checker alone |
+
+One benchmark was eased, though it is no fault test: `big-directory` has 16 bystanders at 160 calls a second, where it
+had 4 at 200 (fef99f1). Figures from before and after do not compare.

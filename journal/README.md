@@ -1,0 +1,35 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and what went wrong on the way.
+
+- 01 [Every operation is written once, over rows](01-rows-and-one-transaction.md)
+- 02 [The local store commits by renaming](02-a-local-store-without-locks.md)
+- 03 [RADOS: the guard, a full pool, and a silent OSD](03-rados.md)
+- 04 [The journal and its fence](04-journal-and-fence.md)
+- 05 [Our own tables, not SlateDB's](05-own-tables-not-slatedb.md)
+- 06 [The memtable and the caches](06-memtable-and-caches.md)
+- 07 [Replaying gigabytes, and serving meanwhile](07-parallel-replay.md)
+- 08 [Telling a dead server from a slow observer](08-telling-dead-from-slow.md)
+- 09 [Two small models, checked exhaustively](09-models.md)
+- 10 [A machine has no thread of its own](10-a-machine-has-no-thread.md)
+- 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
+- 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
+- 13 [Every reaction to silence is multiplied by 12,000 clients](13-when-the-client-loses-patience.md)
+- 14 [The simulator, and how it knows that a run was right](14-the-simulator.md)
+- 15 [What the simulator found](15-what-the-simulator-found.md)
+- 16 [File contents: one buffer, one commit, and appends that move](16-file-contents.md)
+- 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
+- 18 [The kernel caches no names, unless asked to](18-kernel-caching.md)
+- 20 [Measuring a stall so that it cannot flatter](20-measuring-a-stall.md)
+- 21 [A load generator that checks every answer and still costs little](21-the-load-generator.md)
+- 22 [What an absent client may block](22-grants-as-locks.md)
+- 23 [Migration is many small transactions, not a copy and a freeze](23-migration-in-small-steps.md)
+- 24 [Checking a history without knowing the server](24-checking-from-outside.md)
+- 25 [What `rankfs chaos` found](25-what-chaos-found.md)
+- 26 [What the planted breaches said about the faults](26-planted-breaches.md)
+- 27 [Attacking a credential](27-attacking-a-credential.md)
+- 28 [What an operator sees](28-what-an-operator-sees.md)
+- 29 [Importing while the rank serves](29-importing-while-serving.md)
+- 36 [A review of the fault tests that were changed](36-tests-that-were-changed.md)
+- 37 [Attributes inside the directory entry, or in rows by inode number](37-attributes-in-the-entry.md)
+- 38 [Who runs the rank: any thread, or one](38-an-engine-for-a-busy-rank.md)
