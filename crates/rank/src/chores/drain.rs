@@ -90,6 +90,14 @@ impl Rank {
         self.chores.drain.stage == Stage::Drained
     }
 
+    /// For a migration that set out for this rank before the drain. Its directory cannot change until it
+    /// has arrived or the rank has retired, and a client's file lock can put that off for ever.
+    pub(crate) fn reopen_for_migration(&mut self) {
+        if self.chores.is_closed() && !self.is_drained() {
+            (self.chores.drain.stage, self.chores.drain.reopen) = (Stage::Directories, true);
+        }
+    }
+
     pub(super) fn drain(&mut self) {
         if self.heir().is_none() || self.is_drained() {
             return;

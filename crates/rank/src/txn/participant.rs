@@ -76,6 +76,9 @@ impl Rank {
 
     fn try_prepare(&mut self, txn: TxnId, incoming: &Incoming, remote: &mut RemoteRows) -> Step<()> {
         self.admit()?;
+        if incoming.part.writes.keys().any(|key| matches!(key, Key::Entry(..))) {
+            self.reopen_for_migration();
+        }
         let mut view = self.view(None, remote);
         stage(&mut view, &incoming.part)?;
         let mut plan: Plan = view.plan;

@@ -15,7 +15,7 @@ use rankfs_sim::{
 
 use crate::scene::*;
 
-fn lock(file: Handle) -> Change {
+pub fn lock(file: Handle) -> Change {
     let lock = FileLock {
         family: LockFamily::Flock,
         mode: LockMode::Exclusive,

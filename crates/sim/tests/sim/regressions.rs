@@ -15,7 +15,7 @@ use rankfs_sim::{
     dice::{millis, seconds},
 };
 
-use crate::scene::*;
+use crate::{absent_clients::lock, scene::*};
 
 /// Both prepare to take the last link away, and only one commits.
 #[test]
@@ -244,11 +244,17 @@ fn an_open_file_outlives_its_name_and_the_rank_where_it_was_opened() {
     }
 }
 
-/// The last step waits for `A`'s cache. Meanwhile all that was copied is deleted, and its rank retires.
+/// The last step waits for `A`'s cache. Meanwhile all that was copied is deleted, and its rank retires,
+/// or would but for a file lock.
 #[test]
 fn a_migration_survives_the_retirement_of_the_rank_that_it_was_bound_for() {
-    for heir in [0, 1] {
+    for (heir, locked) in [(0, false), (1, false), (0, true)] {
         let mut scene = Scene::new(3, 0);
+        if locked {
+            let dir = scene.dirs[2];
+            let file = scene.by(C).make(dir, "locked", Kind::File);
+            scene.by(C).change(lock(file));
+        }
         let (dir, names) = (scene.dirs[1], (0..20).map(|number| format!("f{number}")));
         names.clone().for_each(|name| _ = scene.by(B).make(dir, &name, Kind::File));
         (0..3).for_each(|_| _ = scene.exists(A, dir, "absent"));
@@ -257,7 +263,7 @@ fn a_migration_survives_the_retirement_of_the_rank_that_it_was_bound_for() {
         scene.run_for(seconds(1));
         names.for_each(|name| _ = scene.by(B).change(unlink(dir, &name)));
         scene.order(Action::Drain { rank: 2, heir });
-        scene.expect("the rank retires", seconds(8), |cluster| cluster.live_ranks().len() == 2);
+        assert_eq!(scene.run_until(seconds(8), |cluster| cluster.live_ranks().len() == 2), !locked);
         scene.promptly(B, create(dir, "a"), seconds(15));
         scene.end();
     }
