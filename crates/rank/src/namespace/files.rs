@@ -80,10 +80,6 @@ impl View<'_> {
         if more.is_some() || rows::encode(&chunks).len() > MAX_MOVED_BYTES {
             return Ok(());
         }
-        if !file.inode.came_from.contains(&self.rank) {
-            file.inode.came_from.push(self.rank);
-        }
-        file.inode.came_from.retain(|rank| *rank != to);
         let expiry = self.expiry(self.rank, file);
         self.relocate(file, to, Some(expiry))
     }
@@ -107,6 +103,8 @@ impl View<'_> {
         self.put(self.rank, Key::Inode(node.ino), &Place::Moved { to, expires })?;
         self.plan.local.inodes_added -= 1;
         self.part(to).inodes_added += 1;
+        node.inode.came_from.retain(|rank| ![self.rank, to].contains(rank));
+        node.inode.came_from.push(self.rank);
         node.rank = to;
         self.save(node)
     }

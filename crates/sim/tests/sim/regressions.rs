@@ -303,3 +303,16 @@ fn a_files_last_name_stays_until_a_link_in_flight_is_decided() {
     scene.run_for(millis(100));
     scene.end();
 }
+
+/// As a job's working directory might be. `A` has no session with the rank that it goes to.
+#[test]
+fn an_open_directory_outlives_a_migration_and_its_name() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.own_dir(B, 0);
+    let open = scene.by(A).open(dir);
+    scene.by(B).change(Change::Move { dir, to: 1, pinned: true });
+    scene.by(B).await_move(dir, 1);
+    let parent = scene.dirs[0];
+    assert_eq!(scene.by(B).change(Change::Rmdir { dir: parent, name: Name::new("own1") }), Outcome::Done);
+    stays_open(scene, open);
+}

@@ -1,6 +1,6 @@
 //! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
 
-use rankfs_proto::{Ino, RankId, mark};
+use rankfs_proto::{Ino, RankId, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
@@ -73,10 +73,15 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
     }
     // A client that opened it on another rank may have no session here. That rank's stub lasts until it lets go.
     for rank in former_ranks(view, &orphan.inode.came_from) {
-        if let Some(Place::Moved { expires: Some(_), .. }) = view.peek(rank, &Key::Inode(ino))? {
-            view.plan.local.purges.push(Purge::Orphan(ino));
-            return Ok(());
+        let Some(Place::Moved { to, expires }) = view.peek(rank, &Key::Inode(ino))? else { continue };
+        if expires.is_none() && view.map.service(rank) == Some(Service::Serving) {
+            // A directory's stub is kept for as long as the directory has a name.
+            view.rely_on(rank, Key::Inode(ino))?;
+            let expires = Some(view.expiry(rank, orphan));
+            view.put(rank, Key::Inode(ino), &Place::Moved { to, expires })?;
         }
+        view.plan.local.purges.push(Purge::Orphan(ino));
+        return Ok(());
     }
     let (chunks, more) = view.chunks(orphan, 0, CHUNKS_PER_STEP)?;
     for (index, extents) in chunks {
