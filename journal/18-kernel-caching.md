@@ -1,4 +1,4 @@
-# The kernel caches no names, unless asked to
+# Trade-off 4: the kernel caches no names
 
 **Problem.** With timeouts of zero, each component of a path is a trip out of the kernel. A `stat` nine levels down is ten
 trips, however well the client's cache does, and a file system that does nothing is not much faster than ours.
@@ -33,13 +33,12 @@ doing nothing. Lending nearly doubles stats, makes deep ones 5 times as fast, an
 2.3, 2.8; rankfs 10.1, 4.7, 5.2; lending 7.5, 4.5, 7.8. That is about twice ceph-fuse, and lending is lost in the noise.
 
 **The aim of 5 times ceph-fuse is missed for creates and for the pipeline.** A create through a mount is two round trips to the rank,
-because the kernel first looks the name up. The next thing to try is to keep a directory's listing leased across the client's own early
-creates, which would answer that look-up locally. The number of threads is not the limit: 1 or 4 for the sockets and 2, 4 or 8 for the
+because the kernel first looks the name up. [Entry 39](39-a-new-directory-has-only-my-names.md) later took that away
+in directories that the client made. The number of threads is not the limit: 1 or 4 for the sockets and 2, 4 or 8 for the
 kernel were all within the noise.
 
-**Choice: no kernel caching by default, although lending is faster.** Every timeout that FUSE takes is relative, and starts when the
+**Choice: no kernel caching, although lending is faster.** Every timeout that FUSE takes is relative, and starts when the
 kernel takes the reply in. If the mount is paused between deciding to lend and replying, or the machine is suspended, the kernel can
 use a name for 20 ms after our lease has ended. The same goes for a thread that does not run for a second after its answer. Invalidation
 has the same hole, since a paused mount invalidates nothing. That is a second timing assumption, and the promise that no read is stale allows only
-one. Lending stays as `-o cache_directories`, for sites whose jobs walk long paths and who accept that. Neither the simulator nor
-`rankfs chaos` covers it.
+one. Lending was an option for a while, and `e9629de` is the last word on it; it was removed so that no setting weakens a promise.

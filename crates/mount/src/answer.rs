@@ -17,7 +17,6 @@ use rankfs_proto::{
 
 use crate::{
     convert::{self, LAST_OFFSET},
-    loans::LENT_FOR,
     ops::{Found, Locked, OpenDirectory, OpenFile, Xattr},
     serve::Shared,
 };
@@ -65,8 +64,7 @@ impl Answer<Locked> for ReplyEmpty {
 
 impl Answer<Found> for ReplyEntry {
     fn answer(self, mount: &Shared, found: Found) {
-        let valid = if found.lent { LENT_FOR } else { NO_CACHING };
-        self.entry_with_ttls(&NO_CACHING, &valid, &remember(mount, found), GENERATION);
+        self.entry(&NO_CACHING, &remember(mount, found), GENERATION);
     }
 }
 

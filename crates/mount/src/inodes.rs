@@ -15,7 +15,6 @@ use crate::{
 };
 
 const SHARDS: usize = 64;
-const BUSY_LOOKUPS: u64 = 256;
 
 pub struct Inodes {
     root: Ino,
@@ -100,11 +99,6 @@ impl Inodes {
         (known.handle, known.directory) = (handle, directory);
         known.counts = counts.unwrap_or(known.counts);
         known.counts
-    }
-
-    /// A directory that is only made, filled and removed should not have to wait for a loan.
-    pub fn is_busy(&self, ino: Ino) -> bool {
-        self.with(self.id(ino), |known| known.lookups >= BUSY_LOOKUPS).unwrap_or(false)
     }
 
     pub fn update(&self, id: INodeNo, attr: Attr) -> Attr {

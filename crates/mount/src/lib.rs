@@ -8,7 +8,6 @@ mod convert;
 mod directories;
 mod filesystem;
 mod inodes;
-mod loans;
 mod ops;
 mod options;
 mod process;
@@ -55,7 +54,7 @@ impl Mount {
             Err(error) => Err(error),
         };
         let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
-        let shared = Arc::new(Shared::new(client, root, options));
+        let shared = Arc::new(Shared::new(client, root));
         let session = fuser::Session::new(Filesystem(shared.clone()), path, &options.config())
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.notifier.get_or_init(|| session.notifier());

@@ -16,27 +16,18 @@ pub struct Options {
     pub root: String,
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
-    /// Lets the kernel cache the names of busy directories.
-    pub cache_directories: bool,
     flags: Vec<MountOption>,
 }
 
 impl Options {
     pub fn new(source: String) -> Options {
-        Options {
-            source,
-            root: "/".to_owned(),
-            allow_other: false,
-            cache_directories: false,
-            flags: Vec::new(),
-        }
+        Options { source, root: "/".to_owned(), allow_other: false, flags: Vec::new() }
     }
 
     /// Applies one option of `mount -o`. Of two opposites, the later wins.
     pub fn set(&mut self, option: &str) -> Result<(), String> {
         match option.split_once('=').unwrap_or((option, "")) {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
-            ("cache_directories", "") => self.cache_directories = true,
             ("root", root) => self.root = root.to_owned(),
             (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
             ("", "") => {}

@@ -21,9 +21,7 @@ use crate::{
     answer::Answer,
     convert,
     inodes::Inodes,
-    loans::Loans,
     ops::{LockWaits, OpenDirectory, OpenFile},
-    options::Options,
     process::{self, Callers},
     unlinks::LastLookups,
 };
@@ -46,7 +44,6 @@ pub struct Shared {
     pub lock_waits: LockWaits,
     pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
-    pub loans: Option<Loans>,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -67,7 +64,7 @@ impl Call {
 }
 
 impl Shared {
-    pub fn new(client: Client, root: Handle, options: &Options) -> Shared {
+    pub fn new(client: Client, root: Handle) -> Shared {
         Shared {
             files: Files::new(client.clone()),
             client,
@@ -77,7 +74,6 @@ impl Shared {
             lock_waits: LockWaits::default(),
             last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
-            loans: options.cache_directories.then(Loans::default),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
@@ -97,9 +93,6 @@ impl Shared {
     {
         let _runtime = self.runtime.enter();
         let pid = request.pid();
-        if let Some(loans) = &self.loans {
-            loans.heard_from(pid);
-        }
         let caller =
             self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));

@@ -12,7 +12,7 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Core, Entry, Errno, Handle, Ino, Kind, RankId, access::WRITE, control::RankMap};
+use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
 use rankfs_store::{SetupError, SharedStore, StoreConfig};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -25,7 +25,7 @@ use shell::{Finished, Shell, Waiter};
 
 use crate::{
     ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats,
-    machine::{Call, ClientMachine, Config, Loan},
+    machine::{Call, ClientMachine, Config},
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -177,15 +177,6 @@ impl Client {
             return Err(Errno::ReadOnly);
         }
         if identity.root_squash { caller.squashed().may(wanted, core) } else { caller.may(wanted, core) }
-    }
-
-    /// Lends a cached name to the kernel for up to `time`. No revoke of it is answered until it is repaid.
-    pub fn lend(&self, dir: Handle, name: &[u8], entry: Entry, time: Duration) -> Option<Loan> {
-        self.0.driver.read(|shell, now| shell.machine.lend(dir, name, entry, now.instant + time))
-    }
-
-    pub fn repay(&self, loan: Loan) {
-        self.0.driver.with(|shell, _, out| shell.machine.repay(loan, out));
     }
 
     /// Whether the session's file locks and reserved blocks still stand, as far as the client knows.

@@ -70,11 +70,7 @@ impl ClientMachine {
 
     pub(super) fn tick_endings(&mut self) {
         for rank in self.ranks() {
-            if self
-                .sessions
-                .get(&rank)
-                .is_some_and(|session| session.leaving && session.cache.loans.is_empty())
-            {
+            if self.sessions.get(&rank).is_some_and(|session| session.leaving) {
                 self.try_to_leave(rank);
             }
         }

@@ -19,7 +19,6 @@ mod endings;
 mod env;
 mod hits;
 mod link;
-mod loans;
 mod locks;
 mod monitors;
 mod parting;
@@ -64,8 +63,6 @@ use self::{
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
-
-pub use loans::Loan;
 
 /// Timers look at everything that is open, so they fire no closer together than this.
 const TICK: Duration = Duration::from_millis(5);

@@ -65,7 +65,6 @@ pub(super) struct Session {
     /// When the rank last showed that it serves.
     pub served_at: Instant,
     pub patience: Patience,
-    unanswered_revoke: Option<u64>,
 }
 
 impl Session {
@@ -86,7 +85,6 @@ impl Session {
             busy_since: env.now,
             served_at: env.now,
             patience: Patience::default(),
-            unanswered_revoke: None,
         }
     }
 
@@ -147,7 +145,6 @@ impl Session {
         let sent = self.take_sent_queries();
         self.unasked = sent.chain(mem::take(&mut self.unasked)).collect();
         self.leaving = false;
-        self.unanswered_revoke = None;
     }
 
     pub fn on_welcome(&mut self, env: &mut Env) {
@@ -182,14 +179,7 @@ impl Session {
     pub fn on_revoke(&mut self, serial: u64, topics: &[Topic], env: &mut Env) {
         let answers_due = !self.asked.is_empty() || !self.window.is_empty();
         self.cache.revoke(topics, answers_due);
-        self.unanswered_revoke = Some(serial);
-        self.answer_revokes(env);
-    }
-
-    pub fn answer_revokes(&mut self, env: &mut Env) {
-        if let Some(serial) = self.unanswered_revoke.take_if(|_| !self.cache.loans.any_recalled()) {
-            self.link.send(ToRank::Revoked { serial }, env);
-        }
+        self.link.send(ToRank::Revoked { serial }, env);
     }
 
     /// Gives back capabilities of about this much weight.

@@ -22,13 +22,11 @@ pub struct Found {
     pub handle: Handle,
     pub core: Core,
     pub counts: Option<Counts>,
-    /// The kernel may cache the name for a while.
-    pub lent: bool,
 }
 
 impl Found {
     pub fn new(dir: INodeNo, name: Name, attr: Attr) -> Found {
-        Found { dir, name, handle: attr.handle, core: attr.core, counts: Some(attr.counts), lent: false }
+        Found { dir, name, handle: attr.handle, core: attr.core, counts: Some(attr.counts) }
     }
 }
 
@@ -46,12 +44,7 @@ impl Call {
             Kind::Fifo | Kind::CharDevice | Kind::BlockDevice => self.check_open_of_special(&core)?,
             _ => {}
         }
-        let lent = self.mount.loans.as_ref().is_some_and(|loans| {
-            core.kind == Kind::Directory
-                && self.mount.inodes.is_busy(handle.ino)
-                && loans.lend(&self.mount.client, self.pid, dir, &name, step.entry)
-        });
-        Ok(Found { dir: parent, name, handle, core, counts: None, lent })
+        Ok(Found { dir: parent, name, handle, core, counts: None })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.

@@ -27,8 +27,7 @@ pub struct Args {
     #[arg(long)]
     foreground: bool,
     /// As for mount(8): ro, noexec, suid, dev, sync, default_permissions, allow_other (which is
-    /// root's default) or noallow_other, root=DIRECTORY, credential=NAME; and cache_directories,
-    /// for faster path walks that can be 20 ms out of date just after the mount or its machine was paused
+    /// root's default) or noallow_other, root=DIRECTORY, credential=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
     /// This is the background process

@@ -3,7 +3,6 @@
 
 mod bars;
 mod learn;
-mod loans;
 mod touched;
 mod values;
 
@@ -12,7 +11,7 @@ use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Topic, mark,
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use self::{bars::Bars, loans::Loans, values::Cached};
+use self::{bars::Bars, values::Cached};
 pub(super) use self::{
     bars::Stamp,
     values::{Extras, Listing},
@@ -48,7 +47,6 @@ pub(super) struct Table {
     /// None: the lease has lapsed, or not begun.
     lease_end: Option<Instant>,
     bars: Bars,
-    pub loans: Loans,
 }
 
 impl Table {
@@ -61,7 +59,6 @@ impl Table {
             hand: 0,
             lease_end: None,
             bars: Bars::default(),
-            loans: Loans::default(),
         }
     }
 
@@ -99,7 +96,6 @@ impl Table {
 
     /// No topics means all. With `answers_due`, one that was worked out before the revoke may yet come.
     pub fn revoke(&mut self, topics: &[Topic], answers_due: bool) {
-        self.loans.recall(topics);
         if topics.is_empty() {
             self.slots.clear();
             self.weight = 0;
@@ -119,8 +115,7 @@ impl Table {
         let before = self.slots.len();
         self.slots.retain(|_, slot| !matches!(slot.value, Cached::Unused));
         self.weight -= before - self.slots.len();
-        let recalled = self.loans.topics().filter(|topic| !self.slots.contains_key(*topic));
-        self.slots.keys().chain(recalled).copied().collect()
+        self.slots.keys().copied().collect()
     }
 
     /// Drops at least this much weight if it can, sparing what was used lately.
@@ -133,7 +128,7 @@ impl Table {
                 && let Some((topic, slot)) = self.slots.swap_remove_index(self.hand)
             {
                 self.weight -= slot.value.weight();
-                evicted.extend((!self.loans.include(topic)).then_some(topic));
+                evicted.push(topic);
             }
         }
         self.bars.bar_everything();

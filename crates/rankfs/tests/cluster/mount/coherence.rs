@@ -4,7 +4,6 @@ use std::{
     fs::{self, File, Permissions},
     io::ErrorKind,
     os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -47,22 +46,6 @@ fn each_kind_of_change_is_seen_at_once() {
         fs::remove_dir_all(writer.with_extension("old")).unwrap();
         assert!(!reader.with_extension("old").exists());
     }
-}
-
-#[test]
-fn a_directory_that_the_kernel_caches_is_forgotten_before_it_moves() {
-    let mounts = Mounts::start();
-    mounts.sh("mkdir -p c a/one/0; touch a/one/0/f; $RANKFS mount c -o cache_directories");
-    let path = |mount: &Path, round: u32| mount.join(format!("one/{round}"));
-    let cached = mounts.cluster.scratch().join("c");
-    let stale = (0..20).find(|&round| {
-        let walks = || path(&cached, round).join("f").exists();
-        let was_there = (0..400).all(|_| walks());
-        let moved = fs::rename(path(&mounts.a, round), path(&mounts.a, round + 1));
-        !was_there || moved.is_err() || walks()
-    });
-    mounts.sh("fusermount3 -uz c");
-    assert_eq!(stale, None);
 }
 
 #[test]
