@@ -67,6 +67,11 @@ impl Topic {
         Topic::name(ino, b"/core")
     }
 
+    /// That a directory has no names but those which its maker has asked for through the same session.
+    pub fn own_names(dir: Ino) -> Topic {
+        Topic::name(dir, b"/own")
+    }
+
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
     pub fn counts(ino: Ino) -> Topic {
         Topic::name(ino, b"/counts")

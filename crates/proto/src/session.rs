@@ -120,7 +120,7 @@ pub enum ToClient {
         answer: Answer,
     },
     /// `early` is the change's time if it is not yet safe. `cacheable` leases a `Node` outcome's core
-    /// and counts and, for `Make`, its name.
+    /// and counts. For `Make` it also leases a file's name, or a directory's [`Topic::own_names`].
     Reply {
         id: RequestId,
         outcome: Outcome,

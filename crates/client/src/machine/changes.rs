@@ -4,7 +4,7 @@
 use std::mem;
 
 use rankfs_proto::{
-    Errno, Handle, Ino, RankId, Timestamp, mark,
+    Errno, Handle, Ino, Kind, RankId, Timestamp, mark,
     ops::{Change, Outcome},
     session::RequestId,
 };
@@ -60,7 +60,15 @@ impl ClientMachine {
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);
+            if cacheable && attr.core.kind == Kind::Directory {
+                // Another rank may have shown us the new directory first, and a change in it be on its way.
+                session
+                    .window
+                    .unanswered()
+                    .for_each(|(_, sent)| session.cache.note_new_name(&sent.order.change));
+            }
         }
+        let Some(sent) = session.window.get_mut(id) else { return };
         match early {
             Some(time) if first => {
                 if !matches!(outcome, Outcome::Moved(_)) {

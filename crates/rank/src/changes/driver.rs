@@ -130,12 +130,15 @@ impl Rank {
         let early = conn.is_some() && journaled && self.may_reply_early(no, &plan);
 
         self.update_write_grants(Some(no), &mut plan);
-        if let (Change::Make { .. }, Outcome::Node(made)) = (&request.change, outcome)
-            && made.core.kind == Kind::Directory
-            && made.handle.rank == self.id
-        {
-            self.grant_new_directory(no, made.handle.ino, &mut plan);
-        }
+        let made_directory = match (&request.change, outcome) {
+            (Change::Make { node, .. }, Outcome::Node(made))
+                if node.kind == Kind::Directory && made.handle.rank == self.id =>
+            {
+                self.grant_new_directory(no, made.handle.ino, &mut plan);
+                true
+            }
+            _ => false,
+        };
         if matches!(request.change, Change::Move { .. }) {
             self.chores.move_ordered(self.now.instant);
         }
@@ -147,31 +150,35 @@ impl Rank {
         self.chores.balancer.count(scope);
         let seq = self.record(plan, rows, early.then_some(no));
 
-        let safe_reply = ToClient::Reply { id, outcome, early: None, cacheable: false };
+        // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
+        let cacheable = match (outcome, scope) {
+            (Outcome::Node(attr), Some(scope)) if early || (made_directory && conn.is_some()) => {
+                self.lease_outcome(no, &request.change, &attr, scope)
+            }
+            _ => false,
+        };
+        let reply = ToClient::Reply { id, outcome, early: early.then_some(self.now.wall), cacheable };
         match conn {
-            Some(conn) if Breach::EagerSafe.planted() => self.send(conn, safe_reply),
+            Some(conn) if Breach::EagerSafe.planted() => {
+                self.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            }
             Some(conn) if early => {
                 self.counters.early_replies_total += 1;
-                let cacheable = match (outcome, scope) {
-                    (Outcome::Node(attr), Some(scope)) => {
-                        self.lease_outcome(no, &request.change, &attr, scope)
-                    }
-                    _ => false,
-                };
-                self.send(conn, ToClient::Reply { id, outcome, early: Some(self.now.wall), cacheable });
+                self.send(conn, reply);
                 self.hold(seq, Held::Safe(conn, id));
             }
-            Some(conn) => self.send_after(seq, conn, safe_reply),
+            Some(conn) => self.send_after(seq, conn, reply),
             None => self.replay_next(no),
         }
         seq
     }
 
-    /// Lets the author of an early change cache what it made. `home` is the scope of the change's home inode.
+    /// Lets the author of a change cache what it made. `home` is the scope of the change's home inode.
     fn lease_outcome(&mut self, session: SessionNo, change: &Change, attr: &Attr, home: Ino) -> bool {
         let ino = attr.handle.ino;
         let scope = if attr.core.kind == Kind::Directory { ino } else { home };
         let name = match change {
+            Change::Make { .. } if scope == ino => Some((Topic::own_names(ino), ino)),
             Change::Make { dir, name, .. } => Some((Topic::name(dir.ino, name), dir.ino)),
             _ => None,
         };

@@ -12,7 +12,7 @@ use crate::{
     Rank,
     ledger::Note,
     namespace::{Plan, Step},
-    rows::SessionNo,
+    rows::{Key, SessionNo},
     tasks::Wait,
 };
 
@@ -76,6 +76,14 @@ impl Rank {
             if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
                 wait = self.inherited.reader_of(self.db.ledger(), scope, author).map(Wait::Session);
             }
+        }
+        for (key, _) in plan.local.writes.iter().filter(|(_, value)| value.is_some()) {
+            let Key::Entry(dir, _) = *key else { continue };
+            let topic = Topic::own_names(dir);
+            for maker in self.capabilities.take(topic) {
+                self.revoke(maker, topic, Some(maker) == author);
+            }
+            wait = wait.or(self.capabilities.is_revoking(topic).then_some(Wait::Revoked(topic)));
         }
         let Some(wait) = wait else { return Ok(()) };
         changed().for_each(|claim| self.capabilities.contend(claim.topic, self.now.instant));

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Core, Counts, Entry, Ino, Instant, Name, Topic, mark,
+    Core, Counts, Entry, Ino, Instant, Kind, Name, Topic, mark,
     ops::{Answer, Change, Leased, Listed, Node, Outcome, Query},
 };
 
@@ -69,8 +69,14 @@ impl Table {
             let mut intake = self.intake(now, stamp);
             intake.core(attr.handle.ino, attr.core);
             intake.counts(attr.handle.ino, attr.counts);
-            if let Change::Make { dir, name, .. } = change {
-                intake.name(dir.ino, name, Some(Entry { handle: attr.handle, kind: attr.core.kind }));
+            match change {
+                Change::Make { node, .. } if node.kind == Kind::Directory => {
+                    intake.own_names(attr.handle.ino)
+                }
+                Change::Make { dir, name, .. } => {
+                    intake.name(dir.ino, name, Some(Entry { handle: attr.handle, kind: attr.core.kind }))
+                }
+                _ => {}
             }
         }
         released.iter().for_each(|&topic| self.bars.bar(topic));
@@ -101,6 +107,12 @@ impl Intake<'_> {
 
     fn name(&mut self, dir: Ino, name: &Name, entry: Option<Entry>) {
         self.take(Topic::name(dir, name), |value| *value = Cached::Name { dir, name: name.clone(), entry });
+    }
+
+    fn own_names(&mut self, dir: Ino) {
+        self.take(Topic::own_names(dir), |value| {
+            *value = Cached::OwnNames { dir, hashes: Default::default() }
+        });
     }
 
     fn node(&mut self, ino: Ino, node: &Node) {

@@ -3,6 +3,7 @@
 
 mod bars;
 mod learn;
+mod own_names;
 mod touched;
 mod values;
 
@@ -154,7 +155,7 @@ impl Table {
             Some(Cached::Name { dir: of, name: known, entry }) if *of == dir && **known == *name => {
                 Some(*entry)
             }
-            _ => self.listing(dir)?.find(name),
+            _ => self.never_made(dir, name).then_some(None).or_else(|| self.listing(dir)?.find(name)),
         }
     }
 

@@ -8,6 +8,7 @@ use super::{Released, Table};
 impl Table {
     /// Drops the topics that we hold and that the change will touch, until its `learn_reply`.
     pub fn release_for(&mut self, change: &Change) -> Released {
+        self.note_new_name(change);
         let mut topics = if self.slots.is_empty() { Released::new() } else { self.touched_by(change) };
         topics.retain(|topic| self.remove(*topic));
         topics.iter().for_each(|&topic| self.bars.change_sent(topic));

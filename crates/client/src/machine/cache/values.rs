@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use rankfs_proto::{Core, Counts, Entry, Ino, Name};
+use rustc_hash::FxHashSet;
 
 /// The unit of weight is about one slot.
 const SLOT_BYTES: usize = 96;
+const HASHES_PER_SLOT: usize = 12;
 
 pub(super) enum Cached {
     /// The rank may think that we hold this, so it is given back like any other.
@@ -24,6 +26,11 @@ pub(super) enum Cached {
         counts: Option<Counts>,
         listing: Option<Box<Listing>>,
     },
+    /// A directory that we made, and hashes of all the names that we have asked for in it. No other is there.
+    OwnNames {
+        dir: Ino,
+        hashes: FxHashSet<u32>,
+    },
 }
 
 impl Cached {
@@ -31,6 +38,7 @@ impl Cached {
         1 + match self {
             Cached::Core { extras: Some(extras), .. } => extras.bytes().div_ceil(SLOT_BYTES),
             Cached::Counts { listing: Some(listing), .. } => listing.entries.len(),
+            Cached::OwnNames { hashes, .. } => hashes.len() / HASHES_PER_SLOT,
             _ => 0,
         }
     }
