@@ -7,6 +7,7 @@ mod answer;
 mod convert;
 mod directories;
 mod filesystem;
+mod handles;
 mod inodes;
 mod ops;
 mod options;

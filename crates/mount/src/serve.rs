@@ -3,16 +3,13 @@
 
 use std::{
     pin::Pin,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, OnceLock},
     task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
-use fuser::{FileHandle, INodeNo, Notifier, Request};
-use parking_lot::{Mutex, RwLock};
+use fuser::{INodeNo, Notifier, Request};
+use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_proto::{Caller, Errno, Handle};
 use rustc_hash::FxHashMap;
@@ -20,6 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     answer::Answer,
     convert,
+    handles::Handles,
     inodes::Inodes,
     ops::{LockWaits, OpenDirectory, OpenFile},
     process::{self, Callers},
@@ -139,31 +137,5 @@ impl Shared {
         }
         told.insert(pid, Instant::now());
         fuser::Errno::ESTALE
-    }
-}
-
-/// Open files or directories, by the number that the kernel has for each.
-pub struct Handles<T> {
-    next: AtomicU64,
-    open: RwLock<FxHashMap<FileHandle, Arc<T>>>,
-}
-
-impl<T> Handles<T> {
-    fn new() -> Handles<T> {
-        Handles { next: AtomicU64::new(1), open: RwLock::default() }
-    }
-
-    pub fn insert(&self, value: T) -> FileHandle {
-        let handle = FileHandle(self.next.fetch_add(1, Ordering::Relaxed));
-        self.open.write().insert(handle, Arc::new(value));
-        handle
-    }
-
-    pub fn get(&self, handle: FileHandle) -> Result<Arc<T>> {
-        self.open.read().get(&handle).cloned().ok_or(Errno::Io)
-    }
-
-    pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>> {
-        self.open.write().remove(&handle).ok_or(Errno::Io)
     }
 }

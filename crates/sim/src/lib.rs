@@ -1,7 +1,7 @@
 //! The shipped state machines on a seeded network, clock and store.
 //!
 //! From the bottom up: [`world`] runs any machines, and [`cluster`] runs rankfs in it and records its
-//! clients' calls. [`check`] holds that record to the promises, with [`reference`] as its idea of a file
+//! clients' calls. [`check`] holds that record to the promises, with [`reference`](mod@reference) as its idea of a file
 //! system. [`random`] draws a whole run from a seed, and [`seeds`] runs many. The tests script the rest.
 
 pub mod check;

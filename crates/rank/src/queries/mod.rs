@@ -63,19 +63,19 @@ impl Rank {
             return Ok(());
         }
         let allowed = authority::check_query(&task.identity, &task.query);
-        let asker = || self.db.ledger().sessions.get(&task.session).map(|record| record.client);
-        let report = match (&allowed, &task.query) {
-            // It would never hear the answer, and would ask again from each new session.
-            (Ok(()), Query::Manage(Manage::Evict { client, .. })) if Some(*client) == asker() => {
-                Some(Answer::Error(Errno::Invalid))
+        let report = match task.query {
+            Query::Manage(request) if allowed.is_ok() => {
+                Some(self.answer_administrator(task.session, request))
             }
-            (Ok(()), Query::Manage(request)) => Some(Answer::Report(self.manage(*request))),
             _ => None,
         };
         let mut lessor = self.lessor(task.session);
         let mut view = self.view(Some(task.session), remote);
-        let answer = match allowed.and_then(|()| report.map_or_else(|| run(&mut view, &mut lessor, task), Ok))
-        {
+        let result = match report {
+            Some(report) => Ok(report),
+            None => allowed.and_then(|()| run(&mut view, &mut lessor, task)),
+        };
+        let answer = match result {
             Ok(answer) => answer,
             Err(Stop::Fail(errno)) => Answer::Error(errno),
             Err(Stop::Moved(rank)) => Answer::Moved(rank),
@@ -94,6 +94,15 @@ impl Rank {
             session.open_queries = session.open_queries.saturating_sub(1);
         }
         Ok(())
+    }
+
+    fn answer_administrator(&mut self, session: SessionNo, request: Manage) -> Answer {
+        let asker = self.db.ledger().sessions.get(&session).map(|record| record.client);
+        match request {
+            // It would never hear the answer, and would ask again from each new session.
+            Manage::Evict { client, .. } if Some(client) == asker => Answer::Error(Errno::Invalid),
+            request => Answer::Report(self.manage(request)),
+        }
     }
 }
 

@@ -1,18 +1,15 @@
 //! Certificates. A cluster has one authority, and each certificate that it signs carries an
 //! [`Identity`] as a URI, such as `rankfs:role=client&name=lab&path=%2Flab&read_only=true&…`.
 
+mod authority;
+
 use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use rankfs_proto::Identity;
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SanType, SignatureAlgorithm,
-};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -23,12 +20,12 @@ use rustls::{
 };
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
+pub use self::authority::Authority;
+
 /// Every certificate has this host name. Nodes are told apart by role, not by address.
 pub(crate) const HOST_NAME: &str = "rankfs";
 const SCHEME: &str = "rankfs:";
 const AUTHORITY: &str = "authority";
-/// Signatures are most of a handshake's cost, and P-384, the library's default, takes ten times as long.
-const SIGNATURES: &SignatureAlgorithm = &rcgen::PKCS_ED25519;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -44,78 +41,6 @@ pub enum CredentialError {
     NoAuthority(PathBuf),
     #[error("cannot use {0}: {1}")]
     Unusable(PathBuf, Cause),
-}
-
-/// Signs a cluster's credentials. Only the machine that issues them needs its key.
-pub struct Authority {
-    dir: PathBuf,
-    issuer: Issuer<'static, KeyPair>,
-}
-
-impl Authority {
-    /// Makes a new authority in the cluster's folder, unless one is there.
-    pub fn open_or_create(dir: &Path) -> Result<Authority, CredentialError> {
-        let (certificate_path, key_path) = authority_paths(dir);
-        if !certificate_path.exists() {
-            let (certificate, key) = new_authority().map_err(unusable(&certificate_path))?;
-            write_new(&key_path, &key, 0o600)?;
-            write_new(&certificate_path, &certificate, 0o644)?;
-        }
-        Authority::open(dir)
-    }
-
-    pub fn open(dir: &Path) -> Result<Authority, CredentialError> {
-        let (certificate_path, key_path) = authority_paths(dir);
-        if !key_path.exists() {
-            return Err(CredentialError::NoAuthority(dir.to_owned()));
-        }
-        let key = KeyPair::from_pem(&read(&key_path)?).map_err(unusable(&key_path))?;
-        let issuer =
-            Issuer::from_ca_cert_pem(&read(&certificate_path)?, key).map_err(unusable(&certificate_path))?;
-        Ok(Authority { dir: dir.to_owned(), issuer })
-    }
-
-    /// Writes a new key and its certificate to one file, and returns its path.
-    pub fn issue(&self, identity: &Identity) -> Result<PathBuf, CredentialError> {
-        let path = credential_path(&self.dir, &identity.name)?;
-        write_new(&path, &self.sign(identity).map_err(unusable(&path))?, 0o600)?;
-        Ok(path)
-    }
-
-    /// Gives another cluster folder the credential `name`, under `alias`, and the authority's certificate.
-    pub fn export(&self, name: &str, to: &Path, alias: &str) -> Result<(), CredentialError> {
-        write_new(&authority_paths(to).0, &read(&authority_paths(&self.dir).0)?, 0o644)?;
-        write_new(&credential_path(to, alias)?, &read(&credential_path(&self.dir, name)?)?, 0o600)
-    }
-
-    /// Every credential in the authority's folder, by name.
-    pub fn issued(&self) -> Result<Vec<Identity>, CredentialError> {
-        let folder = self.dir.join("credentials");
-        let mut identities = Vec::new();
-        for entry in fs::read_dir(&folder).map_err(unusable(&folder))? {
-            let certificate = CertificateDer::from_pem_file(entry.map_err(unusable(&folder))?.path());
-            identities.extend(certificate.ok().and_then(|certificate| identity_in(&certificate)));
-        }
-        identities.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(identities)
-    }
-
-    fn sign(&self, identity: &Identity) -> Result<String, Cause> {
-        let mut params = CertificateParams::new([HOST_NAME.to_owned()])?;
-        params.distinguished_name.push(DnType::CommonName, &identity.name);
-        let uri = format!("{SCHEME}{}", serde_urlencoded::to_string(identity)?);
-        params.subject_alt_names.push(SanType::URI(uri.try_into()?));
-        let key = KeyPair::generate_for(SIGNATURES)?;
-        Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
-    }
-}
-
-fn new_authority() -> Result<(String, String), rcgen::Error> {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "rankfs cluster authority");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let key = KeyPair::generate_for(SIGNATURES)?;
-    Ok((params.self_signed(&key)?.pem(), key.serialize_pem()))
 }
 
 /// A key, its certificate, and the authority that it trusts. Cheap to clone.
@@ -205,19 +130,6 @@ fn credential_path(dir: &Path, name: &str) -> Result<PathBuf, CredentialError> {
 fn read(path: &Path) -> Result<String, CredentialError> {
     fs::read_to_string(path).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => CredentialError::Missing(path.to_owned()),
-        _ => unusable(path)(error),
-    })
-}
-
-fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), CredentialError> {
-    let write = || {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().map_err(|error| match error.kind() {
-        io::ErrorKind::AlreadyExists => CredentialError::Exists(path.to_owned()),
         _ => unusable(path)(error),
     })
 }
