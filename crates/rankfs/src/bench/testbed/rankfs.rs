@@ -28,6 +28,9 @@ use crate::{
     subtree,
 };
 
+/// Only for the holders that grow a long journal, which would otherwise search hundreds of runs for each row.
+const HELD_MEMTABLE_BYTES: usize = 128 << 20;
+
 pub struct Rankfs {
     mounts: Mounts,
     dir: PathBuf,
@@ -39,7 +42,12 @@ pub struct Rankfs {
 impl Rankfs {
     pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16) -> Result<Rankfs> {
         let dir = scratch.join("cluster");
-        let tuning = Tuning { hold_checkpoints: shape.hold_checkpoints.then_some(true), ..Tuning::default() };
+        let held = Tuning {
+            hold_checkpoints: Some(true),
+            memtable_bytes: Some(HELD_MEMTABLE_BYTES),
+            ..Tuning::default()
+        };
+        let tuning = if shape.hold_checkpoints { held } else { Tuning::default() };
         let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
         let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
         Rankfs::new(dir, Some(local), scratch, mounts)
@@ -182,7 +190,7 @@ impl Testbed for Rankfs {
     fn start_cold_standbys(&mut self, count: u16) -> Result<()> {
         let local = self.local.as_ref().context("the cluster is not on this machine")?;
         let mut config = local.config()?;
-        config.tuning.hold_checkpoints = None;
+        config.tuning = Tuning::default();
         config.save(&self.dir)?;
         (0..count).try_for_each(|_| local.add_server().map(drop))
     }
