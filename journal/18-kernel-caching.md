@@ -1,4 +1,4 @@
-# Trade-off 4: the kernel caches no names
+# The kernel caches no names
 
 **Problem.** With timeouts of zero, each component of a path is a trip out of the kernel. A `stat` nine levels down is ten
 trips, however well the client's cache does, and a file system that does nothing is not much faster than ours.
