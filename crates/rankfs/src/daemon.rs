@@ -74,7 +74,7 @@ pub fn listen(address: &str) -> Result<TcpListener> {
 /// Ends the process without waiting for the store, which may never answer. Nothing is left to save.
 pub fn exit() -> ! {
     tracing::info!("exiting");
-    std::process::exit(0)
+    crate::runtime::exit(0)
 }
 
 /// SIGTERM and SIGINT.

@@ -7,7 +7,7 @@
 //! | `admin`, `subtree`, `import`, `check` | what an administrator does, through the monitors or the ranks |
 //! | `health`, `report`, `web` | the status as warnings, as text, and as a page and metrics |
 //! | `bench`, `chaos` | measuring, and checking the promises from outside |
-//! | `output`, `runtime` | printing, and running a future |
+//! | `output`, `runtime` | printing, running a future, and exiting |
 
 pub mod admin;
 mod bench;
@@ -21,6 +21,6 @@ pub mod import;
 mod kit;
 pub mod output;
 mod report;
-mod runtime;
+pub mod runtime;
 pub mod subtree;
 mod web;

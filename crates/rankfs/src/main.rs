@@ -1,18 +1,16 @@
-use std::process::ExitCode;
-
-use rankfs::{commands::Cli, output::OutputClosed};
+use rankfs::{commands::Cli, output::OutputClosed, runtime::exit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn main() -> ExitCode {
+fn main() {
     match Cli::from_arguments().run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => exit(0),
         // The reader has seen enough, as with `rankfs fs ls | head`.
-        Err(error) if error.is::<OutputClosed>() => ExitCode::SUCCESS,
+        Err(error) if error.is::<OutputClosed>() => exit(0),
         Err(error) => {
             eprintln!("rankfs: {error:#}");
-            ExitCode::FAILURE
+            exit(1)
         }
     }
 }

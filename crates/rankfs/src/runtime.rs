@@ -1,4 +1,6 @@
-//! Running a command's future to its end.
+//! Running a command's future to its end, and ending the process.
+
+use std::io::{self, Write};
 
 use anyhow::Result;
 
@@ -9,4 +11,11 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let result = runtime.block_on(command);
     runtime.shutdown_background();
     result
+}
+
+/// Ends the process without the C libraries' exit handlers. Those of librados and OpenSSL free what librados's
+/// threads still use, so a connection to Ceph that broke just then would end it with a segmentation fault.
+pub fn exit(status: i32) -> ! {
+    _ = io::stdout().flush();
+    signal_hook::low_level::exit(status)
 }

@@ -62,9 +62,8 @@ pub struct Args {
 
 pub async fn whole(args: &Args, cluster: Option<&Path>, report: &report::Args) -> Result<()> {
     if let Some(folder) = sandbox::folder() {
-        on_own_cluster(args, &folder).await?;
-        // Without librados's destructors, which would run beside its threads. The process outside judges.
-        signal_hook::low_level::exit(0);
+        // The process outside judges.
+        return on_own_cluster(args, &folder).await;
     }
     let mut scratch = tempfile::Builder::new().prefix("rankfs-chaos-").tempdir()?;
     let folder = path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;

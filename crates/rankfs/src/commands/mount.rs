@@ -126,5 +126,5 @@ async fn unmount_when_asked(mut stop: StopRequests, path: PathBuf) {
     }
     tracing::warn!("unmounting: this ends when the last file is closed, or on a second signal");
     stop.next().await;
-    std::process::exit(1);
+    crate::runtime::exit(1);
 }

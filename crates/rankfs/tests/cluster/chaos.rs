@@ -66,5 +66,6 @@ is_noticed! {
     #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
     #[ignore = "slow"] a_stalled_rank_is_noticed: StallWithPeer => OtherRanks, "--seconds 40 --overlap 1 --faults kill-with-standbys";
     #[ignore = "slow"] a_needless_takeover_is_noticed: HastyTakeover => HealthyServers, "--seconds 20 --overlap 0";
+    #[ignore = "slow"] other_faults_excuse_no_takeover: HastyTakeover => HealthyServers, "--seconds 20 --store rados --faults pause-store,kill-monitor,jump-clock";
     #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
 }

@@ -1,13 +1,13 @@
 //! The command line, as a person or a script uses it.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Harness, fails, succeeds};
+use crate::harness::{BINARY, Harness, fails, succeeds};
 
-on_the_local_store!(fs_commands_behave_like_coreutils);
+on_the_local_store!(fs_commands_behave_like_coreutils, no_exit_handler_of_a_library_runs);
 
 async fn fs_commands_behave_like_coreutils(cluster: &mut Harness) {
     cluster.refuses("fs mkdir /a/b", "cannot make /a/b: no such file or directory");
@@ -36,15 +36,24 @@ async fn fs_commands_behave_like_coreutils(cluster: &mut Harness) {
     assert_eq!(cluster.run("fs ls /"), "");
 }
 
+/// They would run beside librados's threads, and crash them. The dynamic loader says which it calls.
+async fn no_exit_handler_of_a_library_runs(cluster: &mut Harness) {
+    for (path, status) in [("/", 0), ("/absent", 1)] {
+        let mut rankfs = Command::new(BINARY);
+        rankfs.args(["fs", "ls", path]).env("RANKFS_CLUSTER", cluster.dir()).env("LD_DEBUG", "libs");
+        let output = rankfs.output().unwrap();
+        let trace = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(status), "{trace}");
+        assert!(trace.contains("calling init") && !trace.contains("calling fini"), "{trace}");
+    }
+}
+
 /// What `up` starts outlives it, so a failing test must stop it.
 struct Down<'a>(&'a Path);
 
 impl Drop for Down<'_> {
     fn drop(&mut self) {
-        let _ = std::process::Command::new(crate::harness::BINARY)
-            .arg("down")
-            .env("RANKFS_CLUSTER", self.0)
-            .output();
+        let _ = Command::new(BINARY).arg("down").env("RANKFS_CLUSTER", self.0).output();
     }
 }
 
