@@ -7,6 +7,9 @@
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has.
+ *
+ * On RADOS, librados's threads run until the process ends, and can crash during exit() if a connection
+ * to Ceph breaks just then. Nothing is lost by that. To rule it out, flush and end with _exit().
  */
 #ifndef RANKFS_H
 #define RANKFS_H

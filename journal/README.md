@@ -34,4 +34,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 37 [Attributes inside the directory entry, or in rows by inode number](37-attributes-in-the-entry.md)
 - 38 [Who runs the rank: any thread, or one](38-an-engine-for-a-busy-rank.md)
 - 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
+- 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)

@@ -19,7 +19,7 @@ pub type Seat = u8;
 pub enum Cell {
     /// One name in each of the shared directories, which are on different ranks. Everyone changes it.
     Shared(u8),
-    /// In a directory that only one client changes, so that it gets early replies. Others look now and then.
+    /// Names that only one client changes, so that it gets early replies. Others look now and then.
     Private(Seat, u8),
     /// In a directory that stays on its rank, where one untroubled client measures the service.
     Probe(RankId),
@@ -52,7 +52,7 @@ impl Cell {
     pub fn name(self, slot: Slot) -> String {
         match self {
             Cell::Shared(index) => format!("n{index}"),
-            Cell::Private(_, index) => format!("n{index}.{slot}"),
+            Cell::Private(seat, index) => format!("c{seat}.n{index}.{slot}"),
             Cell::Probe(_) => format!("n.{slot}"),
         }
     }
@@ -68,7 +68,7 @@ impl fmt::Display for Cell {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Cell::Shared(index) => write!(f, "shared*/n{index}"),
-            Cell::Private(seat, index) => write!(f, "private{seat}/n{index}.*"),
+            Cell::Private(seat, index) => write!(f, "private*/c{seat}.n{index}.*"),
             Cell::Probe(rank) => write!(f, "probe{rank}/n.*"),
         }
     }
@@ -80,6 +80,8 @@ pub struct Layout {
     pub root: String,
     pub ranks: RankId,
     pub seats: Seat,
+    /// All the private cells are in one directory, where only prefix grants give early replies.
+    pub together: bool,
 }
 
 impl Layout {
@@ -99,6 +101,7 @@ impl Layout {
     pub fn directory(&self, cell: Cell, slot: Slot) -> String {
         match cell {
             Cell::Shared(_) => format!("{}/shared{slot}", self.root),
+            Cell::Private(..) if self.together => format!("{}/private", self.root),
             Cell::Private(seat, _) => format!("{}/private{seat}", self.root),
             Cell::Probe(rank) => format!("{}/probe{rank}", self.root),
         }
@@ -114,7 +117,8 @@ impl Layout {
 
     /// The directories that may move from rank to rank.
     pub fn movable(&self) -> Vec<String> {
-        let private = (0..self.seats).map(|seat| self.directory(Cell::Private(seat, 0), 0));
+        let homes = if self.together { 1 } else { self.seats };
+        let private = (0..homes).map(|seat| self.directory(Cell::Private(seat, 0), 0));
         self.shared_directories().chain(private).collect()
     }
 

@@ -38,6 +38,9 @@ pub struct LoadArgs {
     /// How many more use mounts
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(0..=16))]
     mounts: Seat,
+    /// Put every client's own names in one directory, rather than in one each
+    #[arg(long)]
+    together: bool,
 }
 
 #[derive(clap::Args)]
@@ -159,7 +162,12 @@ impl Load {
             eprintln!("Skipping mounts: that needs root and /dev/fuse");
             mounts = 0;
         }
-        let layout = Layout { root: format!("chaos-{seed}"), ranks, seats: args.clients + mounts };
+        let layout = Layout {
+            root: format!("chaos-{seed}"),
+            ranks,
+            seats: args.clients + mounts,
+            together: args.together,
+        };
         Load { seed, time: Duration::from_secs(args.seconds), mounts, layout }
     }
 
