@@ -44,10 +44,25 @@ Taking safeguards out showed where the aim was poor. Without the lease, **2,000 
 
 | Safeguard taken out | First seed that notices |
 |---|---|
-BREACHES
+| `EagerSafe` | 0 |
+| `NoFence` | 0 |
+| `NoRevoke` | 1 |
+| `NoResults` | 3 |
+| `NoResolve` | 6 |
+| `NoReplay` | 12 |
+| `StallWithPeer` | 117 |
+| `NoGrants` | 162 |
+| `NoLease` | 367 |
 
 ## The recorded run
-RUN
+`cargo run -p rankfs-sim -- run 100000 --threads 16`, at 68a746c: **100,000 seeds passed and none failed**, in 524 s, on a
+machine that was busy with other work (48 ms of processor time a seed). They made 40.8 million calls, with 3.8 million
+early replies, 349,031 takeovers, 28,759 evictions and 7,012 lost changes, in 26 simulated days. All 80 rare branches
+were reached, the rarest 36 times: see [the counts](14-rare-branches.txt). `... -- trace SEED` tells one seed's story.
+
+It was the first clean run. Three full runs before it had 6, 1 and 2 failures, and three that were cut short to fix
+something had 2, 0 and 6. Each failure was traced and fixed (journal/15). A seed means another run once the code changes, so
+a fix was never judged by its seed passing later.
 
 Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, the balancer (the load
 is too low to wake it), and more than a few dozen clients.

@@ -10,8 +10,11 @@ Every part had passed its own tests, and nearly every bug lay between two parts.
 | A write that never happened left its mtime | Participants adjust at prepare, and times cannot be undone | Times wait for the commit when the inode is locked anyway (dbc8c53) |
 | A link reported counts from before a change that it followed | The outcome was worked out before the votes | Read them again at commit (dabeecf; no script) |
 | A link revived a deleted file | It counted on another link that was only prepared. Found by reading the code, then scripted | Wait if every link is a prepared one (7d2e545) |
+| The same, for a local file | A coordinator counts only at commit, so the last name could go while it waited for votes | It locks the count (821c2ee) |
+| A link had to be both before and after an unlink | The last name went while the link was prepared, and the link's directory did not count it yet | The last name waits for the outcome (33eaa14) |
 | A fresh handle was stale | The client preferred its note of an earlier move, to a rank that had since dropped its stub | On `Stale`, forget the note and go by the handle (0feb631) |
 | An open file became stale, in three ways | The purge of an old stub deleted a newer one. The middle stub of a chain went, since its rank had no session with the holder. An heir purged a drained rank's file before the holder had a session there | Stubs are stamped, and wait for those that lead to them. A client joins the heir before it leaves, and an heir starts no census during a drain (fbd677e) |
+| An open directory became stale | It had migrated, and its new rank purged it without asking the old one's clients | Its stubs expire first, like a file's (68a746c) |
 | An evicted client could not tell what it had lost | Its rank retired, tombstones and all | They go to the heir, and the client asks there (17cf704) |
 
 The open files are the price of "no open reaches the rank" (journal/01): a census is only as good as the set of sessions
@@ -25,11 +28,13 @@ that it asks. The client assumed that any rank would do, and the rank that a hol
 | A migration never ended | A try that misses early does not touch the blocks that the last one read later, so each evicted the other's | After 32 misses a task stops the cache's clock (28ce0af; no script) |
 | Another never ended | A page of names stopped at a cold block, and the name that it resumed from lay just before that block | Such a page waits for the block (9a146ae; no script) |
 | A directory could never be changed again | It was half copied to a rank that then retired | Start the migration afresh (ce06997) |
+| The same, and the rank never retired | The rank had closed, and a file lock kept it from going | It lets the migration in, and drains again (3271fa2) |
+| An import never ended | A drain moved the tree before it had its name | A drain waits for imports first (699e04b; no script) |
 | A healthy server was replaced at start-up | A new leader took its first beacon, sent before any answer, as proof that it was deaf | Deafness must last 500 ms (f2b77da; the test is the monitor's) |
 | A client that evicted itself did so for ever | It never heard the answer, and asked again | Refused (34e772a) |
 
-The two migrations that never ended need a cache of a few blocks. They were confirmed by replaying their seeds on the same
-commit with only the fix added. Several of these bugs came up once in 100,000 seeds, so there are probably rarer ones.
+The two migrations that never ended need a cache of a few blocks. Their seeds passed on the same commit with the fix
+added. Several of these bugs came up once in 100,000 seeds, so there are probably rarer ones.
 
 ## Where the simulator was wrong
 - The reference did not renew a directory's mtime when its names changed.
