@@ -2,7 +2,7 @@
 
 When a fault test fails, the system is fixed, unless the test itself is wrong. Then its replacement must be as strict,
 and be checked apart from the change. This is that check, of every change to a test, a checker or a workload up to
-e9629de. Those marked † were made before the test's first commit, so only the result could be judged.
+ccc9412. Those marked † were made before the test's first commit, so only the result could be judged.
 
 ## Two had become too weak
 **The 400 renames in doubt†** were given two "guest" directories, so that each parent had its shadows beforehand. The test
@@ -21,7 +21,9 @@ seeds passed. What still waits: changes to the parent itself, and other moves th
 **The simulator's check that an open inode never goes stale** had excused every link and rename (d628f4d), because the
 other end may be what is stale. It now excuses them only if that other end is not open too (c27b682).
 
-## The rest are as strict as before
+Those two remedies, and 47adeac below, are this review's own, and have had no second check.
+
+## The rest
 | Test | Change | Verdict |
 |---|---|---|
 | `a_late_creation_…`† | Waits until the old segments are gone | Needed: only then does the late creation bring a trimmed one back |
@@ -39,9 +41,14 @@ other end may be what is stale. It now excuses them only if that other end is no
 | `a_link_in_flight_…` | No longer waits for the unlink, which the fix holds up (33eaa14) | It still fails with the safeguard taken out |
 | `leaving_waits_for_…` | The heir, not any rank, must know what is held (fbd677e) | Stricter, with the fix |
 | Tests of mounts | The shared harness's 120 s for a hang, not 90 s (953aac3); mounts start in turn (ed0a29e) | No promise rests on either |
+| `statfs_works_while_…`† | `stat -f`, not `df` | The test was wrong. `df` first stats the directory, which must wait while its rank has no store. Tried: `df` and `stat` wait, `stat -f` answers |
+| `a_migration_survives_…` | A third case (3271fa2) | The first two keep their 8 s |
+| `a_directory_that_the_kernel_caches_…` | Removed (860aa0f) | With the feature that it tested |
 | The simulator's needless takeovers | Excuses a server that was asked to stop (ad6d074) | Came with that new fault |
 | The chaos search | A bound on work (091caf4); each lasting file alone (63a6f27); 20fc895 | The bound fails the run. Files are independent registers. 20fc895 mends a false alarm of a new, stricter rule, whose test still passes |
-| Three planted breaches | Longer or other faults (4559d27, 6bfb26b) | The breach had not happened: see [26](26-planted-breaches.md). The needless takeover is now planted outright, so it tests the checker alone |
+| Three planted breaches | Longer or other faults (4559d27, 6bfb26b) | The breach had not happened: see [26](26-planted-breaches.md). But the needless takeover became weaker, which [40](40-the-second-check.md) mends |
+
+The short chaos run in the suite passes `--starved`, so it cannot fail on promises 17 and 19: see 40.
 
 One benchmark was eased, though it is no fault test: `big-directory` has 16 bystanders at 160 calls a second, where it
 had 4 at 200 (fef99f1). Figures from before and after do not compare.

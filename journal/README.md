@@ -19,7 +19,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 15 [What the simulator found](15-what-the-simulator-found.md)
 - 16 [File contents: one buffer, one commit, and appends that move](16-file-contents.md)
 - 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
-- 18 [The kernel caches no names, unless asked to](18-kernel-caching.md)
+- 18 [The kernel caches no names](18-kernel-caching.md)
 - 20 [Measuring a stall so that it cannot flatter](20-measuring-a-stall.md)
 - 21 [A load generator that checks every answer and still costs little](21-the-load-generator.md)
 - 22 [What an absent client may block](22-grants-as-locks.md)

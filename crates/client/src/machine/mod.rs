@@ -6,7 +6,6 @@
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
 //! | `session`, `window` | one rank's requests: joining, sending, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
-//! | `loans` | the names that the kernel may cache too |
 //! | `routes`, `vias` | where an inode is now, and by which name a confined client found it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
