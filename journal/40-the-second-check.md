@@ -39,3 +39,15 @@ signal number, so this is its likely cause rather than a proven one. Any server,
 Prefix grants give early replies in a shared directory, to a client whose names have a prefix of their own. Chaos had
 private directories and contended names, and neither is that. `--together` puts all the private names in one directory.
 In a first 20 s run, with no mount, 19,915 of 39,719 changes then got an early reply.
+
+## A file with a name had no links (seed 705)
+A mount's `link` failed with `ENOENT` in 0.46 ms, too soon for a journaled error, so the kernel had refused it. It does
+that when its link count is zero. The mount had removed no name of that file, so this was not the bug of
+[25](25-what-chaos-found.md). But a rename from another rank had been aiming to replace the file, and lost the race.
+A participant adjusts counts with its vote, so that readers need not wait. Until the abort, `stat` therefore said zero.
+The history does not hold that `stat`; a script in the simulator gave the zero at the first try.
+
+- *Showing 1 until the outcome is known* would be stale once the coordinator has replied.
+- **Chosen:** whoever would be shown a zero waits while a transaction holds those counts. Other counts stay rough.
+
+*The simulator excuses any link count while a transaction is prepared, and has no kernel to believe one.*

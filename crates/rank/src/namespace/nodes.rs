@@ -167,7 +167,20 @@ impl View<'_> {
     }
 
     pub fn attr(&mut self, node: &Node) -> Step<Attr> {
-        Ok(Attr { handle: node.handle(), core: *node.core(), counts: self.rough_counts(node)? })
+        let counts = self.rough_counts(node)?;
+        self.require_a_sure_zero(node, counts)?;
+        Ok(Attr { handle: node.handle(), core: *node.core(), counts })
+    }
+
+    /// Waits if a local inode may have no links only because of a removal that can still abort. Whoever is
+    /// shown a zero takes it for final: Linux then refuses to link to the file.
+    pub fn require_a_sure_zero(&self, node: &Node, counts: Counts) -> Step<()> {
+        let topic = Topic::counts(node.ino);
+        if counts.links.cast_signed() <= 0 && node.rank == self.rank && self.locks.is_held(topic) {
+            mark!("rank: a reader waits to learn whether a file keeps a name");
+            return Err(Wait::Unlock(topic).into());
+        }
+        Ok(())
     }
 
     pub fn adjust(&mut self, rank: RankId, adjust: Adjust) -> Step<()> {

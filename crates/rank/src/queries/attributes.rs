@@ -21,7 +21,9 @@ pub struct Stat {
 
 impl Stat {
     fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
-        Ok(Stat { counts: counts.then(|| view.stored_counts(node.handle())).transpose()?, node })
+        let counts = counts.then(|| view.stored_counts(node.handle())).transpose()?;
+        counts.map_or(Ok(()), |stored| view.require_a_sure_zero(&node, stored.into()))?;
+        Ok(Stat { counts, node })
     }
 
     pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {

@@ -166,6 +166,31 @@ fn a_link_in_flight_does_not_let_another_revive_a_deleted_file() {
     scene.end();
 }
 
+/// Its only name is on another rank, whose unlink is prepared and then aborts. Found by `rankfs chaos`.
+#[test]
+fn a_file_that_keeps_its_name_is_never_shown_without_links() {
+    let mut scene = Scene::new(2, 1);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    for change in [link(file, d1, "g"), unlink(d0, "f")] {
+        scene.promptly(B, change, seconds(1));
+    }
+    scene.run_for(seconds(1));
+    let doomed = scene.begin(A, unlink(d1, "g"));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    let (coordinator, participant, client) = (scene.server(1), scene.server(0), scene.clients[A]);
+    scene.inflict(Fault::Death(client));
+    scene.block(participant, &[coordinator]);
+    scene.kill(1);
+    let read = scene.by(B).read(Read::GetAttr { node: file });
+    assert!(matches!(read, Ok(Value::Attr(attr)) if attr.counts.links == 1), "{read:?}");
+    scene.run_for(seconds(50));
+    scene.heal();
+    scene.finish(doomed);
+    assert!(scene.exists(B, d1, "g"));
+    scene.end();
+}
+
 /// The rank asks it to leave and dies at once, and no successor comes for a while.
 #[test]
 fn a_client_that_leaves_a_draining_rank_says_goodbye_however_late() {
