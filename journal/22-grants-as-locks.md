@@ -19,3 +19,4 @@ coarse grants, so that an absent client blocks only its own directories. Working
 
 A session earns a write grant by its own `mkdir`, or by two changes in a row with nobody else's in the last 5 s. It
 loses it after 2 s idle, or to any other writer. Readers do not end it: they wait for one commit at most.
+Writers who share a directory earn [prefixes of its names](32-the-shape-of-grants.md) instead.

@@ -30,6 +30,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 27 [Attacking a credential](27-attacking-a-credential.md)
 - 28 [What an operator sees](28-what-an-operator-sees.md)
 - 29 [Importing while the rank serves](29-importing-while-serving.md)
+- 32 [The shape of grants: a directory, or a prefix of its names](32-the-shape-of-grants.md)
+- 33 [Following the stall in the hard scenarios](33-following-the-stall.md)
 - 36 [A review of the fault tests that were changed](36-tests-that-were-changed.md)
 - 37 [Attributes inside the directory entry, or in rows by inode number](37-attributes-in-the-entry.md)
 - 38 [Who runs the rank: any thread, or one](38-an-engine-for-a-busy-rank.md)
