@@ -27,6 +27,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     for (name, popularity) in
         [("skewed", Popularity::Skewed), ("scattered", Popularity::Scattered), ("cold", Popularity::Even)]
     {
+        conductor.announce("warming up");
         conductor.begin(crew, Stage::Browse(popularity), options.rate(0))?;
         conductor.wait(options.seconds(30.0))?;
         conductor.measure(name, options.seconds(30.0))?;
