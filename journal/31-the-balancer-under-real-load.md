@@ -5,7 +5,8 @@ Unpinning the very subtrees that had been pinned would have been too easy, so th
 busiest is more than one rank's fair share.
 
 **Small, it works.** In the simulator, twelve hot directories spread over three ranks within 12 s and then stay. With two
-real ranks and 256 clients, 492 directories moved within 6 s and none in the next 48.
+real ranks and 256 clients, 492 directories moved within 6 s and none in the next 48. With four and 1,024, 2,992 moved
+within 10 s and the last by 70 s.
 
 **Large, it misses by far.** With 15 ranks and 6,144 clients it had 11% of the pinned throughput after two minutes and
 28% after three, and was still moving things (`docs/scale.md`).
