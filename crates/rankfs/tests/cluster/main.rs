@@ -8,6 +8,7 @@ mod bad_input;
 mod bad_store;
 mod bench;
 mod chaos;
+mod check;
 mod commands;
 mod exactly_once;
 mod fencing;

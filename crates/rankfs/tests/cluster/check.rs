@@ -1,0 +1,76 @@
+//! `rankfs check` on damage that is planted in a running rank, by posing as another rank.
+//! The audit's own tests have the finer kinds.
+
+use rankfs_database::Value;
+use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control};
+use rankfs_rank::{
+    PeerMessage, TxnId,
+    rows::{Key, StoredCounts, encode},
+};
+
+use crate::harness::{Harness, Raw, eventually};
+
+on_the_local_store!(planted_damage_is_reported);
+
+/// No such rank exists, so nobody else can decide its transactions.
+const IMPOSTOR: u16 = 7;
+
+async fn prepare(cluster: &Harness, writes: Vec<(Key, Option<Value>)>) -> (Raw, TxnId) {
+    let rank = cluster.status().await.unwrap().ranks.remove(0);
+    let peer = Raw::dial_as(cluster, "server", rank.address.unwrap(), Role::Server);
+    peer.send(Control::PeerHello { from: IMPOSTOR, from_epoch: 1, to: 0, to_epoch: rank.epoch });
+    let txn = TxnId { coordinator: IMPOSTOR, epoch: 1, serial: 1 };
+    let mut message = PeerMessage::Prepare { txn, born: Timestamp::default(), part: Box::default() };
+    if let PeerMessage::Prepare { part, .. } = &mut message {
+        part.writes.extend(writes);
+    }
+    peer.send(message);
+    eventually("the rank has prepared", async || prepared(cluster).await).await;
+    (peer, txn)
+}
+
+async fn prepared(cluster: &Harness) -> bool {
+    let status = cluster.status().await.unwrap().ranks.remove(0).status;
+    status.is_some_and(|status| status.counters.prepared_transactions > 0)
+}
+
+async fn planted_damage_is_reported(cluster: &mut Harness) {
+    let fs = cluster.client().await;
+    for dir in ["/a", "/a/b"] {
+        fs.mkdir(dir, 0o755).await.unwrap();
+    }
+    for file in ["/lost", "/miscounted"] {
+        fs.create(file, 0o644).await.unwrap();
+    }
+    let handle = async |path: &str| fs.stat(path).await.unwrap().handle;
+    let (a, b, miscounted) = (handle("/a").await, handle("/a/b").await, handle("/miscounted").await);
+    fs.client().close().await.unwrap();
+    cluster.run("check");
+
+    let name = |dir: Handle, name: &str| Key::Entry(dir.ino, Name::new(name));
+    let three_links = StoredCounts::from(Counts { links: 3, ..Counts::default() });
+    let writes = vec![
+        (name(Handle::ROOT, "lost"), None),
+        (Key::Counts(miscounted.ino), Some(encode(&three_links))),
+        (name(Handle::ROOT, "a"), None),
+        (name(b, "a"), Some(encode(&Entry { handle: a, kind: Kind::Directory }))),
+    ];
+    let (peer, txn) = prepare(cluster, writes).await;
+    assert_reports(cluster, &["leftover transaction, 7.1.1"]).await;
+
+    peer.send(PeerMessage::Decide { txn, commit: true });
+    eventually("the rank has committed", async || !prepared(cluster).await).await;
+    assert_reports(cluster, &["is unreachable", "counts 3 links, and has 1 names", "is its own ancestor"])
+        .await;
+    cluster.refuses("check", "the namespace is damaged");
+}
+
+async fn assert_reports(cluster: &Harness, expected: &[&str]) {
+    let options = rankfs_client::Options { credential: "admin".into(), ..Default::default() };
+    let admin = rankfs_client::Client::connect(cluster.dir(), options).await.unwrap();
+    let damage = rankfs::check::check(&admin).await.unwrap().damage;
+    admin.close().await.unwrap();
+    for what in expected {
+        assert!(damage.iter().any(|damage| damage.what.contains(what)), "wanted {what:?} in {damage:#?}");
+    }
+}
