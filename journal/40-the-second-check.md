@@ -51,3 +51,19 @@ The history does not hold that `stat`; a script in the simulator gave the zero a
 - **Chosen:** whoever would be shown a zero waits while a transaction holds those counts. Other counts stay rough.
 
 *The simulator excuses any link count while a transaction is prepared, and has no kernel to believe one.*
+
+## Still open: two migrations were unfinished at the audit (seeds 811 and 819)
+Both runs had killed a client in their last minute, and the audit begins just after every node has been restarted. A
+successor holds changes up for one cache lease, 10 s, where an absent client may have had something cached. `rankfs check`
+gives an unfinished migration 3 s. This script gets the same message from a sound cluster: kill rank 1's only server, pin
+a directory to it, list that directory through a mount, kill the mount, start the server, and check. The check failed after
+4 s, the pin succeeded after 11 s, and a second check passed. Three scripts in which the client died before the pin did not.
+
+So `rankfs check` is wrong to call that damage. It should wait while all that it finds is a migration, and report one that
+outlasts an eviction. That would also make the audit more patient, so it needs a second reader and a new campaign, and has
+had neither. The failures stand.
+
+**Takeovers seem to keep dead clients alive.** In 811 a client was killed in the first 10 s, and no rank evicted anyone in
+the next two minutes; no migration ended in the last 107 s. The likely reason is that each successor starts the 45 s
+afresh. So "evicted after 45 s" is a least time, and runs differ much in what they exercise: those of this campaign
+completed from 0 to 40 migrations.
