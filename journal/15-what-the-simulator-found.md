@@ -36,6 +36,15 @@ that it asks. The client assumed that any rank would do, and the rank that a hol
 The two migrations that never ended need a cache of a few blocks. Their seeds passed on the same commit with the fix
 added. Several of these bugs came up once in 100,000 seeds, so there are probably rarer ones.
 
+## Running the same seeds again
+Seeds 0 to 99,999 had passed at `68a746c`. A few commits later, at `5a28a77`, three failed. Both bugs were as old as the rank; the commits
+between had only shifted the timing. So a clean run is a sample, and is worth repeating after every change.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A replay changed a directory's ctime, and the old mode could have been read meanwhile | An early change to a directory needs its parent's write grant too, but nothing checked that *that* grant was durable | It is checked |
+| Two migrations never ended | Each waited for the other rank to sweep old entries, and so held up its own rank's sweep | It gives way, and a later pass tries again |
+
 ## Where the simulator was wrong
 - The reference did not renew a directory's mtime when its names changed.
 - It did not know that migration, like a rename, lets an unopened file's old handle expire. The new rule asks for an

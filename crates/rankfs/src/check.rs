@@ -8,7 +8,7 @@ use std::{
     io::{BufWriter, Read, Seek},
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -21,6 +21,7 @@ use rankfs_proto::{
     Caller, Ino, RankId,
     control::RankMap,
     ops::{Answer, Query},
+    time::{CACHE_LEASE, EVICT_AFTER},
 };
 use rankfs_rank::{
     audit::{Audit, Damage, Fact, facts_of},
@@ -46,6 +47,7 @@ pub struct Verdict {
 
 /// Needs an administrator's client.
 pub async fn check(client: &Client) -> Result<Verdict> {
+    await_migrations(client).await?;
     let (mut inodes, mut lasting) = pass(client).await?;
     let mut suspects: BTreeSet<Ino> = lasting.iter().map(|damage| damage.ino).collect();
     for _ in 1..PASSES {
@@ -61,6 +63,16 @@ pub async fn check(client: &Client) -> Result<Verdict> {
     lasting.iter().for_each(|damage| _ = suspects.remove(&damage.ino));
     suspects.remove(&Ino(0));
     Ok(Verdict { inodes, damage: lasting, unverified: suspects.len() })
+}
+
+/// One that is under way is no damage, and a dead client can hold it up until its eviction.
+/// One that outlasts that is reported.
+async fn await_migrations(client: &Client) -> Result<()> {
+    let give_up_at = Instant::now() + EVICT_AFTER + CACHE_LEASE;
+    while client.usage(&Caller::root()).await?.exporting && Instant::now() < give_up_at {
+        tokio::time::sleep(BETWEEN_PASSES / 4).await;
+    }
+    Ok(())
 }
 
 async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {

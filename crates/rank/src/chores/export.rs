@@ -4,7 +4,7 @@
 use rankfs_proto::{Entry, Ino, Kind, Name, RankId, control::Service, mark};
 
 use crate::{
-    namespace::{Node, Step, Stop, View, shadows},
+    namespace::{Node, Step, View, shadows},
     rows::{Export, Key, Table},
 };
 
@@ -31,8 +31,9 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
         return view.delete(here, key);
     }
     if !leaving && view.get_raw(export.to, Key::Sweep(dir.ino))?.is_some() {
-        // It has only just left that rank, whose old entries would mix with the new.
-        return Err(Stop::Retry);
+        // It has only just left that rank, whose old entries would mix with the new. A later pass tries
+        // again: to wait here would hold up this rank's own sweeps, for which the other may be waiting.
+        return Ok(());
     }
 
     let (entries, mut next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Claim, Mode, Part, Plan, Step, Stop, shadows};
 use crate::{
-    coherence::{Capabilities, Inherited, Portion, Undurable},
+    coherence::{Capabilities, Grant, Inherited, Portion, Undurable},
     ledger::Ledger,
     rows::{self, Key, Place, SessionNo},
     tasks::Wait,
@@ -203,7 +203,9 @@ impl View<'_> {
                 revokes &= old != Whereabouts::of(ino, value);
                 // An early change to a directory itself needs its parent's grant too: see `respect_inherited`.
                 if let Some(dir) = old.filter(|old| old.core.kind == Kind::Directory) {
-                    self.plan.safe_only |= ino == Ino::ROOT || self.writer(dir.parent) != self.actor;
+                    self.plan.safe_only |= ino == Ino::ROOT
+                        || self.writer(dir.parent) != self.actor
+                        || self.undurable.includes(Grant::Write(dir.parent));
                 }
             }
             _ => {}

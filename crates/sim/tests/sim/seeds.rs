@@ -40,3 +40,16 @@ fn a_seed_replays_exactly() {
         assert_eq!(run_one(seed, Trace::OFF).map(|tally| tally.steps), steps, "tracing changes the run");
     }
 }
+
+/// Each failed once. A change to the workload or the protocol's timing can take a seed off its old path.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    let early_chmod_under_an_undurable_parent_grant = 95_343;
+    let exports_that_wait_for_each_others_sweeps = [40_901, 97_470];
+    for seed in exports_that_wait_for_each_others_sweeps
+        .into_iter()
+        .chain([early_chmod_under_an_undurable_parent_grant])
+    {
+        run_one(seed, Trace::OFF).map(drop).unwrap();
+    }
+}
