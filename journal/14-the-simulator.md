@@ -64,5 +64,7 @@ It was the first clean run. Three full runs before it had 6, 1 and 2 failures, a
 something had 2, 0 and 6. Each failure was traced and fixed (journal/15). A seed means another run once the code changes, so
 a fix was never judged by its seed passing later.
 
+The same seeds had 3 failures at 5a28a77 (journal/15), and none at 7acfc2d, where all 82 rare branches were reached.
+
 Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, the balancer (the load
 is too low to wake it), and more than a few dozen clients.
