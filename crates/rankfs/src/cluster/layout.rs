@@ -2,8 +2,9 @@
 
 use std::{
     collections::BTreeMap,
+    collections::VecDeque,
     fs, io,
-    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -54,11 +55,19 @@ impl Layout {
 /// An address on `host` with a port that is free here, and that this process has not given out lately.
 pub fn free_address(host: IpAddr) -> Result<String> {
     static NEXT: Mutex<Option<u16>> = Mutex::new(None);
+    /// Until a node listens, its port looks free to another launcher. The UDP port of that number does not.
+    static CLAIMS: Mutex<VecDeque<UdpSocket>> = Mutex::new(VecDeque::new());
+    const MAX_CLAIMS: usize = 512;
     let mut next = NEXT.lock();
     for _ in PORTS {
         let port = next.unwrap_or_else(|| rand::random_range(PORTS));
         *next = Some(if PORTS.contains(&(port + 1)) { port + 1 } else { PORTS.start });
-        if TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok() {
+        if let Ok(claim) = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))
+            && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+        {
+            let mut claims = CLAIMS.lock();
+            claims.push_front(claim);
+            claims.truncate(MAX_CLAIMS);
             return Ok(SocketAddr::new(host, port).to_string());
         }
     }
