@@ -34,3 +34,8 @@ was evicted while it held a lock on a file refuses all writes to it until it let
 What cannot be reported at `close` is an early reply that is lost afterwards: only `fsync` waits for that.
 
 **`fsync` waits for one rank,** the file's. A sync of the whole client would make a job wait for a takeover elsewhere.
+
+## An fsync that succeeded after its write had failed
+A test of a full store failed once: `fsync` said that all was well. A failure was reported once to each opening, and every `close` of a
+copy of the descriptor flushes, as when another thread starts a program. That close took the error, and nobody looks at its result.
+`fsync` now keeps a count of its own.

@@ -156,8 +156,8 @@ impl Files {
             open.insert(handle.ino, Arc::downgrade(&inode));
             inode
         });
-        let failures_seen = AtomicU64::new(inode.failures().0);
-        File { inode, caller: caller.clone(), failures_seen, read_ahead: Mutex::default() }
+        let [failures_seen, failures_synced] = [inode.failures().0; 2].map(AtomicU64::new);
+        File { inode, caller: caller.clone(), failures_seen, failures_synced, read_ahead: Mutex::default() }
     }
 
     /// The attributes as they will be once this client's writes are committed.
@@ -224,6 +224,8 @@ pub struct File {
     inode: Arc<Inode>,
     caller: Caller,
     failures_seen: AtomicU64,
+    /// Counted apart: closing any copy of a descriptor flushes, as after a fork, and nobody looks at that error.
+    failures_synced: AtomicU64,
     read_ahead: Mutex<ReadAhead>,
 }
 
@@ -256,7 +258,7 @@ impl File {
     /// Makes the writes visible everywhere, and reports each failure once to each opening.
     pub async fn flush(&self) -> Result<()> {
         self.inode.commit().await;
-        self.take_failure()
+        self.take_failure(&self.failures_seen)
     }
 
     /// Returns once the writes, and the changes that made and named the file, are safe.
@@ -264,7 +266,8 @@ impl File {
         self.inode.commit().await;
         let synced = self.inode.shared.client.sync_rank(self.inode.rank()).await;
         self.inode.await_safety().await;
-        self.take_failure().and(synced.map_err(Errno::from))
+        _ = self.take_failure(&self.failures_seen);
+        self.take_failure(&self.failures_synced).and(synced.map_err(Errno::from))
     }
 
     /// Takes, changes or drops a lock, or fails with `Again`. Writes made under a lock are seen by
@@ -288,8 +291,8 @@ impl File {
         self.inode.unlock_all(&self.caller, owner).await
     }
 
-    fn take_failure(&self) -> Result<()> {
+    fn take_failure(&self, seen: &AtomicU64) -> Result<()> {
         let (failures, errno) = self.inode.failures();
-        if self.failures_seen.swap(failures, Ordering::Relaxed) == failures { Ok(()) } else { Err(errno) }
+        if seen.swap(failures, Ordering::Relaxed) == failures { Ok(()) } else { Err(errno) }
     }
 }
