@@ -9,7 +9,8 @@
 //! |---|---|
 //! | [`server`] | the process: a standby, or the holder of one [`Rank`] |
 //! | [`takeover`] | a new holder's phases |
-//! | [`links`], [`sessions`] | who is connected, and what each client may do |
+//! | [`rank`] | one holder's state, its connections and its status |
+//! | [`sessions`] | what each client may do |
 //! | [`rows`], [`ledger`] | what is stored: in tables, and wholly in memory |
 //! | [`chores`], [`import`] | migration, purging, draining, balancing and bulk loading |
 //! | [`audit`] | the rules that stored rows must keep |
@@ -19,10 +20,8 @@ mod changes;
 mod chores;
 mod coherence;
 mod commit;
-mod fair_queue;
 pub mod import;
 mod ledger;
-mod links;
 mod namespace;
 mod outbox;
 mod queries;
@@ -30,7 +29,6 @@ mod rank;
 pub mod rows;
 pub mod server;
 mod sessions;
-mod status;
 mod takeover;
 mod tasks;
 mod txn;

@@ -1,8 +1,12 @@
-//! Running a command's future to its end, and ending the process.
+//! Running a command's future to its end, hearing a request to stop, and ending the process.
 
 use std::io::{self, Write};
 
 use anyhow::Result;
+use tokio::{
+    select,
+    signal::unix::{Signal, SignalKind, signal},
+};
 
 /// Runs a command that needs only one thread. It does not wait for blocking work, which may be stuck
 /// on a store that never answers.
@@ -18,4 +22,21 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 pub fn exit(status: i32) -> ! {
     _ = io::stdout().flush();
     signal_hook::low_level::exit(status)
+}
+
+/// SIGTERM and SIGINT.
+pub struct StopRequests([Signal; 2]);
+
+impl StopRequests {
+    pub fn new() -> Result<StopRequests> {
+        Ok(StopRequests([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
 }

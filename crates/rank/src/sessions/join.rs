@@ -16,8 +16,8 @@ use super::{Session, Stage, Violation, authority};
 use crate::{
     Rank,
     ledger::Note,
-    links::Link,
     outbox::Held,
+    rank::Link,
     rows::{Key, SessionNo},
     tasks::{Goal, Wait},
 };

@@ -10,7 +10,7 @@ use rankfs_proto::{
 use crate::{
     Rank,
     ledger::{Note, SessionRecord},
-    links::Link,
+    rank::Link,
     rows::{self, Key, Purge, SessionNo},
     tasks::Wait,
 };

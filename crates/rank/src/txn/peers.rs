@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 
 use super::PeerMessage;
-use crate::{Rank, links::Link, tasks::Wait};
+use crate::{Rank, rank::Link, tasks::Wait};
 
 const PING_AFTER: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);

@@ -5,7 +5,7 @@ use std::fmt;
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
 
-use crate::import::Archive;
+use crate::admin::import::Archive;
 
 /// The top bit of [`Needs`] is not a rank.
 pub const MAX_RANKS: RankId = 63;

@@ -1,3 +1,5 @@
+//! `rankfs balancer`: lets busy ranks give subtrees away, or stops them.
+
 use std::path::Path;
 
 use anyhow::Result;

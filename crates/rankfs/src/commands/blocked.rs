@@ -1,10 +1,9 @@
+//! `rankfs blocked`: the requests that wait at each rank, and why.
+
 use std::{cmp::Reverse, path::Path};
 
 use anyhow::Result;
-use rankfs_proto::{
-    Caller,
-    manage::{Manage, Report},
-};
+use rankfs_proto::manage::{Manage, Report};
 
 use super::{
     Format, session,
@@ -13,7 +12,7 @@ use super::{
 use crate::output::{say, table};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
-    session::run(dir, "admin", Caller::root(), async |paths| {
+    session::as_admin(dir, async |paths| {
         let requests = |report| if let Report::Blocked(requests) = report { requests } else { Vec::new() };
         let mut survey = survey::ask_all(paths.client(), Manage::Blocked, requests).await?;
         survey.found.sort_by_key(|request| Reverse(request.item.waited_ms));

@@ -1,16 +1,17 @@
+//! `rankfs check`: verifies the namespace, and prints the damage.
+
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use rankfs_proto::Caller;
 
 use super::{Format, session};
 use crate::{
-    check::{Verdict, check},
+    admin::check::{Verdict, check},
     output::say,
 };
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
-    session::run(dir, "admin", Caller::root(), async |paths| {
+    session::as_admin(dir, async |paths| {
         let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
         let damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         if json {

@@ -1,12 +1,11 @@
+//! `rankfs client`: lists sessions, and evicts a client.
+
 use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use rankfs_client::Client;
-use rankfs_proto::{
-    Caller,
-    manage::{ClientInfo, Manage, Report},
-};
+use rankfs_proto::manage::{ClientInfo, Manage, Report};
 
 use super::{
     Format, session,
@@ -32,7 +31,7 @@ pub enum Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    session::run(dir, "admin", Caller::root(), async |paths| {
+    session::as_admin(dir, async |paths| {
         let mut survey = survey::ask_all(paths.client(), Manage::Clients, clients).await?;
         survey.found.sort_by_key(|at| (at.item.label.clone(), at.item.client, at.rank));
         match args {

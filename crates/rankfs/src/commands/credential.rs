@@ -1,3 +1,5 @@
+//! `rankfs credential`: issues, lists and revokes credentials.
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -7,8 +9,7 @@ use rankfs_proto::{Identity, Role, control::Action};
 
 use super::Format;
 use crate::{
-    admin::Admin,
-    kit,
+    admin::{Admin, kit},
     output::{say, table},
 };
 

@@ -1,3 +1,5 @@
+//! `rankfs down`: stops what `rankfs up` started.
+
 use std::path::Path;
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! `rankfs import`: bulk-loads a tree.
+
 use std::{
     ffi::OsString,
     os::unix::ffi::OsStrExt,
@@ -8,12 +10,12 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount};
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{Caller, RankId};
+use rankfs_proto::RankId;
 use rankfs_rank::import::MAX_INODES;
 
 use super::session;
 use crate::{
-    import::{Archive, FIND_FORMAT, Imported, Source, import},
+    admin::import::{Archive, FIND_FORMAT, Imported, Source, import},
     output::say,
 };
 
@@ -52,7 +54,7 @@ pub async fn run(dir: &Path, Args { path, tree, listing, generate, seed, rank, j
     let source = tree.map(Source::Directory).or(listing.map(Source::Listing)).or(generated);
     let source = source.expect("clap requires one of the three");
     let (store, began) = (ClusterConfig::load(dir)?.store.open_metadata()?, Instant::now());
-    let imported = session::run(dir, "admin", Caller::root(), async |paths| {
+    let imported = session::as_admin(dir, async |paths| {
         let imported @ Imported { rank, inodes, stored_bytes } =
             import(paths, store, source, path.as_bytes(), rank).await?;
         if json {

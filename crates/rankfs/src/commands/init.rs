@@ -1,3 +1,5 @@
+//! `rankfs init`: makes the folder of a cluster of several machines.
+
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Result, ensure};

@@ -1,3 +1,5 @@
+//! `rankfs journal`: reads what a rank has stored, without any daemon.
+
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};

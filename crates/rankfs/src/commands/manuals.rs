@@ -1,3 +1,5 @@
+//! `rankfs manuals`: man pages and shell completions, for the package.
+
 use std::{fs, path::PathBuf};
 
 use anyhow::Result;

@@ -1,10 +1,12 @@
 //! The command line: one module for each command, each with its `Args` and its `run`.
+//! They share `daemon` (a long-lived process), `session` (a client for one command) and `survey` (asking every rank).
 
 mod balancer;
 mod blocked;
 mod check;
 mod client;
 mod credential;
+mod daemon;
 mod down;
 mod fs;
 mod import;

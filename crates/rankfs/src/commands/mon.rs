@@ -1,3 +1,5 @@
+//! `rankfs mon`: a monitor's process.
+
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
@@ -5,10 +7,10 @@ use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
 use rankfs_proto::Role;
 
+use super::daemon::{self, DaemonArgs};
 use crate::{
-    daemon::{self, DaemonArgs, StopRequests},
-    runtime::block_on,
-    web,
+    runtime::{StopRequests, block_on},
+    status::web,
 };
 
 #[derive(clap::Args)]

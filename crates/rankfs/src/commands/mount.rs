@@ -1,3 +1,5 @@
+//! `rankfs mount`: a mount's process, and how it goes to the background.
+
 use std::{
     env,
     ffi::OsString,
@@ -13,7 +15,8 @@ use rankfs_mount::{Mount, Options};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
-use crate::daemon::{DaemonArgs, StopRequests, usual_threads};
+use super::daemon::{DaemonArgs, usual_threads};
+use crate::runtime::StopRequests;
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";

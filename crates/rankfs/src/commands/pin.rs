@@ -1,10 +1,12 @@
+//! `rankfs pin`: moves a subtree to a rank.
+
 use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context, Result};
-use rankfs_proto::{Caller, RankId};
+use rankfs_proto::RankId;
 
 use super::session;
-use crate::subtree;
+use crate::admin::subtree;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,8 +16,6 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, Args { path, rank }: Args) -> Result<()> {
-    let pinned = session::run(dir, "admin", Caller::root(), async |paths| {
-        subtree::pin(paths, path.as_bytes(), rank).await
-    });
+    let pinned = session::as_admin(dir, async |paths| subtree::pin(paths, path.as_bytes(), rank).await);
     pinned.await.with_context(|| format!("cannot pin {}", path.display()))
 }

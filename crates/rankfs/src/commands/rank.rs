@@ -1,3 +1,5 @@
+//! `rankfs rank`: adds, drains, hands over and fails ranks.
+
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};

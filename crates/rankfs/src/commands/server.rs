@@ -1,3 +1,5 @@
+//! `rankfs server`: a server's process.
+
 use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
@@ -6,10 +8,8 @@ use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
-use crate::{
-    daemon::{self, DaemonArgs, StopRequests},
-    runtime::block_on,
-};
+use super::daemon::{self, DaemonArgs};
+use crate::runtime::{StopRequests, block_on};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 

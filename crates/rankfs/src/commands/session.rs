@@ -30,6 +30,11 @@ pub async fn run(
     result.and(client.close_within(CLOSE_PATIENCE).await.map_err(Into::into))
 }
 
+/// The same, with the credential `admin` and as root.
+pub async fn as_admin(dir: &Path, work: impl AsyncFnOnce(&Paths) -> Result<()>) -> Result<()> {
+    run(dir, "admin", Caller::root(), work).await
+}
+
 async fn hint_when_stuck(client: &Client) {
     let mut sent = None;
     while sent.replace(client.stats().requests_sent) != sent {

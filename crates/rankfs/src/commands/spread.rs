@@ -1,10 +1,11 @@
+//! `rankfs spread`: scatters a directory's new children over the ranks.
+
 use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context, Result};
-use rankfs_proto::Caller;
 
 use super::session;
-use crate::subtree;
+use crate::admin::subtree;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,8 +17,6 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, Args { path, off }: Args) -> Result<()> {
-    let set = session::run(dir, "admin", Caller::root(), async |paths| {
-        subtree::spread(paths, path.as_bytes(), !off).await
-    });
+    let set = session::as_admin(dir, async |paths| subtree::spread(paths, path.as_bytes(), !off).await);
     set.await.with_context(|| format!("cannot spread {}", path.display()))
 }

@@ -1,10 +1,16 @@
+//! `rankfs status`: the monitors' view of the cluster.
+
 use std::path::Path;
 
 use anyhow::Result;
 use rankfs_net::ClusterConfig;
 
 use super::Format;
-use crate::{admin::Admin, health::Overview, output::say, report::Report, web};
+use crate::{
+    admin::Admin,
+    output::say,
+    status::{health::Overview, report::Report, web},
+};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     let status = Admin::open_to_watch(dir)?.status().await?;

@@ -1,3 +1,5 @@
+//! `rankfs top`: each rank's load, refreshed.
+
 use std::{
     cmp::Reverse,
     io::{self, IsTerminal},
@@ -11,7 +13,7 @@ use rankfs_proto::control::{ClusterStatus, RankCounters, RankInfo};
 use crate::{
     admin::Admin,
     output::{or_dash, say, table},
-    report,
+    status::report,
 };
 
 const REFRESH: Duration = Duration::from_secs(2);

@@ -1,3 +1,5 @@
+//! `rankfs up`: starts or completes a cluster on this machine.
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -8,7 +10,7 @@ use rankfs_store::StoreConfig;
 use crate::{
     cluster::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice},
     output::say,
-    report::Report,
+    status::report::Report,
 };
 
 #[derive(clap::Args)]

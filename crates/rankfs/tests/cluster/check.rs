@@ -68,7 +68,7 @@ async fn planted_damage_is_reported(cluster: &mut Harness) {
 async fn assert_reports(cluster: &Harness, expected: &[&str]) {
     let options = rankfs_client::Options { credential: "admin".into(), ..Default::default() };
     let admin = rankfs_client::Client::connect(cluster.dir(), options).await.unwrap();
-    let damage = rankfs::check::check(&admin).await.unwrap().damage;
+    let damage = rankfs::admin::check::check(&admin).await.unwrap().damage;
     admin.close().await.unwrap();
     for what in expected {
         assert!(damage.iter().any(|damage| damage.what.contains(what)), "wanted {what:?} in {damage:#?}");

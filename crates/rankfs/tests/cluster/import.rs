@@ -9,8 +9,8 @@ use std::{
 };
 
 use rankfs::{
+    admin::import::{Archive, FIND_FORMAT},
     cluster::Plan,
-    import::{Archive, FIND_FORMAT},
 };
 use walkdir::WalkDir;
 

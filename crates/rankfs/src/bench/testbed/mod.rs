@@ -18,7 +18,7 @@ use super::{
     session::Access,
 };
 
-use crate::import::Archive;
+use crate::admin::import::Archive;
 
 const ONLY_RANKFS: &str = "only rankfs can run this scenario";
 

@@ -18,14 +18,16 @@ use tokio::runtime::Handle;
 
 use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
 use crate::{
-    admin::Admin,
+    admin::{
+        Admin,
+        import::{Archive, Source, import},
+        subtree,
+    },
     bench::{
         layout::{Layout, Place},
         session::Access,
     },
     cluster::{Launch, LocalCluster, Plan, StoreChoice},
-    import::{Archive, Source, import},
-    subtree,
 };
 
 /// Only for the holders that grow a long journal, which would otherwise search hundreds of runs for each row.

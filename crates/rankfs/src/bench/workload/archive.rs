@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Stage;
 use crate::{
+    admin::import::Archive,
     bench::{
         layout::{Layout, Place},
         probe::Probe,
     },
-    import::Archive,
 };
 
 /// A prime above any count of files, so that multiplying by it shuffles their numbers.

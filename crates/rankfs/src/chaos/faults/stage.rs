@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Kind;
 use crate::{
+    admin::subtree,
     chaos::{
         check::Promise,
         history::{Event, Fault, Recorder},
@@ -19,7 +20,6 @@ use crate::{
         load::{Crew, client_name},
         testbed::Testbed,
     },
-    subtree,
 };
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);

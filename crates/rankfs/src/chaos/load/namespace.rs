@@ -12,13 +12,12 @@ use super::{
     session::{Door, Session, connect},
 };
 use crate::{
-    admin::Admin,
+    admin::{Admin, check, subtree},
     chaos::{
         check::Promise,
         history::{Event, History, Op, Recorder},
         layout::{Cell, Layout, SLOTS, Use},
     },
-    check, subtree,
 };
 
 /// Subdirectories in each directory that moves, so that a migration lasts long enough to be hit.

@@ -7,8 +7,8 @@ use rankfs_client::Paths;
 use rankfs_proto::{Attr, Core, Errno, Kind, Name, Timestamp, ops::MAX_PAGE_ENTRIES};
 
 use crate::{
+    admin::subtree::locate,
     output::{say, say_bytes},
-    subtree::locate,
 };
 
 pub async fn list(fs: &Paths, path: &[u8], long: bool, heading: bool) -> Result<()> {

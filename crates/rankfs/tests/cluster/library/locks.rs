@@ -1,6 +1,6 @@
 //! File locks. Their release by eviction is among the outages.
 
-use rankfs::subtree;
+use rankfs::admin::subtree;
 use rankfs_proto::{
     Errno,
     lock::{FileLock, LockFamily, LockMode},

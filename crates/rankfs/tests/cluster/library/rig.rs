@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use rankfs::{cluster::Plan, subtree};
+use rankfs::{admin::subtree, cluster::Plan};
 use rankfs_client::{Client, Options, Paths, Result};
 use rankfs_proto::{
     Caller, Errno, Handle, RankId,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use rankfs::subtree;
+use rankfs::admin::subtree;
 use rankfs_client::Paths;
 use rankfs_proto::{
     Attr, Handle, RankId,

@@ -102,7 +102,7 @@ impl Admin {
             if started.elapsed() > patience {
                 bail!(
                     "gave up after {patience:?}, with the cluster like this:\n{}",
-                    crate::report::Report(&status?)
+                    crate::status::report::Report(&status?)
                 );
             }
             sleep(RETRY_PAUSE).await;

@@ -1,4 +1,4 @@
-//! Placing subtrees on ranks. Both functions need an administrator's credential.
+//! Placing subtrees on ranks. `pin` and `spread` need an administrator's credential.
 
 use std::time::Duration;
 

@@ -30,7 +30,7 @@ use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
 
 use self::rows::{Site, Tree};
 pub use self::{archive::Archive, sources::FIND_FORMAT};
-use crate::subtree::locate;
+use crate::admin::subtree::locate;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(10);

@@ -10,7 +10,7 @@ use prometheus_client::{
 };
 use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo};
 
-use crate::health;
+use crate::status::health;
 
 type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.

@@ -1,4 +1,4 @@
-//! What the monitor's and the server's processes have in common.
+//! What the processes of a monitor, a server and a mount have in common.
 
 use std::{io, net::TcpListener, path::Path, thread};
 
@@ -6,10 +6,6 @@ use anyhow::{Context, Result, ensure};
 use rankfs_net::Credential;
 use rankfs_proto::{Identity, Role};
 use rankfs_store::{SetupError, SharedStore};
-use tokio::{
-    select,
-    signal::unix::{Signal, SignalKind, signal},
-};
 
 /// Enough to read and write for one machine at its fastest.
 const USUAL_THREADS: usize = 12;
@@ -75,21 +71,4 @@ pub fn listen(address: &str) -> Result<TcpListener> {
 pub fn exit() -> ! {
     tracing::info!("exiting");
     crate::runtime::exit(0)
-}
-
-/// SIGTERM and SIGINT.
-pub struct StopRequests([Signal; 2]);
-
-impl StopRequests {
-    pub fn new() -> Result<StopRequests> {
-        Ok(StopRequests([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
-    }
-
-    pub async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    }
 }

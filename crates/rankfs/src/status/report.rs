@@ -5,8 +5,8 @@ use std::fmt::{self, Display};
 use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
 
 use crate::{
-    health::{self, Warning},
     output::{or_dash, table},
+    status::health::{self, Warning},
 };
 
 const TAKEOVERS_SHOWN: usize = 3;

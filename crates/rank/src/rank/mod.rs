@@ -1,5 +1,8 @@
 //! One holder's tenure of one rank.
 
+mod links;
+mod status;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rankfs_database::{Database, Done, Halt, Seq};
@@ -12,11 +15,11 @@ use rankfs_proto::{
 use rankfs_store::SharedStore;
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::links::Link;
 use crate::{
     chores::{BlocksDeleted, Chores},
     coherence::{Capabilities, Habits, Inherited, Undurable, Writers},
     ledger::{Ledger, Note},
-    links::Link,
     outbox::Outbox,
     rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
     sessions::Session,

@@ -1,6 +1,8 @@
 //! Everything that a rank does on request or by itself is a task: it runs to its end at once, or says
 //! what it waits for and is run again from the start when that has changed.
 
+mod fair_queue;
+
 use std::{
     collections::{BTreeSet, VecDeque},
     time::Duration,
@@ -10,11 +12,11 @@ use rankfs_database::Cold;
 use rankfs_proto::{Instant, RankId, Timestamp, Topic, machine::Conn, mark, probe::Breach};
 use rustc_hash::FxHashMap;
 
+use self::fair_queue::FairQueue;
 use crate::{
     Rank,
     changes::ChangeTask,
     chores::Chore,
-    fair_queue::FairQueue,
     namespace::{Plan, RemoteRows, Step, Stop, View},
     queries::QueryTask,
     rows::SessionNo,
