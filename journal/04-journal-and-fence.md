@@ -20,11 +20,9 @@ not before it as the starting design says: a warm takeover is five store operati
   It then became ready, though it could never append. Now it halts. Found by the model test.
 - *A lost manifest looks like a new rank,* and listing is forbidden in a takeover. So formatting leaves a second object.
 
-**A torn tail.** Appends are atomic in all three stores, so a bad last frame is more likely rot than tearing. It is cut
-with a warning, and only if nothing sound follows it, its header does not end before the segment does, and no later
-segment holds anything; otherwise one flipped bit in a frame that names the next segment would drop all the rest. The
-store cannot truncate, so the successor's first frame declares the rubble void. An idle holder appends every 125 ms, so a
-frame with records is the last only if its holder died within that time. Rot in just that frame would lose its records.
+**A torn tail.** A last frame that the store committed only part of is cut with a warning, if no later segment holds
+anything. The store cannot truncate, so the successor's first frame declares the rubble void. At first a last frame with
+a wrong checksum was cut too, which could lose a safe change; `55` has the mend.
 
 **Garbage.** What a stored manifest has dropped is deleted at once. Leaks (a spare segment for each takeover, a killed
 compaction's output) are found by listing, 30 s after a takeover or a failed job and then every 10 minutes. A deposed

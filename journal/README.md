@@ -38,3 +38,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
 - 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)
+- 55 [Torn, or rotten?](55-torn-or-rotten.md)

@@ -5,6 +5,8 @@ use std::time::Duration;
 use rankfs_proto::Instant;
 use rankfs_store::StoreError;
 
+use crate::journal::Tail;
+
 /// Why a follower or a database has stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Halt {
@@ -23,6 +25,9 @@ pub enum Failure {
     Fenced,
     #[error("{0}")]
     Damaged(String),
+    /// Damage with nothing sound after it, so that it could be abandoned.
+    #[error("{1}")]
+    RottenTail(Tail, String),
     /// Damage, unless a later manifest has dropped the object.
     #[error("{0} is missing from the object store: restore it from a backup")]
     Missing(String),

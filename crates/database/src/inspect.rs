@@ -1,4 +1,4 @@
-//! Reads and verifies a rank's objects without sealing or writing any.
+//! Reads and verifies a rank's objects without sealing or changing any.
 //!
 //! It can run beside a holder, but then fails with [`Failure::Missing`] if a checkpoint overtakes it.
 
@@ -113,6 +113,16 @@ impl Inspector {
                     return Ok(JournalEnd { seq, object, offset, torn_bytes: position - offset });
                 }
             }
+        }
+    }
+
+    /// Lets the next takeover cut a last append that has rotted. Returns its length, or `None` if there is none.
+    pub async fn abandon_tail<N: DeserializeOwned>(&self) -> Result<Option<u64>, Failure> {
+        match self.journal::<N>(|_| {}).await {
+            Err(Failure::RottenTail(tail, _)) => {
+                tail.abandon(&self.objects).await.map(|()| Some(tail.end - tail.offset))
+            }
+            other => other.map(|_| None),
         }
     }
 }

@@ -5,7 +5,10 @@ use rankfs_proto::{Epoch, RankId, mark};
 use rankfs_store::{Guard, Pending, SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::failure::{Failure, Fallible, SHORT_PAUSE};
+use crate::{
+    failure::{Failure, Fallible, SHORT_PAUSE},
+    journal::Tail,
+};
 
 /// Tries within one job, so that a long compaction survives a hiccup.
 const ATTEMPTS: u32 = 4;
@@ -29,6 +32,8 @@ pub enum Object {
     /// Exists once the rank has been formatted, so that a lost manifest is not taken for a new rank.
     Formatted,
     Segment(Id),
+    /// Empty. An administrator has consented to the loss of exactly these bytes.
+    Abandoned(Tail),
     Table(Id, u32),
     Ledger(Id, u32),
 }
@@ -50,6 +55,9 @@ impl Objects {
             Object::Manifest => format!("{prefix}manifest"),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Segment(id) => format!("{prefix}journal.{:08}.{:08}", id.epoch, id.number),
+            Object::Abandoned(Tail { segment: id, offset, end }) => {
+                format!("{prefix}abandoned.{:08}.{:08}.{offset}-{end}", id.epoch, id.number)
+            }
             Object::Table(id, part) => format!("{prefix}table.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Ledger(id, part) => format!("{prefix}ledger.{:08}.{:08}.{part}", id.epoch, id.number),
         }

@@ -85,7 +85,7 @@ impl<L: Ledger> Database<L> {
                 || self.compactions.iter().any(|compaction| compaction.output == id)
         };
         let in_use = match object {
-            Object::Manifest | Object::Formatted => true,
+            Object::Manifest | Object::Formatted | Object::Abandoned(_) => true,
             Object::Segment(id) => self.journal.needs(id),
             Object::Table(id, _) => is_unfinished(id) || self.rows.tables.position(id).is_some(),
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,

@@ -122,7 +122,7 @@ impl<L: Ledger> Database<L> {
         if torn {
             let segment = objects.name(Object::Segment(at.segment));
             tracing::warn!(
-                "cutting a torn tail of {} bytes from {segment} at offset {}",
+                "cutting a torn or abandoned tail of {} bytes from {segment} at offset {}",
                 end.offset - at.offset,
                 at.offset
             );

@@ -18,9 +18,6 @@ const END: u8 = 0;
 const ROW: u8 = 1;
 const NOTE: u8 = 2;
 
-/// With its header lost, a longer stretch of rubble is taken for more than one append.
-const LONGEST_BLIND_CUT: usize = 64 << 10;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub epoch: Epoch,
@@ -28,7 +25,7 @@ pub struct Label {
     pub after: Seq,
     /// The manifest's position, so that followers need not poll it.
     pub manifest: u64,
-    /// The bytes from this offset up to this frame were a torn tail, and are void.
+    /// The bytes from this offset up to this frame were a torn or abandoned tail, and are void.
     pub cut: Option<u64>,
     /// This frame ends its segment.
     pub next: Option<Id>,
@@ -113,17 +110,22 @@ pub struct Span<'a> {
 
 pub struct Frames<'a> {
     pub sound: Vec<Frame<'a>>,
-    /// Where the sound frames end. If that is short of the position, the rest is one torn append.
+    /// Where the sound frames end. If that is short of the position, the rest is a bad tail.
     pub end: u64,
+    /// What is wrong with the tail, if it was stored whole and has been damaged since.
+    pub rot: Option<Flaw>,
     /// A frame cuts off something before this span, which the reader may have applied.
     pub cuts_earlier: bool,
 }
 
 impl<'a> Span<'a> {
     pub fn frames(self) -> Fallible<Frames<'a>> {
-        let mut frames = Frames { sound: Vec::new(), end: self.offset, cuts_earlier: false };
+        let mut frames = Frames { sound: Vec::new(), end: self.offset, rot: None, cuts_earlier: false };
         while frames.end < self.position {
-            let Some(frame) = self.frame_from(frames.end)? else { break };
+            let Some(frame) = self.frame_from(frames.end)? else {
+                frames.rot = self.rot_at(frames.end);
+                break;
+            };
             if let Some(cut) = frame.label.cut {
                 frames.cuts_earlier |= cut < self.offset;
                 frames.sound.retain(|earlier| earlier.offset < cut);
@@ -134,7 +136,7 @@ impl<'a> Span<'a> {
         Ok(frames)
     }
 
-    /// The frame at `offset`, or the one that cut off the rubble there. `None` for a torn tail.
+    /// The frame at `offset`, or the one that cut off the rubble there. `None` if no sound frame is left.
     fn frame_from(self, offset: u64) -> Fallible<Option<Frame<'a>>> {
         let flaw = match Frame::open(self.place(offset), self.from(offset)) {
             Ok(frame) => return Ok(Some(frame)),
@@ -146,14 +148,17 @@ impl<'a> Span<'a> {
             .find_map(|start| Frame::open(self.place(start), self.from(start)).ok());
         match later {
             Some(frame) if frame.label.cut.is_some_and(|cut| cut <= offset) => Ok(Some(frame)),
-            None if self.is_one_append(offset) => Ok(None),
-            _ => Err(flaw.at(self.object, offset)),
+            Some(_) => Err(flaw.at(self.object, offset)),
+            None => Ok(None),
         }
     }
 
-    fn is_one_append(self, offset: u64) -> bool {
-        let length = self.place(offset).measure(self.from(offset)).unwrap_or(LONGEST_BLIND_CUT);
-        offset + length as u64 >= self.position
+    /// `None` for a torn append: the store has all that it ever committed, and that is less than a frame.
+    /// Rot cannot pass for that, since a frame's length is under its header's checksum.
+    fn rot_at(self, offset: u64) -> Option<Flaw> {
+        let lost_bytes = self.offset + (self.bytes.len() as u64) < self.position;
+        let flaw = self.place(offset).open(self.from(offset)).err();
+        flaw.filter(|flaw| *flaw != Flaw::Truncated || lost_bytes)
     }
 
     fn place(self, offset: u64) -> Place<'a> {

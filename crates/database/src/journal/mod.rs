@@ -6,10 +6,12 @@
 mod chain;
 pub mod frame;
 pub mod stretch;
+mod tail;
 mod writer;
 
 pub use chain::{Chain, End, Ticket};
 use serde::{Deserialize, Serialize};
+pub use tail::Tail;
 pub use writer::Writer;
 
 use crate::{Seq, objects::Id};

@@ -3,16 +3,16 @@
 use rankfs_proto::{Epoch, probe::Breach};
 use serde::de::DeserializeOwned;
 
-use super::frame::{Frames, Item, Label, Span};
+use super::{
+    Tail,
+    frame::{Frames, Item, Label, Span},
+};
 use crate::{
     Seq,
-    failure::{Failure, Fallible, Flaw},
+    failure::{Fallible, Flaw},
     memory::Run,
     objects::{Id, Object, Objects},
 };
-
-/// Failed creations leave gaps in the numbers of segments, so a search for the next looks this far.
-const FOLLOWING_NAMES: u64 = 8;
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -31,7 +31,7 @@ pub struct Stretch<N> {
     pub records: u64,
     pub rows: Option<Run>,
     pub notes: Vec<N>,
-    /// Where the sound frames end, and where the segment does. A torn tail lies between.
+    /// Where the sound frames end, and where the segment does. A tail that is to be cut lies between.
     pub end: u64,
     pub position: u64,
     pub cuts_earlier: bool,
@@ -61,7 +61,7 @@ pub async fn fetch(objects: &Objects, segment: Id, offset: u64) -> Fallible<(byt
     Ok((bytes, position))
 }
 
-/// A damaged frame that named the next segment looks like a torn tail, unless one looks for that segment.
+/// Fails unless what follows the sound frames may be cut: nobody was told of it, or it has been given up.
 pub async fn check_tail(
     objects: &Objects,
     segment: Id,
@@ -69,20 +69,16 @@ pub async fn check_tail(
     frames: &Frames<'_>,
     position: u64,
 ) -> Fallible<()> {
-    let (offset, writer) = (frames.end, frames.sound.last().map_or(writer, |frame| frame.label.epoch));
-    if offset == position {
+    if frames.end == position {
         return Ok(());
     }
-    for ahead in 1..=FOLLOWING_NAMES {
-        let next = Object::Segment(Id { epoch: writer, number: segment.number.wrapping_add(ahead) });
-        if objects.find(next).await?.is_some_and(|guard| guard.position > 0) {
-            let (name, next) = (objects.name(Object::Segment(segment)), objects.name(next));
-            let message =
-                format!("cannot use {name} at offset {offset}: it is damaged, and {next} follows it");
-            return Err(Failure::Damaged(message));
-        }
+    let tail = Tail { segment, offset: frames.end, end: position };
+    let writer = frames.sound.last().map_or(writer, |frame| frame.label.epoch);
+    tail.ensure_last(objects, writer).await?;
+    match frames.rot {
+        Some(flaw) => tail.ensure_abandoned(objects, flaw).await,
+        None => Ok(()),
     }
-    Ok(())
 }
 
 pub fn digest<N: DeserializeOwned>(
@@ -91,7 +87,7 @@ pub fn digest<N: DeserializeOwned>(
     position: u64,
     block_bytes: usize,
 ) -> Fallible<Stretch<N>> {
-    let Frames { sound, end, cuts_earlier } = frames;
+    let Frames { sound, end, cuts_earlier, .. } = frames;
     let labels = sound.first().zip(sound.last()).map(|(first, last)| (first.label, last.label));
     let first: Seq = labels.map_or(0, |(first, _)| first.after);
     let (mut rows, mut notes, mut records) = (Vec::new(), Vec::new(), 0);

@@ -91,33 +91,38 @@ impl Writer {
         if self.append.is_some() || (self.unsent.is_empty() && now < self.renew_at && handover.is_none()) {
             return false;
         }
-        let Position { segment, offset, seq: after, .. } = self.framed;
+        let Position { offset, seq: after, .. } = self.framed;
+        if let Some(cut) = self.torn_from.take() {
+            // It goes alone: if it rotted, it could pass for more of the torn append, and be cut in its turn.
+            let label = Label { epoch: self.epoch, after, manifest, cut: Some(cut), ..Label::default() };
+            self.enqueue(now, label, &[]);
+            return false;
+        }
         // An epoch's first frame never rolls over, so that a reader knows whose segment could come next.
         let has_written = self.lease_end > Instant(0);
         let full = offset + self.unsent.len() as u64 >= self.segment_bytes;
         let next = (full && has_written && self.spare == Spare::Ready).then_some(self.last_named);
-        let label = Label { epoch: self.epoch, after, manifest, cut: self.torn_from.take(), next, handover };
-        let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
-        let bytes = Bytes::from(frame::encode(place, &label, &self.unsent));
-        self.unsent.clear();
+        let mut records = std::mem::take(&mut self.unsent);
+        self.enqueue(now, Label { epoch: self.epoch, after, manifest, cut: None, next, handover }, &records);
+        records.clear();
+        self.unsent = records;
         self.framed.seq = self.submitted;
-        self.framed.advance(offset + bytes.len() as u64, next);
         if let Some(next) = next {
             mark!("database: the journal rolled over");
             self.segments.push(next);
             self.spare = Spare::Wanted;
         }
-        self.renew_at = now + RENEW_EVERY;
-        let guard = Guard { epoch: self.epoch, position: offset };
-        self.append = Some(Append {
-            segment,
-            guard,
-            bytes,
-            first_sent: now,
-            handover: handover.is_some(),
-            running: false,
-        });
         true
+    }
+
+    fn enqueue(&mut self, now: Instant, label: Label, records: &[u8]) {
+        let Position { segment, offset, .. } = self.framed;
+        let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
+        let bytes = Bytes::from(frame::encode(place, &label, records));
+        self.framed.advance(offset + bytes.len() as u64, label.next);
+        self.renew_at = now + RENEW_EVERY;
+        let (guard, handover) = (Guard { epoch: self.epoch, position: offset }, label.handover.is_some());
+        self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
     }
 
     /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land.

@@ -1,8 +1,10 @@
 //! A torn tail is cut. Any other damage halts the rank, and says where it is.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
-use rankfs_database::{Halt, Tuning};
-use rankfs_store::Store;
+use rankfs_database::{Failure, Halt, Tuning, inspect::Inspector};
+use rankfs_store::{Guard, Store};
 
 use crate::world::{World, key};
 
@@ -47,36 +49,94 @@ fn damage_found(world: &mut World) -> String {
     }
 }
 
+fn one_segment() -> World {
+    abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10)
+}
+
+/// As a store would leave it that committed only part of the last append.
+fn tear(world: &World, name: &str, length: usize) {
+    let store = &world.store;
+    let (bytes, Guard { epoch, .. }) = store.load(name).now_or_never().unwrap().unwrap();
+    store.delete(name).now_or_never().unwrap().unwrap();
+    store.create(name, epoch, Default::default()).now_or_never().unwrap().unwrap();
+    store.append(name, Guard { epoch, position: 0 }, bytes.slice(..length)).now_or_never().unwrap().unwrap();
+}
+
+fn abandon_tail(world: &World) -> Result<Option<u64>, Failure> {
+    let inspector = Inspector::open(Arc::new(world.store.clone()), 3).now_or_never().unwrap()?.unwrap();
+    inspector.abandon_tail::<usize>().now_or_never().unwrap()
+}
+
+fn the_last_record_is_cut_and_stays_cut(world: &mut World) {
+    let standby = world.add_follower();
+    world.run(50);
+    let successor = world.cold_takeover();
+    assert_eq!(world.database(successor).durable(), 9);
+    world.write(successor, 5);
+    world.take_over(standby);
+    world.check_everything(standby);
+    let last = world.cold_takeover();
+    assert_eq!(world.database(last).durable(), 14);
+}
+
 #[test]
 fn a_torn_tail_is_cut_and_stays_cut() {
-    let one_segment = Tuning { segment_bytes: 1 << 20, ..journal_only() };
+    for from_end in 1..=60 {
+        let mut world = one_segment();
+        let tail = written_segments(&world).pop().unwrap();
+        tear(&world, &tail, length(&world, &tail) - from_end);
+        the_last_record_is_cut_and_stays_cut(&mut world);
+    }
+}
+
+#[test]
+fn rot_in_the_last_frame_halts_until_it_is_abandoned() {
     for (from_end, truncate) in (1..=60).flat_map(|bytes| [(bytes, true), (bytes, false)]) {
-        let mut world = abandoned(one_segment.clone(), 10);
+        let mut world = one_segment();
         let tail = written_segments(&world).pop().unwrap();
         let offset = length(&world, &tail) - from_end;
         match truncate {
             true => world.store.tamper(&tail, |bytes| bytes.truncate(offset)).unwrap(),
             false => flip(&world, &tail, offset),
         }
-        let standby = world.add_follower();
-        world.run(50);
-        let successor = world.cold_takeover();
-        assert_eq!(world.database(successor).durable(), 9);
-        world.write(successor, 5);
-        world.take_over(standby);
-        world.check_everything(standby);
-        let last = world.cold_takeover();
-        assert_eq!(world.database(last).durable(), 14);
+        let message = damage_found(&mut world);
+        assert!(message.contains(&tail) && message.contains("journal abandon-tail 3"), "{message}");
+        world.kill(world.nodes.len() - 1);
+        assert!(abandon_tail(&world).unwrap().is_some());
+        the_last_record_is_cut_and_stays_cut(&mut world);
     }
 }
 
 #[test]
+fn a_last_frame_that_is_restored_loses_nothing() {
+    let mut world = one_segment();
+    let tail = written_segments(&world).pop().unwrap();
+    flip(&world, &tail, length(&world, &tail) - 5);
+    damage_found(&mut world);
+    world.kill(world.nodes.len() - 1);
+    flip(&world, &tail, length(&world, &tail) - 5);
+    assert_eq!(abandon_tail(&world), Ok(None));
+    let successor = world.cold_takeover();
+    assert_eq!(world.database(successor).durable(), 10);
+}
+
+#[test]
+fn damage_with_sound_frames_after_it_cannot_be_abandoned() {
+    let mut world = one_segment();
+    let tail = written_segments(&world).pop().unwrap();
+    flip(&world, &tail, length(&world, &tail) - 90);
+    assert!(abandon_tail(&world).is_err());
+    damage_found(&mut world);
+}
+
+#[test]
 fn a_follower_that_applied_a_frame_which_is_later_cut_forgets_it() {
-    let mut world = abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10);
+    let mut world = one_segment();
     let standby = world.add_follower();
     world.run(50);
     let tail = written_segments(&world).pop().unwrap();
     flip(&world, &tail, length(&world, &tail) - 5);
+    abandon_tail(&world).unwrap();
     let successor = world.cold_takeover();
     world.write(successor, 5);
     world.take_over(standby);
@@ -101,7 +161,7 @@ fn damage_to_any_byte_of_an_earlier_segment_halts() {
 
 #[test]
 fn damage_just_before_the_last_frame_halts_a_standby_too() {
-    let mut world = abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10);
+    let mut world = one_segment();
     let tail = written_segments(&world).pop().unwrap();
     flip(&world, &tail, length(&world, &tail) - 90);
     let standby = world.add_follower();

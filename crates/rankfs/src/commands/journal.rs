@@ -24,6 +24,13 @@ pub enum Args {
         /// [default: every rank]
         rank: Option<RankId>,
     },
+    /// Give up a journal's last append, which is damaged and cannot be restored, so that the rank can start
+    AbandonTail {
+        rank: RankId,
+        /// Accept that changes which clients were told are safe may be lost
+        #[arg(long)]
+        lose_safe_changes: bool,
+    },
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
@@ -32,11 +39,31 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Args::Inspect { rank } => inspect(store, rank).await,
         Args::Verify { rank: Some(rank) } => verify(&store, rank..=rank).await,
         Args::Verify { rank: None } => verify(&store, 0..MAX_RANKS).await,
+        Args::AbandonTail { rank, lose_safe_changes } => {
+            ensure!(
+                lose_safe_changes,
+                "this may lose changes that were called safe. Try `ceph pg repair` first; to go on, add --lose-safe-changes"
+            );
+            abandon_tail(store, rank).await
+        }
     }
 }
 
+async fn open(store: SharedStore, rank: RankId) -> Result<Inspector> {
+    Inspector::open(store, rank).await?.context("that rank has stored nothing")
+}
+
+async fn abandon_tail(store: SharedStore, rank: RankId) -> Result<()> {
+    let abandoned = open(store, rank).await?.abandon_tail::<Note>().await;
+    let bytes =
+        abandoned.context("nothing was abandoned")?.context("that journal has no damaged tail left")?;
+    say(format_args!(
+        "The next holder will cut {bytes} bytes. Run `rankfs rank fail {rank}`, then `rankfs check`, and mount again."
+    ))
+}
+
 async fn inspect(store: SharedStore, rank: RankId) -> Result<()> {
-    let inspector = Inspector::open(store, rank).await?.context("that rank has stored nothing")?;
+    let inspector = open(store, rank).await?;
     let summary = inspector.summary();
     say(format_args!("rank {rank}, epoch {}, checkpoint at record {}", summary.epoch, summary.checkpoint))?;
     let mut printed = Ok(());

@@ -10,6 +10,7 @@ use crate::harness::{Harness, Load, eventually, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
+    rot_in_the_last_append_stops_the_rank_until_it_is_abandoned,
     damage_before_the_tail_stops_the_rank_and_says_where,
     an_unreachable_store_is_waited_for
 );
@@ -54,6 +55,25 @@ pub async fn a_torn_tail_is_cut(cluster: &mut Harness) {
     cluster.kill_all().await;
     cluster.heal().await;
     later.audit().await;
+}
+
+pub async fn rot_in_the_last_append_stops_the_rank_until_it_is_abandoned(cluster: &mut Harness) {
+    cluster.run("fs mkdir /before-rot");
+    Load::start(cluster.dir(), "/rotten").await.finish().await;
+    cluster.kill_all().await;
+    let (store, journal) = cluster.journal().await;
+    let last = journal.last().unwrap();
+    let mut bytes = store.load(last).await.unwrap().0.to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    overwrite(&store, last, bytes).await;
+    cluster.nodes().iter().for_each(|name| cluster.start_node(name).unwrap());
+    let damage = cluster.wait_for(|status| status.ranks.first()?.damage.clone()).await.unwrap();
+    assert!(damage.contains(last) && damage.contains("rankfs journal abandon-tail 0"), "{damage}");
+
+    cluster.run("journal abandon-tail 0 --lose-safe-changes");
+    cluster.run("rank fail 0");
+    assert!(cluster.run("fs ls /").contains("before-rot"));
+    Load::start(cluster.dir(), "/after-rot").await.finish().await.audit().await;
 }
 
 pub async fn damage_before_the_tail_stops_the_rank_and_says_where(cluster: &mut Harness) {
