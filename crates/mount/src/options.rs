@@ -31,6 +31,9 @@ impl Options {
             ("root", root) => self.root = root.to_owned(),
             (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
             ("", "") => {}
+            ("remount", "") => {
+                return Err("a mount's options cannot change: unmount it and mount again".into());
+            }
             _ => {
                 let unknown = || format!("unknown mount option {option:?}: see `rankfs mount --help`");
                 let (flag, opposite) = flag(option).ok_or_else(unknown)?;

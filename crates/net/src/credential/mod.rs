@@ -31,7 +31,9 @@ type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialError {
-    #[error("{0} does not exist: copy it from the machine on which the cluster's credentials were made")]
+    #[error(
+        "{0} does not exist: name a credential that this folder has, or get a folder from `rankfs credential issue`"
+    )]
     Missing(PathBuf),
     #[error("{0} already exists, and a credential's name is never reused: choose another")]
     Exists(PathBuf),
