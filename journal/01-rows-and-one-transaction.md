@@ -21,9 +21,8 @@ and absent clients are all the same "wait and run again". Deadlock is avoided by
 What followed from it, and where it departs from the starting design:
 - **An inode is two rows,** `Core` and `Counts`. Link counts and directory times commute, so they are adjusted
   under a shared intent lock, and a path walk's cached permissions survive any traffic in the directory.
-- **A participant adjusts counts when it prepares,** and undoes that on abort. Otherwise a `stat` of a hot
-  reference file would wait for every link in flight, and for as long as any coordinator is down. The cost:
-  a link count or a time can include a cross-rank operation that is still in flight.
+- **A participant adjusts counts when it commits,** and the reply waits for that. At first it did so with its vote,
+  which showed readers changes that then aborted: see [42](42-counts-across-ranks.md).
 - **No inode ranges to hand out.** An inode number is a journaled base plus the request's id, so a replay
   reproduces it by construction and a forged replay cannot choose one.
 - **Readers are never parked behind an unsafe change.** They run at once, and the answer is held until what

@@ -23,10 +23,9 @@ tombstone. That also checks that it lost exactly what it says, and `Lost::Unknow
 ## What the judge allows
 Each of these is a place where a bug could hide, so they are listed in full.
 - A lost early change is left out, and so is what its own client read between making it and learning of the loss.
-- Link and entry counts may be off by as many transactions as their rank had prepared during the call, and the mtime is
-  not checked then (journal/01). The number comes from the rank itself; the audit requires it to end at zero.
-- Of the times, only an mtime that was set on purpose is compared. An aborted transaction still moves a ctime, or a
-  directory's mtime, forward. An early reply must equal its replay to the nanosecond.
+- Counts and times may lack a change that has happened and was not yet answered when the call began, if their rank had a
+  transaction prepared during the call (journal/42). They may include nothing that has not happened.
+- Of the times, only an mtime that was set on purpose is compared. An early reply must equal its replay to the nanosecond.
 - A name, an inode's core and its counts are three reads, since the client caches them apart.
 - Any error that applies is accepted, whichever the rank checks first.
 - The handle of a file that is not open may be stale 3.8 s after the file left that handle's rank.

@@ -39,3 +39,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
+- 42 [Counts show only what has committed](42-counts-across-ranks.md)

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     coherence::Sharers,
     rows::SessionNo,
-    txn::{Prepared, TxnId},
+    txn::{Decision, Prepared, TxnId},
 };
 
 /// An inode number is a rank, a range number, and this many low bits of the request that made it.
@@ -39,8 +39,7 @@ pub struct Ledger {
     /// By directory, and only in those where nobody has a write grant.
     pub(crate) prefix_grants: FxHashMap<Ino, Sharers>,
     pub(crate) prepared: BTreeMap<TxnId, Arc<Prepared>>,
-    /// Commits that this rank decided, and their participants.
-    pub(crate) decisions: BTreeMap<TxnId, Vec<RankId>>,
+    pub(crate) decisions: BTreeMap<TxnId, Decision>,
     pub(crate) inodes: u64,
     /// Numbers sessions and inode ranges alike, so a session's number is also its first range.
     last_range: u64,
@@ -123,7 +122,7 @@ pub enum Note {
     },
     Decide {
         txn: TxnId,
-        participants: Vec<RankId>,
+        decision: Decision,
     },
     Forget {
         txn: TxnId,
@@ -293,7 +292,7 @@ impl rankfs_database::Ledger for Ledger {
             }
             Note::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Note::Finish { txn } => _ = self.prepared.remove(&txn),
-            Note::Decide { txn, participants } => _ = self.decisions.insert(txn, participants),
+            Note::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
             Note::Forget { txn } => _ = self.decisions.remove(&txn),
             Note::Tombstone(Tombstone(record)) => self.adopt(record),
             Note::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),

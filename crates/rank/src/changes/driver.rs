@@ -52,6 +52,9 @@ impl Rank {
         if id < record.acked {
             return Ok(());
         }
+        if self.txns.redirect((no, id), conn) {
+            return Ok(());
+        }
         if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
             mark!("rank: a retry gets the original result");
             self.send_after(
@@ -148,7 +151,15 @@ impl Rank {
         }
         let scope = plan.claims.first().and_then(|claim| claim.scope);
         self.chores.balancer.count(scope);
+        let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(plan, rows, early.then_some(no));
+        if crosses_ranks {
+            self.txns.withhold((no, id), conn);
+            if conn.is_none() {
+                self.replay_next(no);
+            }
+            return seq;
+        }
 
         // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
         let cacheable = match (outcome, scope) {

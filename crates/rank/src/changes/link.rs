@@ -24,9 +24,5 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
     view.count_links(&file, 1)?;
     view.set_entry(&dir, name, Some(file.entry()))?;
     view.count_entries(&dir, 1, 0)?;
-    if file.rank == view.rank && !view.plan.remote.is_empty() {
-        // A coordinator counts only when it commits, and the file's last name must not go before that.
-        view.exact_counts(&file)?;
-    }
     Ok(Outcome::Node(view.attr(&file)?))
 }

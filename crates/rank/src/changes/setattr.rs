@@ -38,6 +38,10 @@ pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Ste
     if *core != old {
         view.save(&node)?;
     }
+    if node.is_directory() && matches!(set.mtime, Some(SetTime::To(_))) {
+        // A transaction that comes before this, but is applied after it, would move the time again.
+        view.exact_counts(&node)?;
+    }
     let mtime = set.mtime.or(set.size.map(|_| SetTime::Now));
     view.adjust(node.rank, Adjust { mtime, atime: set.atime, ..Adjust::touch(ino, view.time) })?;
     Ok(Outcome::Node(view.attr(&node)?))

@@ -14,7 +14,7 @@ use rankfs_proto::{Errno, RankId};
 
 pub use files::blocks_in;
 pub use nodes::Node;
-pub use plan::{Adjust, Claim, Mode, Part, Plan, Rows, never_negative};
+pub use plan::{Adjust, Claim, Mode, Part, Plan, Rows};
 pub use view::{RemoteRows, View};
 
 use crate::tasks::Wait;

@@ -10,11 +10,12 @@ use rankfs_proto::{
     ops::SetTime,
 };
 
-use super::{Adjust, Claim, Mode, Step, Stop, View, never_negative, require, shadows};
+use super::{Adjust, Claim, Mode, Step, Stop, View, require, shadows};
 use crate::{
     coherence::Portion,
     rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table},
     tasks::Wait,
+    txn::Pending,
 };
 
 /// More stubs in a row than this are a loop, made of rows that were fetched at different times.
@@ -146,7 +147,19 @@ impl View<'_> {
     }
 
     pub fn stored_counts(&mut self, Handle { ino, rank }: Handle) -> Step<StoredCounts> {
+        if rank == self.rank {
+            self.require_current_counts(ino)?;
+        }
         self.peek(rank, &Key::Counts(ino))?.ok_or(Stop::Retry)
+    }
+
+    /// Waits if a local inode's counts may lack a change whose client has had its reply.
+    pub fn require_current_counts(&self, ino: Ino) -> Step<()> {
+        if self.locks.pending(Pending::MaybeAnswered, ino) > 0 {
+            mark!("rank: a reader waits to learn what a predecessor may have acknowledged");
+            return Err(Wait::Unlock(Pending::MaybeAnswered.lock(ino).0).into());
+        }
+        Ok(())
     }
 
     /// The counts as they were a moment ago, with this operation's own adjustments.
@@ -156,7 +169,7 @@ impl View<'_> {
         let mut counts = Counts::from(self.stored_counts(node.handle())?);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
-        Ok(never_negative(counts))
+        Ok(counts)
     }
 
     /// The counts, which no other operation adjusts until this one has committed.
@@ -168,19 +181,7 @@ impl View<'_> {
 
     pub fn attr(&mut self, node: &Node) -> Step<Attr> {
         let counts = self.rough_counts(node)?;
-        self.require_a_sure_zero(node, counts)?;
         Ok(Attr { handle: node.handle(), core: *node.core(), counts })
-    }
-
-    /// Waits if a local inode may have no links only because of a removal that can still abort. Whoever is
-    /// shown a zero takes it for final: Linux then refuses to link to the file.
-    pub fn require_a_sure_zero(&self, node: &Node, counts: Counts) -> Step<()> {
-        let topic = Topic::counts(node.ino);
-        if counts.links.cast_signed() <= 0 && node.rank == self.rank && self.locks.is_held(topic) {
-            mark!("rank: a reader waits to learn whether a file keeps a name");
-            return Err(Wait::Unlock(topic).into());
-        }
-        Ok(())
     }
 
     pub fn adjust(&mut self, rank: RankId, adjust: Adjust) -> Step<()> {
@@ -190,11 +191,11 @@ impl View<'_> {
             return self.put(rank, key, &counts);
         }
         if rank == self.rank {
-            if adjust.links != 0 {
-                self.require_a_sure_link(adjust.ino, adjust.links.min(0))?;
-            }
             let scope = self.scope(&key)?;
             let is_directory = scope == Some(adjust.ino);
+            if adjust.links != 0 && !is_directory {
+                self.require_a_sure_link(adjust)?;
+            }
             // With nobody absent, revoking what no one holds is cheaper than finding that out.
             let revokes =
                 self.inherited.is_empty() || is_directory || self.stored_counts(handle)?.are_steady(false);
@@ -205,20 +206,18 @@ impl View<'_> {
         Ok(())
     }
 
-    /// Waits if all the links that a local inode keeps, after `removed` (zero or less), are only prepared.
-    /// Whether the file lives would then hang on changes that nobody can see yet, and that may abort.
-    fn require_a_sure_link(&mut self, ino: Ino, removed: i32) -> Step<()> {
-        let (key, topic) = (Key::Counts(ino), Topic::counts(ino));
-        let holders = self.locks.holders(topic) as i64;
-        if holders == 0 {
+    /// A local file may gain a link only while it keeps one that no open transaction can take away.
+    /// So its count never comes back from zero, whichever of them commit and in whatever order.
+    fn require_a_sure_link(&mut self, Adjust { ino, links, .. }: Adjust) -> Step<()> {
+        let gains = usize::from(links > 0) + self.locks.pending(Pending::Link, ino);
+        let losses = usize::from(links < 0) + self.locks.pending(Pending::Unlink, ino);
+        if gains == 0 || losses == 0 {
             return Ok(());
         }
-        let stored: StoredCounts = self.peek(self.rank, &key)?.ok_or(Stop::Retry)?;
-        let links = i64::from(Counts::from(stored).links.cast_signed()) + i64::from(removed);
-        let prepared = || self.db.ledger().prepared.values().map(|txn| txn.links_added(ino)).sum::<i64>();
-        if links <= holders && prepared() >= links.max(1) {
+        let stored: StoredCounts = self.peek(self.rank, &Key::Counts(ino))?.ok_or(Stop::Retry)?;
+        if Counts::from(stored).links as usize <= losses {
             mark!("rank: a change waits to learn whether a file keeps a name");
-            return Err(Wait::Unlock(topic).into());
+            return Err(Wait::Unlock(Topic::counts(ino)).into());
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::{
     ledger::{Ledger, Note, Tombstone},
     rows::{self, Key, Purge, StoredCounts},
+    txn::Pending,
 };
 
 #[derive(Default)]
@@ -33,6 +34,9 @@ impl Plan {
     /// What a transaction must lock on this rank.
     pub fn locks(&self) -> Vec<(Topic, Mode)> {
         let mut locks: Vec<_> = self.claims.iter().map(|claim| (claim.topic, claim.mode)).collect();
+        for adjust in self.local.adjusts.iter().filter(|adjust| adjust.links != 0) {
+            locks.push(if adjust.links > 0 { Pending::Link } else { Pending::Unlink }.lock(adjust.ino));
+        }
         locks.sort_unstable();
         locks.dedup();
         locks
@@ -130,15 +134,8 @@ impl Adjust {
         Adjust { ino, links: 0, entries: 0, at: Some(at), mtime: None, atime: None }
     }
 
-    /// Takes back the counts. The times stay, since later changes may have built on them.
-    pub fn undo(&self) -> Adjust {
-        Adjust { links: -self.links, entries: -self.entries, at: None, mtime: None, atime: None, ..*self }
-    }
-
     pub fn apply(&self, counts: &mut Counts) {
-        // Two transactions may prepare to remove the same link. One will be undone, and until then the
-        // count may be below zero: see `never_negative`.
-        counts.links = counts.links.wrapping_add_signed(self.links);
+        counts.links = counts.links.saturating_add_signed(self.links);
         counts.entries = counts.entries.saturating_add_signed(self.entries.into());
         let Some(at) = self.at else { return };
         let slightly_late = counts.ctime.seconds.saturating_sub(at.seconds) < CLOCK_SLACK_SECONDS;
@@ -152,11 +149,6 @@ impl Adjust {
             }
         }
     }
-}
-
-/// Stored counts as anyone may see them.
-pub fn never_negative(counts: Counts) -> Counts {
-    Counts { links: counts.links.cast_signed().max(0).cast_unsigned(), ..counts }
 }
 
 pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;

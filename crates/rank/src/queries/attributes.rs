@@ -9,7 +9,7 @@ use rankfs_proto::{
 use crate::{
     changes::{Xattrs, check_namespace},
     coherence::Lessor,
-    namespace::{Node, Step, View, never_negative},
+    namespace::{Node, Step, View},
     rows::{Key, StoredCounts},
 };
 
@@ -22,7 +22,6 @@ pub struct Stat {
 impl Stat {
     fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
         let counts = counts.then(|| view.stored_counts(node.handle())).transpose()?;
-        counts.map_or(Ok(()), |stored| view.require_a_sure_zero(&node, stored.into()))?;
         Ok(Stat { counts, node })
     }
 
@@ -36,7 +35,7 @@ impl Stat {
     pub fn lease(self, view: &mut View, lessor: &mut Lessor) -> ops::Node {
         let (ino, scope, core) = (self.node.ino, self.node.scope(), *self.node.core());
         let counts = self.counts.map(|stored| {
-            let value = never_negative(stored.into());
+            let value = stored.into();
             match stored.are_steady(self.node.is_directory()) {
                 true => lessor.lease(view, Topic::counts(ino), scope, value),
                 false => Leased { value, cacheable: false },

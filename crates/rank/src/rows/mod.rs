@@ -88,7 +88,11 @@ impl StoredCounts {
     pub fn changed(self, change: impl FnOnce(&mut Counts)) -> StoredCounts {
         let mut counts = self.into();
         change(&mut counts);
-        StoredCounts { popular: self.popular || counts.links.cast_signed() >= 3, ..counts.into() }
+        StoredCounts { popular: self.popular || counts.links >= 3, ..counts.into() }
+    }
+
+    pub fn is_of_a_popular_file(&self, is_directory: bool) -> bool {
+        self.popular && !is_directory
     }
 
     /// Whether clients may cache them. If not, a link waits for no revoke, and for no absent client.

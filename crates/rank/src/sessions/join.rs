@@ -49,6 +49,8 @@ impl Rank {
                 let no = self.open_session(&identity, &hello);
                 self.attach(no, conn, identity, &hello);
             }
+            // Its tombstone would give away a result that is withheld. It will dial again.
+            Some(no) if self.txns.withholds_from(no) => self.close(conn),
             tombstone => self.tell_evicted(conn, tombstone),
         }
     }

@@ -51,6 +51,7 @@ pub enum Goal {
     Prepare(TxnId),
     Commit(TxnId),
     Finish { txn: TxnId, commit: bool },
+    Acknowledge(TxnId),
 }
 
 pub struct Task {
@@ -92,7 +93,7 @@ impl Tasks {
             | Goal::Welcome(session, _) => Origin::Session(session),
             Goal::Chore(_) => Origin::Chores,
             Goal::PeerRead(PeerRead { conn, id, .. }) => Origin::PeerRead(conn, id),
-            Goal::Prepare(txn) => Origin::Prepare(txn),
+            Goal::Prepare(txn) | Goal::Acknowledge(txn) => Origin::Prepare(txn),
         };
         self.ready.push(origin, task);
     }
@@ -172,6 +173,7 @@ impl Rank {
             Goal::Chore(chore) => self.attempt_chore(chore, remote),
             Goal::Query(query) => self.answer(query, remote).map(|()| None),
             Goal::Welcome(session, conn) => return self.settle_session(*session, *conn),
+            Goal::Acknowledge(txn) => return self.acknowledge(*txn),
             Goal::PeerRead(read) => self.serve_rows(read, remote).map(|()| None),
             Goal::Prepare(txn) => self.prepare(*txn, remote).map(|()| None),
             Goal::Commit(txn) => self.commit_transaction(*txn).map(|()| None),

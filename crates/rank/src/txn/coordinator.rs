@@ -1,15 +1,16 @@
 //! The rank that accepted the request.
 
-use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome};
+use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome, session::RequestId};
+use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, TxnId};
 use crate::{
     Rank,
     commit::Proposal,
     ledger::Note,
-    namespace::{Mode, Rows, Step, never_negative},
+    namespace::{Mode, Rows, Step},
     outbox::Held,
-    rows::{self, Key, StoredCounts},
+    rows::{self, Key, SessionNo, StoredCounts},
     tasks::{Goal, Task, Wait},
 };
 
@@ -21,13 +22,29 @@ pub struct Undecided {
     pub awaited: Vec<RankId>,
 }
 
+/// A commit, as the journal keeps it until every participant has finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    participants: Vec<RankId>,
+    /// None for a chore.
+    request: Option<(SessionNo, RequestId)>,
+}
+
+pub struct Unfinished {
+    pub ranks: Vec<RankId>,
+    /// Those of them that have not even applied it.
+    unapplied: Vec<RankId>,
+    /// Taken when its result is released.
+    request: Option<(SessionNo, RequestId)>,
+}
+
 /// Other changes may have adjusted a local inode's counts while the votes came in.
 fn refresh_counts(outcome: &mut Outcome, rows: &Rows) {
     let Outcome::Node(attr) = outcome else { return };
     let key = Key::Counts(attr.handle.ino).encode();
     let written =
         rows.iter().find(|(row, _)| *row == key).and_then(|(_, value)| rows::decode(value.as_deref()?));
-    attr.counts = written.map_or(attr.counts, |stored: StoredCounts| never_negative(stored.into()));
+    attr.counts = written.map_or(attr.counts, StoredCounts::into);
 }
 
 impl Rank {
@@ -81,7 +98,11 @@ impl Rank {
         let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(txn) else { return Ok(()) };
         refresh_counts(&mut proposal.outcome, &rows);
         let participants = proposal.plan.remote.keys().copied().collect();
-        proposal.plan.notes.push(Note::Decide { txn, participants });
+        let request = match &task.goal {
+            Goal::Change(change) => Some((change.session, change.request.id)),
+            _ => None,
+        };
+        proposal.plan.notes.push(Note::Decide { txn, decision: Decision { participants, request } });
         let seq = self.conclude(task.goal, proposal, rows);
         self.hold(seq, Held::Decided(txn));
         Ok(())
@@ -113,17 +134,33 @@ impl Rank {
 
     /// The decision is durable, in this epoch or an earlier one.
     pub(crate) fn announce_commit(&mut self, txn: TxnId) {
-        let Some(participants) = self.db.ledger().decisions.get(&txn).cloned() else { return };
+        let Some(Decision { participants, request }) = self.db.ledger().decisions.get(&txn).cloned() else {
+            return;
+        };
+        if let Some(request) = request {
+            self.txns.withheld.entry(request).or_default();
+        }
         participants
             .iter()
             .for_each(|&rank| self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true }));
-        self.txns.unfinished.insert(txn, participants);
+        self.txns
+            .unfinished
+            .insert(txn, Unfinished { unapplied: participants.clone(), ranks: participants, request });
+    }
+
+    pub(super) fn participant_applied(&mut self, from: RankId, txn: TxnId) {
+        let Some(Unfinished { unapplied, request, .. }) = self.txns.unfinished.get_mut(&txn) else { return };
+        unapplied.retain(|&rank| rank != from);
+        if let Some(request) = request.take_if(|_| unapplied.is_empty()) {
+            self.release_result(request);
+        }
     }
 
     pub(super) fn participant_finished(&mut self, from: RankId, txn: TxnId) {
+        self.participant_applied(from, txn);
         let Some(unfinished) = self.txns.unfinished.get_mut(&txn) else { return };
-        unfinished.retain(|&rank| rank != from);
-        if unfinished.is_empty() {
+        unfinished.ranks.retain(|&rank| rank != from);
+        if unfinished.ranks.is_empty() {
             self.txns.unfinished.remove(&txn);
             self.note(Note::Forget { txn });
         }

@@ -60,6 +60,9 @@ impl Rank {
         let (mut values, mut depends_on) = (Vec::new(), 0);
         read.keys.iter().for_each(|key| view.prefetch(view.rank, key.clone()));
         for key in &read.keys {
+            if let Key::Counts(ino) = *key {
+                view.require_current_counts(ino)?;
+            }
             values.push(view.peek_raw(view.rank, key)?);
             // Counts are either checked again when it prepares, or known to be rough.
             let hidden_until = std::mem::take(&mut view.plan.depends_on);

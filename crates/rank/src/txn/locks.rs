@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankfs_proto::{Instant, Topic};
+use rankfs_proto::{Ino, Instant, Topic};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -13,6 +13,21 @@ use crate::namespace::Mode;
 /// out for a moment. Only for a moment, because a holder may be in doubt for long.
 const GATE_CLOSED: Duration = Duration::from_millis(50);
 const GATE_PERIOD: Duration = Duration::from_millis(200);
+
+/// What open transactions may yet do to an inode's counts. Each is a shared lock on a topic of its own.
+#[derive(Clone, Copy)]
+pub enum Pending {
+    Link,
+    Unlink,
+    /// A predecessor may have applied it and told the coordinator so, and then lost the record.
+    MaybeAnswered,
+}
+
+impl Pending {
+    pub fn lock(self, ino: Ino) -> (Topic, Mode) {
+        (Topic::name(ino, &[b'/', self as u8]), Mode::Shared)
+    }
+}
 
 #[derive(Default)]
 pub struct Locks {
@@ -38,8 +53,12 @@ impl Locks {
         self.held.contains_key(&topic)
     }
 
-    pub fn holders(&self, topic: Topic) -> usize {
-        self.held.get(&topic).map_or(0, |lock| lock.holders.len())
+    /// How many transactions have this pending for the inode.
+    pub fn pending(&self, what: Pending, ino: Ino) -> usize {
+        if self.held.is_empty() {
+            return 0;
+        }
+        self.held.get(&what.lock(ino).0).map_or(0, |lock| lock.holders.len())
     }
 
     pub fn is_exclusive(&self, topic: Topic) -> bool {

@@ -3,28 +3,33 @@
 //! The coordinator has run the operation on fetched rows. Each participant checks that they are unchanged,
 //! locks them, journals its part and votes. The coordinator's one record is the commit point. A transaction
 //! that it does not remember, it never committed.
+//!
+//! Locked names keep readers waiting, but counts do not: they show the old value until the outcome has come.
+//! So the client hears of a commit only once every participant has applied it (`replies.rs`).
 
 mod coordinator;
 mod fetch;
 mod locks;
 mod participant;
 mod peers;
+mod replies;
 
 use std::{collections::BTreeMap, fmt};
 
 use rankfs_database::Value;
-use rankfs_proto::{Epoch, Message, RankId, Timestamp, machine::Conn};
+use rankfs_proto::{Epoch, Message, RankId, Timestamp, machine::Conn, session::RequestId};
 use serde::{Deserialize, Serialize};
 
+pub use coordinator::Decision;
 pub use fetch::PeerRead;
-pub use locks::Locks;
+pub use locks::{Locks, Pending};
 pub use participant::Prepared;
 pub use peers::Peers;
 
 use crate::{
     Rank,
     namespace::Part,
-    rows::Key,
+    rows::{Key, SessionNo},
     tasks::{Goal, Task},
 };
 
@@ -81,6 +86,10 @@ pub enum PeerMessage {
     Load {
         requests_per_s: u64,
     },
+    /// No reader of the participant can miss the commit any more. `Finished` says so too.
+    Applied {
+        txn: TxnId,
+    },
 }
 
 impl PeerMessage {
@@ -101,8 +110,10 @@ pub struct Transactions {
     fetches: BTreeMap<u64, fetch::Fetch>,
     /// As coordinator, waiting for votes.
     undecided: BTreeMap<TxnId, coordinator::Undecided>,
-    /// As coordinator, durably committed: the participants that have not finished.
-    unfinished: BTreeMap<TxnId, Vec<RankId>>,
+    /// As coordinator, durably committed.
+    unfinished: BTreeMap<TxnId, coordinator::Unfinished>,
+    /// As coordinator, the results that must not be told yet, and where to tell each.
+    withheld: BTreeMap<(SessionNo, RequestId), Option<Conn>>,
     /// As participant, not yet voted on.
     incoming: BTreeMap<TxnId, participant::Incoming>,
 }
@@ -138,6 +149,7 @@ impl Rank {
             PeerMessage::Prepare { txn, born, part } => self.accept_prepare(conn, txn, born, *part),
             PeerMessage::Vote { txn, yes } => self.vote(from, txn, yes),
             PeerMessage::Decide { txn, commit } => self.decided(txn, commit),
+            PeerMessage::Applied { txn } => self.participant_applied(from, txn),
             PeerMessage::Finished { txn } => self.participant_finished(from, txn),
             PeerMessage::Ask { txn } => self.tell_outcome(conn, txn),
         }
@@ -155,7 +167,7 @@ impl Rank {
             }
         }
         let unfinished =
-            self.txns.unfinished.iter().flat_map(|(&txn, ranks)| ranks.iter().map(move |&rank| (txn, rank)));
+            self.txns.unfinished.iter().flat_map(|(&txn, it)| it.ranks.iter().map(move |&rank| (txn, rank)));
         for (txn, rank) in unfinished.filter(|&(_, rank)| concerned(rank)).collect::<Vec<_>>() {
             if self.has_retired(rank) {
                 self.participant_finished(rank, txn);

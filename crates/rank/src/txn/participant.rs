@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_proto::{Counts, Ino, Instant, Timestamp, Topic, machine::Conn, mark};
+use rankfs_proto::{Counts, Instant, Timestamp, Topic, machine::Conn, mark};
 use serde::{Deserialize, Serialize};
 
-use super::{PeerMessage, TxnId};
+use super::{PeerMessage, Pending, TxnId};
 use crate::{
     Rank,
     ledger::Note,
-    namespace::{Adjust, Mode, Part, Plan, RemoteRows, Step, Stop, View},
+    namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View},
     rows::{Key, StoredCounts},
     tasks::{Goal, Wait},
 };
@@ -29,16 +29,17 @@ pub struct Incoming {
 pub struct Prepared {
     born: Timestamp,
     locks: Vec<(Topic, Mode)>,
-    on_commit: Part,
-    /// Counts were adjusted with the vote, so that nobody has to wait to read them.
-    on_abort: Part,
+    part: Part,
+    /// It counts links to a popular file, whose readers must never have to wait for the coordinator.
+    /// So this rank does not say that it has applied the commit until its successor would know that too.
+    acknowledged_durably: bool,
 }
 
 impl Prepared {
-    /// How many of an inode's links an abort would take back.
-    pub fn links_added(&self, ino: Ino) -> i64 {
-        let undone = self.on_abort.adjusts.iter().filter(|adjust| adjust.ino == ino && adjust.links < 0);
-        undone.map(|adjust| -i64::from(adjust.links)).sum()
+    /// What a successor must lock besides.
+    fn doubts(&self) -> Vec<(Topic, Mode)> {
+        let adjusts = self.part.adjusts.iter().filter(|_| !self.acknowledged_durably);
+        adjusts.map(|adjust| Pending::MaybeAnswered.lock(adjust.ino)).collect()
     }
 }
 
@@ -81,30 +82,20 @@ impl Rank {
         }
         let mut view = self.view(None, remote);
         stage(&mut view, &incoming.part)?;
+        let acknowledged_durably = counts_a_popular_file(&mut view, &incoming.part)?;
         let mut plan: Plan = view.plan;
         let locks = plan.locks();
         if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
             return Err(Wait::Unlock(topic).into());
         }
         self.clear_caches(&plan, None, false)?;
-        // Times cannot be taken back. They can wait for the outcome if readers have to, for the inode's lock.
-        let can_wait = |adjust: &Adjust| {
-            (adjust.links, adjust.entries) == (0, 0)
-                && incoming.part.writes.contains_key(&Key::Inode(adjust.ino))
-        };
-        let (later, adjusts) = incoming.part.adjusts.iter().copied().partition(can_wait);
-        let now = Part { adjusts, ..Part::default() };
-        let rows = now.rows(&mut self.db)?;
 
         self.update_write_grants(None, &mut plan);
         self.locks.take((incoming.born, txn), &locks);
-        let on_commit = Part { reads: Default::default(), adjusts: later, ..incoming.part.clone() };
-        let on_abort =
-            Part { adjusts: now.adjusts.iter().map(|adjust| adjust.undo()).collect(), ..Part::default() };
-        let prepared = Arc::new(Prepared { born: incoming.born, locks, on_commit, on_abort });
+        let part = Part { reads: Default::default(), ..incoming.part.clone() };
+        let prepared = Arc::new(Prepared { born: incoming.born, locks, part, acknowledged_durably });
         plan.notes.push(Note::Prepare { txn, prepared });
-        plan.claims.retain(|claim| claim.mode == Mode::Intent);
-        let seq = self.record(plan, rows, None);
+        let seq = self.db.commit([], plan.notes);
         self.send_after(seq, incoming.conn, PeerMessage::Vote { txn, yes: true });
         Ok(())
     }
@@ -127,25 +118,40 @@ impl Rank {
     }
 
     pub(crate) fn finish(&mut self, txn: TxnId, commit: bool) -> Step<()> {
-        let seq = match self.db.ledger().prepared.get(&txn).cloned() {
-            Some(prepared) => {
-                let part = if commit { &prepared.on_commit } else { &prepared.on_abort };
-                let rows = part.rows(&mut self.db)?;
-                let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
-                let seq =
-                    self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
-                self.wrote(prepared.locks.iter().copied(), seq, None);
-                self.locks.release(txn, &prepared.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
-                seq
+        let prepared = self.db.ledger().prepared.get(&txn).cloned();
+        match &prepared {
+            Some(prepared) if commit => self.apply(txn, prepared)?,
+            // An abort leaves no trace. A commit was finished before, or prepared by a successor that we
+            // have not heard of. A record that becomes durable rules out the second.
+            _ => _ = self.note(Note::Finish { txn }),
+        }
+        for locks in prepared.iter().flat_map(|prepared| [prepared.locks.clone(), prepared.doubts()]) {
+            self.locks.release(txn, &locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
+        }
+        if commit && self.is_serving() {
+            if prepared.is_some_and(|prepared| !prepared.acknowledged_durably) {
+                self.send_to_peer(txn.coordinator, PeerMessage::Applied { txn });
             }
-            // Finished before, or prepared by a successor that we have not heard of. A record that
-            // becomes durable rules out the second.
-            None => self.note(Note::Finish { txn }),
-        };
-        if commit && let Some(conn) = self.dial_peer(txn.coordinator) {
-            self.send_after(seq, conn, PeerMessage::Finished { txn });
+            self.acknowledge(txn);
+        } else if commit {
+            // The predecessor may still be showing the old counts.
+            self.spawn(Goal::Acknowledge(txn));
         }
         Ok(())
+    }
+
+    fn apply(&mut self, txn: TxnId, Prepared { part, locks, .. }: &Prepared) -> Step<()> {
+        let rows = part.rows(&mut self.db)?;
+        let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
+        let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
+        self.wrote(locks.iter().copied(), seq, None);
+        Ok(())
+    }
+
+    pub(crate) fn acknowledge(&mut self, txn: TxnId) {
+        if let Some(conn) = self.dial_peer(txn.coordinator) {
+            self.send_after(self.db.submitted(), conn, PeerMessage::Finished { txn });
+        }
     }
 
     /// Locks again what the predecessor had prepared, before anything is served.
@@ -153,8 +159,21 @@ impl Rank {
         for (&txn, prepared) in &self.db.ledger().prepared {
             mark!("rank: inherits a prepared transaction");
             self.locks.take((prepared.born, txn), &prepared.locks);
+            self.locks.take((prepared.born, txn), &prepared.doubts());
         }
     }
+}
+
+fn counts_a_popular_file(view: &mut View, part: &Part) -> Step<bool> {
+    for adjust in &part.adjusts {
+        let key = Key::Counts(adjust.ino);
+        let is_directory = view.scope(&key)? == Some(adjust.ino);
+        if view.peek::<StoredCounts>(view.rank, &key)?.is_some_and(|it| it.is_of_a_popular_file(is_directory))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Goes through the part as if the operation ran here, which claims all that it touches.
@@ -174,7 +193,7 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
     }
     for adjust in &part.adjusts {
         let counts = view.peek::<StoredCounts>(rank, &Key::Counts(adjust.ino))?.map(Counts::from);
-        if counts.is_none_or(|counts| counts.links.cast_signed() <= 0 && adjust.links > 0) {
+        if counts.is_none_or(|counts| counts.links == 0 && adjust.links > 0) {
             return Err(Stop::Retry);
         }
         view.adjust(rank, *adjust)?;

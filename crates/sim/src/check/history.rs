@@ -189,11 +189,11 @@ impl History {
         self.prepared.entry(rank).or_default().push((self.ticks, transactions));
     }
 
-    /// The most transactions that `rank` had prepared at once between two ticks.
-    pub(super) fn blur(&self, rank: RankId, from: u64, until: u64) -> u32 {
-        let Some(levels) = self.prepared.get(&rank) else { return 0 };
+    /// Whether `rank` had any transaction prepared between two ticks.
+    pub(super) fn had_prepared(&self, rank: RankId, from: u64, until: u64) -> bool {
+        let Some(levels) = self.prepared.get(&rank) else { return false };
         let first = levels.partition_point(|level| level.0 < from).saturating_sub(1);
-        levels[first..].iter().take_while(|level| level.0 < until).map(|level| level.1).max().unwrap_or(0)
+        levels[first..].iter().take_while(|level| level.0 < until).any(|level| level.1 > 0)
     }
 
     pub fn describe(&self, id: CallId) -> String {

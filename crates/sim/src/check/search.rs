@@ -4,15 +4,18 @@
 //! known. A step that changes nothing is placed as soon as it holds, which can never be a mistake, so
 //! only concurrent successful changes make it branch, and it visits no state twice.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 use rankfs_proto::{
-    Errno,
+    Errno, Ino,
     ops::{Change, Outcome},
 };
 use rustc_hash::FxHashSet;
 
-use crate::reference::{Context, Fact, FileSystem};
+use crate::reference::{Context, Fact, FileSystem, Lag};
 
 /// A search that needs more states than this fails, rather than pass what it has not checked.
 const MOST_STATES: usize = 3_000_000;
@@ -79,17 +82,42 @@ impl Position {
     }
 
     fn key(&self) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.state.fingerprint(), self.next, &self.open))
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((
+            self.state.fingerprint(),
+            &self.state.lags,
+            self.next,
+            &self.open,
+        ))
     }
 
     fn place(&self, steps: &[Step], index: usize) -> Option<Position> {
-        let Step { context, claim: Claim::Did(change, outcome), .. } = &steps[self.open[index]] else {
+        let Step { context, until, claim: Claim::Did(change, outcome), .. } = &steps[self.open[index]] else {
             return None;
         };
-        let state = self.state.after(context, change, outcome)?;
-        let mut open = self.open.clone();
-        open.remove(index);
-        Some(Position { state, next: self.next, open }.settle(steps))
+        let mut next = Position {
+            state: self.state.after(context, change, outcome)?,
+            next: self.next,
+            open: self.open.clone(),
+        };
+        next.open.remove(index);
+        let mut lags = std::mem::take(&mut next.state.lags);
+        lags.retain(|lag| next.may_miss(steps, lag.until).any(|ino| ino == lag.ino));
+        let watched = BTreeSet::from_iter(next.may_miss(steps, *until));
+        lags.extend(
+            watched.into_iter().filter_map(|ino| Lag::between(&self.state, &next.state, ino, *until)),
+        );
+        lags.sort_by_key(|lag| (lag.ino, lag.until));
+        next.state.lags = lags;
+        Some(next.settle(steps))
+    }
+
+    /// The inodes whose counts a step that is yet to be placed may show without a change answered at `until`.
+    fn may_miss(&self, steps: &[Step], until: u64) -> impl Iterator<Item = Ino> {
+        let later = steps[self.next..].iter().take_while(move |step| step.from < until);
+        let unplaced = self.open.iter().map(|&index| &steps[index]).chain(later);
+        unplaced
+            .filter(move |step| step.context.lags_from.is_some_and(|from| from < until))
+            .filter_map(Step::counted)
     }
 
     /// Places all that holds without a change. Leaves `open` with the most urgent step first.
@@ -110,6 +138,14 @@ impl Position {
 }
 
 impl Step {
+    fn counted(&self) -> Option<Ino> {
+        match &self.claim {
+            Claim::Saw(Fact::Counts(ino, _)) => Some(*ino),
+            Claim::Did(_, Outcome::Node(attr)) => Some(attr.handle.ino),
+            _ => None,
+        }
+    }
+
     fn holds_in(&self, state: &FileSystem) -> bool {
         match &self.claim {
             Claim::Saw(fact) => state.holds(&self.context, fact),

@@ -51,7 +51,7 @@ fn steps(history: &History) -> Vec<Step> {
             let context = Context {
                 client: record.client,
                 caller: caller.clone(),
-                blur: rank.map_or(0, |rank| history.blur(rank, from, until)),
+                lags_from: rank.is_some_and(|rank| history.had_prepared(rank, from, until)).then_some(from),
                 evictable: history.evictable_mask(answered.time),
             };
             if !saw_lost || matches!(claim, Claim::Did(..)) {
@@ -74,11 +74,7 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
         ) => vec![],
         (Call::Change { change, .. }, _, Some(outcome)) => match outcome {
             Outcome::Error(errno) => vec![(Claim::Refused(change.clone(), errno), None)],
-            Outcome::Node(Attr { handle, counts, .. }) => {
-                let claims =
-                    [Claim::Did(change.clone(), outcome), Claim::Saw(Fact::Counts(handle.ino, counts))];
-                claims.map(|claim| (claim, Some(handle.rank))).into()
-            }
+            Outcome::Node(attr) => vec![(Claim::Did(change.clone(), outcome), Some(attr.handle.rank))],
             _ => vec![(Claim::Did(change.clone(), outcome), None)],
         },
         (Call::Read { read, .. }, Some(Ok(value)), _) => {

@@ -11,7 +11,7 @@ use rankfs_proto::{
     ops::Query,
 };
 
-use super::{Context, EXPLICIT_TIMES, FileSystem, Node, Objections};
+use super::{Context, FileSystem, Objections};
 
 /// Something that a client was told, and that must have been so at one instant.
 #[derive(Clone, Debug)]
@@ -88,7 +88,7 @@ impl FileSystem {
                 node.is_dir() && may(EXECUTE) && found == *is
             }
             Fact::Core(_, core) => node.core == *core,
-            Fact::Counts(_, counts) => node.has_counts(counts, context.blur),
+            Fact::Counts(ino, counts) => self.has_counts(context, *ino, counts),
             Fact::Parent { is, .. } => node.is_dir() && node.parent == *is,
             Fact::Page { after, through, entries, .. } => {
                 let within = |name: &Name| name > after && through.as_ref().is_none_or(|last| name <= last);
@@ -138,15 +138,6 @@ impl FileSystem {
             _ => {}
         }
         objections
-    }
-}
-
-impl Node {
-    fn has_counts(&self, counts: &Counts, blur: u32) -> bool {
-        let mtime = Some(counts.mtime.seconds).filter(|seconds| EXPLICIT_TIMES.contains(seconds));
-        counts.links.abs_diff(self.links) <= blur
-            && counts.entries.abs_diff(self.entries.len() as u64) <= blur.into()
-            && (mtime == self.mtime || blur > 0)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod facts;
 mod inode;
+mod lag;
 mod locks;
 mod names;
 
@@ -17,6 +18,7 @@ use std::{
 use bytes::Bytes;
 pub use facts::Fact;
 pub use inode::EXPLICIT_TIMES;
+pub use lag::Lag;
 use locks::Locks;
 pub use names::fresh_core;
 use rankfs_proto::{
@@ -30,8 +32,8 @@ use rankfs_proto::{
 pub struct Context {
     pub client: usize,
     pub caller: Caller,
-    /// How many cross-rank changes in flight the counts may include.
-    pub blur: u32,
+    /// When the call began, if the rank whose counts it shows had a transaction prepared during it.
+    pub lags_from: Option<u64>,
     /// A bit for each client that may have been evicted by now, and so have lost its file locks.
     pub evictable: u64,
 }
@@ -56,6 +58,8 @@ pub struct FileSystem {
     /// Sorted. A deleted inode stays, with no links.
     nodes: Vec<(Ino, Rc<Node>)>,
     fingerprint: u64,
+    /// The search keeps those that some call may still miss.
+    pub lags: Vec<Lag>,
 }
 
 /// Why a change could be refused. It may succeed only if nothing is `certain`.
@@ -127,8 +131,7 @@ impl FileSystem {
         self.objections(context, change).admit(errno)
     }
 
-    /// The state after `change`, if it could succeed with this outcome now. Blurred counts were read
-    /// while the change was itself in flight, so the caller checks them as a fact of their own.
+    /// The state after `change`, if it could succeed with this outcome now.
     pub fn after(&self, context: &Context, change: &Change, outcome: &Outcome) -> Option<FileSystem> {
         if !self.objections(context, change).certain.is_empty() {
             return None;
@@ -139,7 +142,7 @@ impl FileSystem {
             (Some(ino), Outcome::Node(attr)) => {
                 attr.handle.ino == ino
                     && next.holds(context, &Fact::Core(ino, attr.core))
-                    && (context.blur > 0 || next.holds(context, &Fact::Counts(ino, attr.counts)))
+                    && next.has_counts(context, ino, &attr.counts)
             }
             (None, Outcome::Done) => true,
             _ => false,

@@ -14,7 +14,7 @@ use rankfs_sim::{
     seeds::catch,
 };
 
-use crate::scene::{create, rename};
+use crate::scene::{create, link, rename};
 
 const ROOT: Handle = Handle::ROOT;
 
@@ -107,15 +107,33 @@ fn only_its_author_may_have_seen_a_lost_change() {
 }
 
 #[test]
-fn a_link_count_may_be_off_only_while_its_rank_has_a_transaction_prepared() {
-    let with_prepared = |transactions| {
+fn a_link_count_never_shows_what_did_not_happen() {
+    assert!(!accepts(|story| {
+        story.create("a", false);
+        story.0.set_prepared(0, 1);
+        story.sees(1, "a", Some(file(2, 2)));
+    }));
+}
+
+#[test]
+fn a_link_count_may_lag_only_until_the_reply_and_while_its_rank_has_a_transaction_prepared() {
+    let lags = |prepared, answered| {
         accepts(|story| {
             story.create("a", false);
-            story.0.set_prepared(0, transactions);
-            story.sees(1, "a", Some(file(2, 3)));
+            story.0.set_prepared(0, prepared);
+            let ticket = story.begin(0, link(file(2, 1).handle, ROOT, "b"));
+            let reply = |story: &mut Story| story.reply(ticket, Outcome::Node(file(2, 2)), false);
+            if answered {
+                reply(story);
+            }
+            story.sees(1, "b", Some(file(2, 2)));
+            story.sees(1, "a", Some(file(2, 1)));
+            if !answered {
+                reply(story);
+            }
         })
     };
-    assert!(with_prepared(2) && !with_prepared(1) && !with_prepared(0));
+    assert!(lags(1, false) && !lags(1, true) && !lags(0, false));
 }
 
 #[test]

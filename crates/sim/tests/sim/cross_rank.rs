@@ -107,7 +107,10 @@ pub fn lose_two_ranks_amid_renames() {
     scene.expect("all are prepared", seconds(1), prepared(400));
     scene.heal();
     scene.block(coordinator, &[participant]);
-    scene.expect("some are decided", seconds(1), |cluster| cluster.history.records[renames[0]].is_finished());
+    // The name is locked until the decision, and seen to be gone only once that is durable.
+    let gone = scene.begin_lookup(C, from, "f0");
+    scene.expect("some are decided", seconds(1), |cluster| cluster.history.records[gone].is_finished());
+    assert!(scene.answer(gone).is_err());
     let (first, second) = (scene.kill(1), scene.kill(2));
     scene.run_for(seconds(3));
 
