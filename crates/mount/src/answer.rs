@@ -17,8 +17,10 @@ use rankfs_proto::{
 
 use crate::{
     convert::{self, LAST_OFFSET},
-    ops::{Found, Locked, OpenDirectory, OpenFile, Xattr},
+    ops::{Found, Locked, OpenDirectory, OpenFile, Unlinked, Xattr},
+    process::Progress,
     serve::Shared,
+    unlinks::{Unlink, with_spare_link},
 };
 
 /// The kernel asks again each time, and the client's cache answers.
@@ -50,6 +52,14 @@ pub trait Answer<T>: Fail {
 impl Answer<()> for ReplyEmpty {
     fn answer(self, _: &Shared, (): ()) {
         self.ok();
+    }
+}
+
+impl Answer<Unlinked> for ReplyEmpty {
+    fn answer(self, mount: &Shared, Unlinked { victim, pid }: Unlinked) {
+        let Some(victim) = victim else { return self.ok() };
+        // Until the reply is sent, the thread's sleep would be taken for a later one.
+        mount.inodes.note_unlink(victim, Unlink::Answered(Progress::of(pid)), || self.ok());
     }
 }
 
@@ -162,10 +172,6 @@ impl Answer<StatFs> for ReplyStatfs {
 }
 
 fn remember(mount: &Shared, found: Found) -> FileAttr {
-    let (id, mut counts) = mount.inodes.remember(&found);
-    if found.counts.is_none() {
-        // The kernel counts its own unlinks down from this, and refuses to link to a file at zero.
-        counts.links = counts.links.max(2);
-    }
-    convert::file_attr(id, &found.core, &counts)
+    let (id, counts) = mount.inodes.remember(&found);
+    convert::file_attr(id, &found.core, &found.counts.unwrap_or(with_spare_link(counts)))
 }

@@ -103,8 +103,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.readlink(id));
     }
 
-    fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.serve(req, reply, |call| call.getattr(id));
+    fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        self.0.serve(req, reply, |call| call.getattr(id, file.is_some()));
     }
 
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,

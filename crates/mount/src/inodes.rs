@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     directories::{Directories, Place},
     ops::Found,
-    unlinks::Unlinks,
+    unlinks::Unlink,
 };
 
 const SHARDS: usize = 64;
@@ -40,7 +40,7 @@ struct Known {
     counts: Counts,
     /// The kernel has no page of the file from before this version.
     pages_since: Option<Version>,
-    unlinks: Unlinks,
+    unlink: Unlink,
 }
 
 impl Inodes {
@@ -92,7 +92,7 @@ impl Inodes {
             lookups: 0,
             counts: Counts::default(),
             pages_since: None,
-            unlinks: Unlinks::default(),
+            unlink: Unlink::Counted,
         };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
@@ -117,8 +117,20 @@ impl Inodes {
         }
     }
 
-    pub fn unlinks<T>(&self, id: INodeNo, act: impl FnOnce(&mut Unlinks) -> T) -> Option<T> {
-        self.with(id, |known| act(&mut known.unlinks))
+    /// Runs `act` with no request able to review the file's unlink meanwhile.
+    pub fn note_unlink(&self, id: INodeNo, unlink: Unlink, act: impl FnOnce()) {
+        let mut shard = self.shard(id).lock();
+        shard.entry(id).and_modify(|known| known.unlink = unlink);
+        act();
+    }
+
+    /// Whether the kernel may be about to take a link off the count that it has.
+    pub fn has_uncounted_unlink(&self, id: INodeNo, asker: u32) -> bool {
+        let review = |known: &mut Known| {
+            known.unlink = known.unlink.reviewed(asker);
+            known.unlink != Unlink::Counted
+        };
+        self.with(id, review).unwrap_or(false)
     }
 
     pub fn has_pages_of(&self, id: INodeNo, version: Version) -> bool {

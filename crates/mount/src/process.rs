@@ -12,6 +12,12 @@ use rustc_hash::FxHashMap;
 /// Only root can change its groups, so a thread with the same user and group rarely has.
 const GROUPS_KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_REMEMBERED: usize = 4096;
+/// The number of every thread that is in a namespace which the mount cannot see.
+const UNSEEN: u32 = 0;
+/// Fields of `/proc/PID/stat`, counted from the one after the name.
+const STATE: usize = 0;
+const FLAGS: usize = 6;
+const USER_TICKS: usize = 11;
 
 #[derive(Default)]
 pub struct Callers(Mutex<FxHashMap<u32, (Instant, Caller)>>);
@@ -57,9 +63,38 @@ fn has_fatal_signal(status: &str) -> bool {
 /// A killed process closes its files after it has taken its signal.
 fn exits_by_signal(stat: &str) -> bool {
     const PF_SIGNALED: u64 = 0x400;
-    let flags =
-        stat.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(6)?.parse::<u64>().ok());
-    flags.is_some_and(|flags| flags & PF_SIGNALED != 0)
+    stat_field(stat, FLAGS).parse::<u64>().is_ok_and(|flags| flags & PF_SIGNALED != 0)
+}
+
+/// Watches a thread that has been woken by an answer, to learn when it has got back out of the kernel.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Progress {
+    pid: u32,
+    /// Its time in user mode, when first looked at.
+    ticks: Option<u64>,
+}
+
+impl Progress {
+    pub fn of(pid: u32) -> Progress {
+        Progress { pid, ticks: None }
+    }
+
+    /// None once it has surely done so: it is `asker`, or has gone, slept again, or run code of its own.
+    pub fn unless_run(self, asker: u32) -> Option<Progress> {
+        if self.pid == UNSEEN {
+            return Some(self);
+        }
+        let stat = (self.pid != asker).then(|| read(self.pid, "stat"))?;
+        let ticks: u64 = stat_field(&stat, USER_TICKS).parse().ok()?;
+        let first = self.ticks.unwrap_or(ticks);
+        // The last moments in the kernel may be rounded up to one tick.
+        let waking = matches!(stat_field(&stat, STATE), "R" | "D") && ticks <= first + 1;
+        waking.then_some(Progress { ticks: Some(first), ..self })
+    }
+}
+
+fn stat_field(stat: &str, index: usize) -> &str {
+    stat.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(index)).unwrap_or_default()
 }
 
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.

@@ -8,7 +8,10 @@ use rankfs_proto::{
     ops::{SetAttr, XattrMode},
 };
 
-use crate::serve::{Call, Result};
+use crate::{
+    serve::{Call, Result},
+    unlinks::with_spare_link,
+};
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -17,19 +20,26 @@ pub struct Xattr {
 }
 
 impl Call {
-    pub async fn getattr(self, id: INodeNo) -> Result<Attr> {
-        match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
+    /// The kernel names an opening only when it wants the size for itself. It shows those attributes to
+    /// nobody, and must keep them.
+    pub async fn getattr(self, id: INodeNo, for_opening: bool) -> Result<Attr> {
+        let attr = match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
             // A rank forgets a directory at once. Its name may have a new one, so ENOENT would be wrong.
-            Err(Errno::Stale) => self.mount.inodes.remains(id).ok_or(Errno::Stale),
-            attr => Ok(self.shield_link_count(id, self.mount.inodes.update(id, attr?))),
-        }
+            Err(Errno::Stale) => return self.mount.inodes.remains(id).ok_or(Errno::Stale),
+            attr => self.mount.inodes.update(id, attr?),
+        };
+        Ok(if for_opening {
+            Attr { counts: with_spare_link(attr.counts), ..attr }
+        } else {
+            self.shield_link_count(id, attr)
+        })
     }
 
     /// The kernel keeps no attributes that it asked for before the latest invalidation. See [`crate::unlinks`].
     fn shield_link_count(&self, id: INodeNo, attr: Attr) -> Attr {
         if attr.core.kind != Kind::Directory
             && attr.counts.links == 1
-            && self.mount.inodes.unlinks(id, |unlinks| unlinks.may_be_uncounted()) == Some(true)
+            && self.mount.inodes.has_uncounted_unlink(id, self.pid)
             && let Some(notifier) = self.mount.notifier.get()
         {
             // A negative offset leaves the pages alone, and so waits for nothing.

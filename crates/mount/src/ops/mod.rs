@@ -10,4 +10,4 @@ pub use attributes::Xattr;
 pub use contents::OpenFile;
 pub use directories::OpenDirectory;
 pub use locks::{LockWaits, Locked};
-pub use names::Found;
+pub use names::{Found, Unlinked};

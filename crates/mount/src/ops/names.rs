@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{INodeNo, RenameFlags};
-use rankfs_client::file::Access;
+use rankfs_client::{Reply, file::Access};
 use rankfs_proto::{
     Attr, Core, Counts, Errno, Handle, Kind, Name,
     access::{READ, WRITE},
@@ -12,7 +12,7 @@ use rankfs_proto::{
 use crate::{
     process,
     serve::{Call, Result},
-    unlinks::Unlinks,
+    unlinks::Unlink,
 };
 
 /// An inode that the kernel is about to learn of.
@@ -30,13 +30,19 @@ impl Found {
     }
 }
 
+/// A change has succeeded, and the kernel will take a link from `victim` once the thread `pid` runs.
+pub struct Unlinked {
+    pub victim: Option<INodeNo>,
+    pub pid: u32,
+}
+
 impl Call {
     /// Asks for no counts, so that it stays cached in a busy directory and works while ranks above are down.
     pub async fn lookup(self, parent: INodeNo, name: Name) -> Result<Found> {
         let dir = self.handle(parent)?;
         let step = self.mount.client.step(&self.caller, dir, &name).await;
-        let found = step.as_ref().map_or(parent, |step| self.mount.inodes.id(step.entry.handle.ino));
-        self.mount.last_lookups.set(self.pid, found);
+        let found = step.as_ref().ok().map(|step| self.mount.inodes.id(step.entry.handle.ino));
+        self.mount.last_lookups.set(self.pid, (parent, &name), found);
         let step = step?;
         let (handle, mut core) = (step.entry.handle, step.core);
         match core.kind {
@@ -75,18 +81,29 @@ impl Call {
         Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr)))
     }
 
-    pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<()> {
-        self.unlinking(self.mount.client.unlink(&self.caller, self.handle(dir)?, &name)).await?;
-        Ok(())
+    pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
+        self.unlinking((dir, &name), self.mount.client.unlink(&self.caller, self.handle(dir)?, &name)).await
     }
 
-    /// Runs a change that may take a name from the inode that this thread has just looked up.
-    async fn unlinking<T>(&self, change: impl Future<Output = T>) -> T {
-        let victim = self.mount.last_lookups.get(self.pid);
-        self.mount.inodes.unlinks(victim, Unlinks::begin);
-        let outcome = change.await;
-        self.mount.inodes.unlinks(victim, Unlinks::end);
-        outcome
+    /// Runs a change that takes this name from the file that has it, if any.
+    async fn unlinking(
+        &self,
+        place: (INodeNo, &[u8]),
+        change: impl Future<Output = rankfs_client::Result<Reply<()>>>,
+    ) -> Result<Unlinked> {
+        let victim = self.victim(place).await;
+        let note = |unlink| victim.inspect(|&id| self.mount.inodes.note_unlink(id, unlink, || ()));
+        note(Unlink::Asked);
+        change.await.inspect_err(|_| _ = note(Unlink::Counted))?;
+        Ok(Unlinked { victim, pid: self.pid })
+    }
+
+    async fn victim(&self, (dir, name): (INodeNo, &[u8])) -> Option<INodeNo> {
+        if let Some(found) = self.mount.last_lookups.get(self.pid, (dir, name)) {
+            return found;
+        }
+        let step = self.mount.client.step(&self.caller, self.handle(dir).ok()?, name).await.ok()?;
+        Some(self.mount.inodes.id(step.entry.handle.ino))
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<()> {
@@ -94,7 +111,12 @@ impl Call {
         Ok(())
     }
 
-    pub async fn rename(self, from: (INodeNo, Name), to: (INodeNo, Name), flags: RenameFlags) -> Result<()> {
+    pub async fn rename(
+        self,
+        from: (INodeNo, Name),
+        to: (INodeNo, Name),
+        flags: RenameFlags,
+    ) -> Result<Unlinked> {
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
@@ -104,9 +126,12 @@ impl Call {
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
         self.mount.files.commit_named(&self.caller, source).await;
         let rename = self.mount.client.rename(&self.caller, source, target, mode);
-        if mode == RenameMode::Replace { self.unlinking(rename).await } else { rename.await }?;
+        let unlinked = match mode {
+            RenameMode::Replace => self.unlinking((to.0, &to.1), rename).await?,
+            _ => rename.await.map(|_| Unlinked { victim: None, pid: self.pid })?,
+        };
         self.mount.inodes.renamed(from, to, mode == RenameMode::Exchange);
-        Ok(())
+        Ok(unlinked)
     }
 
     pub async fn readlink(self, id: INodeNo) -> Result<Bytes> {
