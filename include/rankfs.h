@@ -8,8 +8,8 @@
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has.
  *
- * On RADOS, librados's threads run until the process ends, and can crash during exit() if a connection
- * to Ceph breaks just then. Nothing is lost by that. To rule it out, flush and end with _exit().
+ * Close files before calling exit() or returning from main. On RADOS, exit() ends the connection to
+ * Ceph, so a read or write of contents from an exit handler or a static destructor may give -EIO.
  */
 #ifndef RANKFS_H
 #define RANKFS_H

@@ -5,7 +5,7 @@ use rankfs::cluster::{Plan, StoreChoice};
 use crate::{
     access, bad_input, bad_store, exactly_once, fencing,
     harness::{Harness, small_plan},
-    monitors, ranks, takeover,
+    monitors, mount, ranks, takeover,
 };
 
 macro_rules! one_after_another {
@@ -21,6 +21,7 @@ async fn every_scenario() {
     let mut cluster = Harness::start(Plan { store: StoreChoice::OwnCeph, ..small_plan() }).await;
     one_after_another!(cluster:
         access::a_clients_ceph_key_opens_the_data_pool_alone,
+        mount::c_interface::librados_has_stopped_before_exit_destroys_it,
         takeover::twenty_kills_in_a_row,
         takeover::killing_the_successor_in_each_phase,
         takeover::killing_every_process_at_once,

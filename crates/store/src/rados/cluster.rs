@@ -10,7 +10,10 @@ use std::{
 
 use serde_json::Value;
 
-use super::ffi::{self, Api, Handle, check};
+use super::{
+    exit,
+    ffi::{self, Api, Handle, check},
+};
 use crate::SetupError;
 
 /// These override the configuration file.
@@ -102,7 +105,7 @@ impl Cluster {
             Service::Monitor => self.api.mon_command,
             Service::Manager => self.api.mgr_command,
         };
-        let text = CString::new(command.to_string())?;
+        let (_staying, text) = (exit::stay()?, CString::new(command.to_string())?);
         let (mut output, mut output_length, mut status, mut status_length) = (null_mut(), 0, null_mut(), 0);
         // SAFETY: librados fills in two buffers and their lengths, and we free each once.
         let (code, output, status) = unsafe {

@@ -3,6 +3,8 @@
 
 #[allow(unsafe_code, reason = "calls librados")]
 mod cluster;
+#[allow(unsafe_code, reason = "calls librados")]
+mod exit;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
 #[allow(unsafe_code, reason = "calls librados")]
@@ -47,6 +49,7 @@ impl RadosStore {
         if let Some(store) = open.get(&key) {
             return Ok(*store);
         }
+        let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
         let store = Pool::open(Cluster::connect(login)?, pool).map(Self).map_err(|error| {
             let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
             match error.kind() {
@@ -57,6 +60,7 @@ impl RadosStore {
                 _ => SetupError::Wrong(failure),
             }
         })?;
+        exit::shut_down_at_exit(&store.0.cluster);
         open.insert(key, store);
         Ok(store)
     }

@@ -12,6 +12,7 @@ use futures::channel::oneshot;
 
 use super::{
     cluster::Cluster,
+    exit,
     ffi::{self, Api, Handle, check},
 };
 
@@ -139,6 +140,7 @@ impl Pool {
         // SAFETY: `flight` is freed once: by the callback, or here if there will be none. A sent operation
         // holds its own reference to the completion.
         unsafe {
+            let _staying = exit::stay()?;
             let flight =
                 Box::into_raw(Box::new(InFlight { api, output: Box::new(output), done, _slot: slot }));
             let mut completion = null_mut();
@@ -156,6 +158,7 @@ impl Pool {
     /// Blocks while it walks the whole pool.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let (api, mut listing, mut entry, mut names) = (self.cluster.api, null_mut(), null(), Vec::new());
+        let _staying = exit::stay()?;
         // SAFETY: an entry is valid until the next call, and the listing is closed once.
         unsafe {
             check((api.nobjects_list_open)(self.io, &mut listing))?;

@@ -1,6 +1,6 @@
 //! Unmodified programs on real mounts.
 
-mod c_interface;
+pub mod c_interface;
 mod coherence;
 mod confined;
 mod contents;
@@ -45,23 +45,13 @@ impl Mounts {
         mounts
     }
 
-    /// A shell in the folder that has `a` and `b`.
     fn shell(&self, script: &str) -> Command {
-        let mut shell = Command::new("bash");
-        shell.args(["-euo", "pipefail", "-c", script]).current_dir(self.cluster.scratch());
-        shell.env("RANKFS", BINARY).env("RANKFS_CLUSTER", self.cluster.dir()).env("LC_ALL", "C");
-        shell.env("SOURCE", Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
-        shell
+        shell(&self.cluster, script)
     }
 
-    /// Runs a script that must succeed, and returns what it printed.
     #[track_caller]
     fn sh(&self, script: &str) -> String {
-        let output = self.shell(script).output().unwrap();
-        let [out, errors] =
-            [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
-        assert!(output.status.success(), "{script}\n{out}\n{errors}");
-        out
+        sh(&self.cluster, script)
     }
 
     fn holder(&self, rank: u16) -> String {
@@ -91,6 +81,25 @@ impl Mounts {
         let store = self.cluster.config().unwrap().store.open_data().unwrap();
         self.runtime.block_on(store.list("block.")).unwrap()
     }
+}
+
+/// A shell in the folder that has `a` and `b`.
+fn shell(cluster: &Harness, script: &str) -> Command {
+    let mut shell = Command::new("bash");
+    shell.args(["-euo", "pipefail", "-c", script]).current_dir(cluster.scratch());
+    shell.env("RANKFS", BINARY).env("RANKFS_CLUSTER", cluster.dir()).env("LC_ALL", "C");
+    shell.env("SOURCE", Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+    shell
+}
+
+/// Runs a script that must succeed, and returns what it printed.
+#[track_caller]
+fn sh(cluster: &Harness, script: &str) -> String {
+    let output = shell(cluster, script).output().unwrap();
+    let [out, errors] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    assert!(output.status.success(), "{script}\n{out}\n{errors}");
+    out
 }
 
 fn noise(seed: u64, length: usize) -> Vec<u8> {

@@ -1,0 +1,28 @@
+/* Uses the data pool and exits. Its own exit handler runs last, and fails if librados is still at work. */
+#include <assert.h>
+#include <fcntl.h>
+#include <rankfs.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static int librados_runs(void) {
+    char command[99];
+    snprintf(command, sizeof command, "grep -qs ms_dispatch /proc/%d/task/*/comm", getpid());
+    return system(command) == 0;
+}
+
+static void at_the_very_end(void) {
+    if (librados_runs()) _exit(9);
+}
+
+int main(void) {
+    static char block[1 << 16];
+    struct rankfs *fs;
+    atexit(at_the_very_end);
+    assert(rankfs_connect(NULL, NULL, &fs) == 0);
+    int file = rankfs_open(fs, "/exits", O_CREAT | O_WRONLY, 0644);
+    assert(rankfs_write(fs, file, block, sizeof block, 0) == sizeof block);
+    assert(rankfs_close(fs, file) == 0 && rankfs_unlink(fs, "/exits") == 0);
+    assert(rankfs_disconnect(fs) == 0 && librados_runs());
+}
