@@ -12,6 +12,8 @@ pub const MAX_CHUNK_EXTENTS: usize = 64;
 pub const MAX_CHUNK_INLINE_BYTES: usize = 4096;
 /// The most chunks that one write may touch, or one answer describe.
 pub const MAX_CHUNKS_AT_ONCE: usize = 256;
+/// The most stored chunks that one truncation may drop.
+pub const MAX_CHUNKS_CUT: u64 = 1024;
 
 /// A run of bytes inside one chunk. What no extent covers reads as zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

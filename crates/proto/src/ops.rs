@@ -266,6 +266,8 @@ pub struct SetAttr {
     pub mode: Option<u16>,
     pub uid: Option<u32>,
     pub gid: Option<u32>,
+    /// If that drops too many chunks for one change, the file is cut only part of the way, from its end, and
+    /// nothing else is set. The outcome's size shows it.
     pub size: Option<u64>,
     pub atime: Option<SetTime>,
     pub mtime: Option<SetTime>,

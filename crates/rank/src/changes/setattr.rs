@@ -4,7 +4,8 @@ use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind,
     access::WRITE,
     attr::{SET_GID, SET_UID},
-    content::{CHUNK_BYTES, MAX_FILE_BYTES},
+    content::{CHUNK_BYTES, MAX_CHUNKS_CUT, MAX_FILE_BYTES},
+    mark,
     ops::{Outcome, SetAttr, SetTime},
 };
 
@@ -19,11 +20,15 @@ pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Ste
         if !set.opened {
             caller.may(WRITE, &old)?;
         }
-        truncate(view, &mut node, size)?;
+        let step = next_size(view, &node, size)?;
+        truncate(view, &mut node, step)?;
         if !caller.is_root() {
             drop_set_id(&mut node.inode.core);
         }
     }
+    // A new mode or owner might forbid the steps that remain.
+    let unfinished = set.size.is_some_and(|size| size < node.core().size);
+    let set = if unfinished { &SetAttr { size: set.size, ..SetAttr::default() } } else { set };
     let core = &mut node.inode.core;
     if set.uid.is_some() || set.gid.is_some() {
         chown(caller, core, set)?;
@@ -77,10 +82,29 @@ pub fn drop_set_id(core: &mut Core) {
     core.mode &= !(SET_UID | if core.mode & 0o010 != 0 { SET_GID } else { 0 });
 }
 
+/// The size nearest to `wanted` that one record can reach. The client asks again for the rest.
+fn next_size(view: &mut View, file: &Node, wanted: u64) -> Step<u64> {
+    require(wanted <= MAX_FILE_BYTES, Errno::FileTooBig)?;
+    let (first, mut end) = (wanted / CHUNK_BYTES, file.core().size.div_ceil(CHUNK_BYTES));
+    if end <= first + MAX_CHUNKS_CUT || view.chunks(file, first, MAX_CHUNKS_CUT as usize)?.1.is_none() {
+        return Ok(wanted);
+    }
+    mark!("rank: truncates a long file in steps");
+    // The file may end in a vast hole, and rows can only be read forwards.
+    let mut last = first;
+    while end - last > 1 {
+        let middle = last.midpoint(end);
+        match view.chunks(file, middle, 1)?.0.last() {
+            Some(&(found, _)) => last = found,
+            None => end = middle,
+        }
+    }
+    Ok(wanted.max(end.saturating_sub(MAX_CHUNKS_CUT) * CHUNK_BYTES))
+}
+
 fn truncate(view: &mut View, file: &mut Node, size: u64) -> Step<()> {
-    require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     if size < file.core().size {
-        for (index, extents) in view.chunks(file, size / CHUNK_BYTES, usize::MAX)?.0 {
+        for (index, extents) in view.chunks(file, size / CHUNK_BYTES, MAX_CHUNKS_CUT as usize)?.0 {
             let kept: Vec<_> = extents.iter().filter_map(|extent| extent.clip(0, size)).collect();
             view.save_chunk(file, index, &kept, blocks_in(&extents))?;
         }

@@ -7,9 +7,9 @@ use rankfs_proto::{
     Caller,
     Errno::*,
     Kind, Timestamp,
-    content::{Data, Extent},
+    content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_AT_ONCE, MAX_CHUNKS_CUT},
     ops::{
-        NewNode,
+        Change, NewNode,
         RenameMode::{Exchange, NoReplace, Replace},
         SetAttr, SetTime, Write, XattrMode,
     },
@@ -56,6 +56,7 @@ cases!(
     setting_attributes,
     extended_attributes,
     contents,
+    truncating_a_vast_file,
     open_but_unlinked,
     usage
 );
@@ -408,4 +409,23 @@ async fn usage(Users { alice, .. }: Users) {
     let statfs = alice.client().statfs(alice.caller()).await.unwrap();
     assert!(statfs.inodes > 2500, "the listing's files count: {statfs:?}");
     assert!(statfs.free_bytes > 0 && statfs.free_bytes <= statfs.total_bytes);
+}
+
+async fn truncating_a_vast_file(Users { alice, .. }: Users) {
+    let (client, caller) = (alice.client(), alice.caller());
+    let file = alice.create("a/vast", 0o644).await.unwrap().outcome.handle;
+    let byte = |chunk| Extent { offset: chunk * CHUNK_BYTES, data: Data::Inline(Bytes::from_static(b"x")) };
+    let stored: Vec<_> = (0..3 * MAX_CHUNKS_CUT).map(byte).collect();
+    for extents in stored.chunks(MAX_CHUNKS_AT_ONCE) {
+        let write = Write { extents: extents.to_vec(), min_size: 1 << 45, mtime: None, if_version: None };
+        client.write(caller, file, write, None).await.unwrap();
+    }
+    let set = SetAttr { size: Some(1), mode: Some(0o400), ..SetAttr::default() };
+    let step = client.change(caller, Change::SetAttr { node: file, set }).await.unwrap().node().unwrap();
+    assert_eq!(step.outcome.core.size, 2 * MAX_CHUNKS_CUT * CHUNK_BYTES, "one change drops no more");
+    let cut = client.setattr(caller, file, set).await.unwrap().outcome.core;
+    assert_eq!((cut.size, cut.mode), (1, 0o400));
+    let regrow = SetAttr { size: Some(1 << 45), opened: true, ..SetAttr::default() };
+    client.setattr(caller, file, regrow).await.unwrap();
+    assert_eq!(client.extents(caller, file, 0).await.unwrap().extents, [byte(0)]);
 }
