@@ -62,6 +62,8 @@ pub enum ConnectError {
     Setup(String),
     #[error("the monitor at {address} would not talk to this client: {reason}")]
     Refused { address: String, reason: String },
-    #[error("no monitor answered at {}: is the cluster up? A revoked credential gets no answer either", .0.join(", "))]
+    #[error("this credential has been revoked: ask the administrator for a new one")]
+    Revoked,
+    #[error("no monitor answered at {}: is the cluster up?", .0.join(", "))]
     NoMonitor(Vec<String>),
 }

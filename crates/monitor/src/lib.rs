@@ -101,6 +101,7 @@ impl Monitor {
 
     fn accept(&mut self, conn: Conn, peer: Identity, out: &mut Out) {
         if self.map().is_some_and(|map| map.revoked.contains(&peer.name)) {
+            tell_revoked(conn, peer.role, out);
             out.push(Effect::Close { conn });
         } else {
             self.accepted.insert(conn, peer);
@@ -206,8 +207,9 @@ impl Monitor {
         }
         if self.subscribers.set_map(&record.map) {
             let revoked = self.accepted.iter().filter(|(_, peer)| record.map.revoked.contains(&peer.name));
-            for conn in revoked.map(|(conn, _)| *conn).collect::<Vec<_>>() {
+            for (conn, role) in revoked.map(|(conn, peer)| (*conn, peer.role)).collect::<Vec<_>>() {
                 mark!("monitor: dropped a revoked credential");
+                tell_revoked(conn, role, out);
                 self.disconnect(now, conn, out);
             }
         }
@@ -277,5 +279,12 @@ impl Machine for Monitor {
         let informed = self.quorum.in_majority() || self.keeper.trouble(now.instant).is_none();
         let more = self.subscribers.poll(now.instant, informed, out);
         if more { now.instant } else { self.next_round }
+    }
+}
+
+/// With no map, a client could not find a new holder to be refused by, and would wait for ever.
+fn tell_revoked(conn: Conn, role: Role, out: &mut Out) {
+    if role == Role::Client {
+        send(out, conn, Control::Revoked);
     }
 }

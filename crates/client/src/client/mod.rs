@@ -115,6 +115,9 @@ async fn refusal(driver: &Driver<Shell>) -> ConnectError {
         if let Some((address, reason)) = driver.last_refusal() {
             return ConnectError::Refused { address, reason: reason.to_string() };
         }
+        if driver.read(|shell, _| shell.machine.is_revoked()) {
+            return ConnectError::Revoked;
+        }
     }
 }
 

@@ -20,6 +20,8 @@ const GOODBYE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often to see whether a session that should leave has finished its work.
 const LEAVE_CHECK: Duration = Duration::from_millis(50);
 
+pub(super) const REVOKED: &str = "this credential has been revoked: ask the administrator for a new one";
+
 /// The changes that a tombstone lists. None: nobody knows.
 type Committed = Option<Vec<(RequestId, Outcome)>>;
 
@@ -68,6 +70,33 @@ impl ClientMachine {
         }
     }
 
+    /// No rank will serve us again and no monitor will say where they are, so all that waits must fail.
+    pub(super) fn on_revoked(&mut self) {
+        self.revoked = true;
+        let refusal = Error::Refused(REVOKED.to_owned());
+        self.monitors.close(&mut self.env);
+        self.fail_reads(&refusal);
+        while let Some(&rank) = self.sessions.keys().next() {
+            self.end_session(rank, Ending::Refused(REVOKED.to_owned()), None);
+        }
+        self.fail_resting(&refusal);
+        self.parting.give_up(&mut self.env);
+        self.review_unmapped();
+    }
+
+    fn fail_reads(&mut self, error: &Error) {
+        let mut reads: Vec<_> = self.reads.drain().map(|(ticket, _)| ticket).collect();
+        reads.extend(self.tallies.take_tickets());
+        reads.sort_unstable();
+        reads.into_iter().for_each(|ticket| self.env.finish(ticket, Err(error.clone())));
+    }
+
+    fn fail_resting(&mut self, error: &Error) {
+        for (_, order) in mem::take(&mut self.resting) {
+            self.env.finish(order.ticket, Err(error.clone()));
+        }
+    }
+
     pub(super) fn tick_endings(&mut self) {
         for rank in self.ranks() {
             if self.sessions.get(&rank).is_some_and(|session| session.leaving) {
@@ -83,10 +112,8 @@ impl ClientMachine {
             Life::Closing { tickets, .. } => tickets.push(ticket),
             Life::Open => {
                 self.life = Life::Closing { tickets: vec![ticket], deadline: self.env.now + patience };
-                let mut reads: Vec<_> = self.reads.drain().map(|(ticket, _)| ticket).collect();
-                reads.extend(self.tallies.take_tickets());
-                reads.sort_unstable();
-                reads.into_iter().for_each(|ticket| self.env.finish(ticket, Err(Error::Closed)));
+                self.fail_reads(&Error::Closed);
+                self.review_unmapped();
             }
         }
     }
@@ -112,9 +139,7 @@ impl ClientMachine {
     }
 
     fn finish_closing(&mut self) {
-        for (_, order) in mem::take(&mut self.resting) {
-            self.env.finish(order.ticket, Err(Error::Closed));
-        }
+        self.fail_resting(&Error::Closed);
         self.parting.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
         self.finish_syncs();

@@ -6,6 +6,7 @@
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
 //! | `session`, `window` | one rank's requests: joining, sending, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `vias` | where an inode is now, and by which name a confined client found it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
@@ -26,6 +27,7 @@ mod routes;
 mod session;
 mod shadows;
 mod syncs;
+mod unmapped;
 mod usage;
 mod vias;
 mod window;
@@ -46,7 +48,7 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 
 use self::{
-    endings::Life,
+    endings::{Life, REVOKED},
     env::{Env, Peer},
     locks::Locks,
     monitors::Monitors,
@@ -55,6 +57,7 @@ use self::{
     routes::Routes,
     session::Session,
     syncs::Syncs,
+    unmapped::Unmapped,
     usage::Tallies,
     vias::Vias,
     window::Order,
@@ -86,6 +89,9 @@ pub struct ClientMachine {
     held: BTreeMap<Ino, usize>,
     parting: Partings,
     life: Life,
+    /// The credential has been revoked, which is for good.
+    revoked: bool,
+    unmapped: Vec<Unmapped>,
 }
 
 impl ClientMachine {
@@ -106,22 +112,32 @@ impl ClientMachine {
             held: BTreeMap::new(),
             parting: Partings::default(),
             life: Life::Open,
+            revoked: false,
+            unmapped: Vec::new(),
         }
     }
 
     /// Like an event, it must be followed by a poll.
     pub fn submit(&mut self, now: Now, call: Call, ticket: Ticket, out: &mut Out) {
         self.env.now = now.instant;
+        self.start(call, ticket);
+        out.append(&mut self.env.out);
+    }
+
+    fn start(&mut self, call: Call, ticket: Ticket) {
         match call {
             Call::Close { patience } => self.start_closing(ticket, patience),
             _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
+            Call::Read { .. } | Call::Change { .. } if self.revoked => {
+                self.env.finish(ticket, Err(Error::Refused(REVOKED.to_owned())));
+            }
+            _ if self.is_unmapped(&call) => self.await_map(ticket, call),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 self.place(Order { ticket, caller, change, through: session, detours: 0, given: None });
             }
             Call::Sync { rank } => self.start_sync(ticket, rank),
         }
-        out.append(&mut self.env.out);
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
@@ -145,6 +161,10 @@ impl ClientMachine {
     /// Whether the session has not been seen to end.
     pub fn is_live(&self, id: SessionId) -> bool {
         self.sessions.get(&id.rank).is_some_and(|session| session.id == id)
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.revoked
     }
 
     /// The newest map seen. It has no ranks until a monitor has answered.
@@ -173,12 +193,15 @@ impl ClientMachine {
 
     fn on_message(&mut self, conn: Conn, message: Message) {
         match (Peer::of(conn), message) {
-            (Peer::Monitor, Message::Control(control)) => {
-                if let Control::Map(map) = *control {
+            (Peer::Monitor, Message::Control(control)) => match *control {
+                Control::Map(map) => {
                     self.monitors.on_map(conn, map.version, &mut self.env);
                     self.on_map(map);
+                    self.review_unmapped();
                 }
-            }
+                Control::Revoked => self.on_revoked(),
+                _ => {}
+            },
             (Peer::Rank(rank), Message::ToClient(message)) => self.on_rank_message(rank, conn, message),
             _ => tracing::debug!(?conn, "ignoring a message that is not for a client"),
         }
@@ -251,14 +274,16 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
-        let mut worried = false;
+        let mut worried = !self.unmapped.is_empty();
         for session in self.sessions.values_mut() {
             session
                 .forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
             session.tick(&self.routes.map, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
-        self.monitors.tick(worried, &mut self.env);
+        if !self.revoked {
+            self.monitors.tick(worried, &mut self.env);
+        }
         self.tick_reads();
         self.tick_changes();
         self.tallies.tick(&mut self.env);

@@ -25,6 +25,8 @@ struct Subscription {
     /// With a connection, when to give it up. Without, when it may be dialed.
     deadline: Instant,
     failures: u32,
+    /// The client's serial number when it was dialed.
+    serial: u64,
     /// Of the last map on this connection.
     version: Option<u64>,
 }
@@ -69,8 +71,9 @@ impl Monitors {
         self.first_map = FirstMap::Seen;
         if let Some(index) = self.index_of(conn) {
             let deadline = env.now + SILENCE;
-            self.subscriptions[index] =
-                Subscription { conn: Some(conn), deadline, failures: 0, version: Some(version) };
+            let subscription = &mut self.subscriptions[index];
+            (subscription.deadline, subscription.failures, subscription.version) =
+                (deadline, 0, Some(version));
             if Some(version) > self.subscriptions[self.chosen].version {
                 self.chosen = index;
             }
@@ -105,10 +108,21 @@ impl Monitors {
                 let conn = env.dial(Peer::Monitor, env.config.monitors[index].clone());
                 env.send(conn, Control::Subscribe);
                 subscription.conn = Some(conn);
+                subscription.serial = env.next_serial();
                 subscription.deadline = env.now + env.jitter(DIAL_PATIENCE);
                 env.wake_by(subscription.deadline);
             }
         }
+    }
+
+    /// Ends the subscriptions from before `serial`, whose maps may have been on their way since then.
+    pub fn ask_afresh(&mut self, serial: u64, env: &mut Env) {
+        self.subscriptions.iter_mut().filter(|it| it.serial < serial).for_each(|it| it.end(env));
+        env.wake_by(env.now);
+    }
+
+    pub fn all_answered_since(&self, serial: u64) -> bool {
+        self.subscriptions.iter().all(|it| it.version.is_some() && it.serial > serial)
     }
 
     pub fn close(&mut self, env: &mut Env) {

@@ -6,7 +6,7 @@ use rankfs_client::{
 };
 use rankfs_proto::{
     Caller, Ino,
-    control::Service,
+    control::{Control, Service},
     lock::{FileLock, LockFamily, LockMode},
     ops::{Change, Outcome},
     session::{ToClient, ToRank},
@@ -169,4 +169,19 @@ fn closing_is_bounded_and_says_what_it_does_not_know() {
         (Some(Err(Lost::Unknown.into())), Some(Err(Lost::Unknown)))
     );
     assert_eq!(stage.sent_on(conn), [], "a goodbye would say that all is settled");
+}
+
+#[test]
+fn a_revoked_client_fails_its_calls_although_its_rank_has_moved() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let sent = stage.change(unlink("sent"));
+    stage.cut(stage.connection(0).unwrap());
+    let (unsent, read) = (stage.change(unlink("unsent")), stage.read(lookup("a")));
+    stage.tell_on(stage.monitors()[0], Control::Revoked);
+    assert_eq!(stage.result(sent), Some(Err(Lost::Unknown.into())));
+    for ticket in [unsent, read, stage.read(lookup("later"))] {
+        assert!(matches!(stage.result(ticket), Some(Err(Error::Refused(_)))));
+    }
+    stage.pass(60_000);
+    assert!(stage.wires.values().all(|wire| !wire.open));
 }

@@ -1,7 +1,8 @@
 use rankfs_client::{Read, Usage, Value};
 use rankfs_proto::{
     Attr, Errno, Ino, Kind, Name, Topic,
-    ops::{Answer, Query},
+    control::Control,
+    ops::{Answer, Change, Query},
     session::{ToClient, ToRank},
 };
 
@@ -144,4 +145,29 @@ fn usage_counts_a_silent_rank_with_its_last_figure() {
         stage.result(second),
         Some(Ok(Value::Usage(Usage { inodes: 25, silent_ranks: 1, exporting: false })))
     );
+}
+
+#[test]
+fn a_handle_of_a_rank_that_never_existed_is_stale() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let link = Change::Link { file: handle(5, 7), dir: ROOT, name: Name::new("a") };
+    let tickets = [stage.read(Read::GetAttr { node: handle(5, 7) }), stage.change(link)];
+    stage.pass(2000);
+    assert_eq!(tickets.map(|ticket| stage.result(ticket)), [(); 2].map(|()| Some(Err(Errno::Stale.into()))));
+}
+
+#[test]
+fn a_handle_of_a_rank_that_only_one_monitor_knows_yet_is_not_stale() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.repeating = false;
+    let ticket = stage.read(Read::GetAttr { node: handle(5, 1) });
+    stage.pass(100);
+    for behind in stage.monitors().into_iter().skip(1) {
+        stage.tell_on(behind, Control::Map(stage.map.clone().into()));
+    }
+    stage.map.ranks.push(stage.map.ranks[0].clone());
+    stage.take_over(1);
+    stage.welcome(1);
+    stage.answer(1, Answer::Node(node(file(5, 1))));
+    assert_eq!(stage.result(ticket), Some(Ok(Value::Attr(file(5, 1)))));
 }

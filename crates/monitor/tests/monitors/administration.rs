@@ -158,6 +158,9 @@ fn a_revoked_credential_is_dropped_and_stays_out() {
     world.run(10);
     assert!(world.inbox.iter().any(|(_, conn, control)| *conn == dropped.1 && control.is_none()));
     let again = world.visit(1, Role::Client, "node7");
-    assert_eq!(world.exchange(again, Control::Subscribe), None);
+    world.send(again, Control::Subscribe);
+    world.run(10);
+    let heard = world.inbox.iter().filter(|(_, conn, _)| *conn == again.1).map(|(.., control)| control);
+    assert_eq!(heard.collect::<Vec<_>>(), [&Some(Control::Revoked), &None]);
     assert!(matches!(world.exchange(kept, Control::Subscribe), Some(Control::Map(_))));
 }

@@ -45,4 +45,6 @@ pub enum Control {
         id: u64,
         response: AdminResponse,
     },
+    /// From a monitor to a client whose credential has been revoked, in place of any more maps.
+    Revoked,
 }

@@ -5,7 +5,6 @@ use rankfs_proto::{
     access::WRITE,
     attr::{SET_GID, SET_UID},
     content::{CHUNK_BYTES, MAX_CHUNKS_CUT, MAX_FILE_BYTES},
-    mark,
     ops::{Outcome, SetAttr, SetTime},
 };
 
@@ -89,7 +88,6 @@ fn next_size(view: &mut View, file: &Node, wanted: u64) -> Step<u64> {
     if end <= first + MAX_CHUNKS_CUT || view.chunks(file, first, MAX_CHUNKS_CUT as usize)?.1.is_none() {
         return Ok(wanted);
     }
-    mark!("rank: truncates a long file in steps");
     // The file may end in a vast hole, and rows can only be read forwards.
     let mut last = first;
     while end - last > 1 {
