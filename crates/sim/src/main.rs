@@ -1,7 +1,7 @@
 //! The simulator's command: run a range of seeds, or tell the story of one.
 
 use std::{
-    collections::BTreeMap, io::Write, process::ExitCode, sync::atomic::Ordering,
+    collections::BTreeMap, io::Write, ops::Range, process::ExitCode, sync::atomic::Ordering,
     thread::available_parallelism, time::Instant,
 };
 
@@ -9,6 +9,7 @@ use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use rankfs_sim::{
+    random::Jobs,
     seeds::{Tally, run_many, run_one},
     world::Trace,
 };
@@ -16,6 +17,15 @@ use rankfs_sim::{
 /// Runs rankfs on a seeded network, clock and store, and checks every promise.
 /// RANKFS_BREACH=NoFence and the like take out a safeguard.
 #[derive(Parser)]
+struct Cli {
+    /// What the clients do
+    #[arg(long, global = true, value_enum, default_value_t)]
+    jobs: Jobs,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Runs many seeds. Fails if one does, or if none reaches some rare branch.
     Run {
@@ -38,22 +48,23 @@ fn main() -> ExitCode {
         eprintln!("a release build counts no rare branches: leave out --release");
         return ExitCode::FAILURE;
     }
-    let passed = match Command::parse() {
+    let Cli { jobs, command } = Cli::parse();
+    let passed = match command {
         Command::Run { count, first, threads, max_failures } => {
             let threads = threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
-            run(first, count, threads, max_failures) & print_marks()
+            run(first..first.saturating_add(count), jobs, threads, max_failures) & print_marks()
         }
-        Command::Trace { seed } => trace(seed),
+        Command::Trace { seed } => trace(seed, jobs),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(first: u64, count: u64, threads: usize, max_failures: u64) -> bool {
+fn run(seeds: Range<u64>, jobs: Jobs, threads: usize, max_failures: u64) -> bool {
     let style =
         ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left").expect("it is valid");
-    let (bar, started) = (ProgressBar::new(count).with_style(style), Instant::now());
+    let (bar, started) = (ProgressBar::new(seeds.end - seeds.start).with_style(style), Instant::now());
     let totals = Mutex::new((Tally::default(), 0u64));
-    run_many(first..first.saturating_add(count), threads, |seed, result| {
+    run_many(seeds, jobs, threads, |seed, result| {
         let (total, failed) = &mut *totals.lock();
         match result {
             Ok(tally) => total.add(tally),
@@ -74,7 +85,7 @@ fn run(first: u64, count: u64, threads: usize, max_failures: u64) -> bool {
     );
     println!("{total:#?}");
     if failed > 0 {
-        println!("`rankfs-sim trace SEED` replays a seed exactly");
+        println!("`rankfs-sim trace SEED`, with the same --jobs, replays a seed exactly");
     }
     failed == 0
 }
@@ -91,9 +102,9 @@ fn print_marks() -> bool {
     missed == 0
 }
 
-fn trace(seed: u64) -> bool {
+fn trace(seed: u64, jobs: Jobs) -> bool {
     let trace = Trace::on();
-    let result = run_one(seed, trace.clone());
+    let result = run_one(seed, jobs, trace.clone());
     let verdict = result.as_ref().map_or_else(String::clone, |tally| format!("passed: {tally:?}"));
     // The reader may be `head`.
     _ = writeln!(std::io::stdout(), "{}seed {seed} {verdict}", trace.take());

@@ -12,7 +12,11 @@ use std::{
     time::Duration,
 };
 
-use crate::{cluster::Cluster, random, world::Trace};
+use crate::{
+    cluster::Cluster,
+    random::{self, Jobs},
+    world::Trace,
+};
 
 /// What a run that passed went through.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,20 +78,21 @@ pub fn catch<T>(run: impl FnOnce() -> T) -> Result<T, String> {
     result.map_err(|_| text)
 }
 
-pub fn run_one(seed: u64, trace: Trace) -> Result<Tally, String> {
-    catch(|| Tally::of(&random::run(seed, trace)))
+pub fn run_one(seed: u64, jobs: Jobs, trace: Trace) -> Result<Tally, String> {
+    catch(|| Tally::of(&random::run(seed, jobs, trace)))
 }
 
 /// `report` hears of each seed as it ends, and returns whether to go on.
 pub fn run_many(
     seeds: Range<u64>,
+    jobs: Jobs,
     threads: usize,
     report: impl Fn(u64, Result<Tally, String>) -> bool + Sync,
 ) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mut seed = next.fetch_add(1, Ordering::Relaxed);
-        while seed < seeds.end && report(seed, run_one(seed, Trace::OFF)) {
+        while seed < seeds.end && report(seed, run_one(seed, jobs, Trace::OFF)) {
             seed = next.fetch_add(1, Ordering::Relaxed);
         }
     };

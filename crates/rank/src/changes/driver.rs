@@ -121,6 +121,9 @@ impl Rank {
             return Err(Stop::Retry);
         }
         self.clear_caches(&plan, Some(no), task.replay.is_some())?;
+        if task.replay.is_some() && plan.claims.iter().any(|claim| claim.by_prefix) {
+            mark!("rank: replays a change under a prefix grant");
+        }
         Ok(Some(Proposal { plan, outcome }))
     }
 

@@ -60,6 +60,10 @@ impl Known {
         self.dirs.is_empty()
     }
 
+    pub fn any_dir(&self, dice: &mut Dice) -> Handle {
+        dice.one_of(&self.dirs)
+    }
+
     pub fn keep(&mut self, dir: Handle, file: Option<Handle>) {
         self.dirs.push(dir);
         self.files.extend(file);

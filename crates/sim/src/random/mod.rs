@@ -11,8 +11,9 @@ mod workload;
 use std::time::Duration;
 
 use bystander::Bystander;
-use importer::Importer;
-pub use plan::Plan;
+pub use importer::Importer;
+pub use plan::Jobs;
+use plan::Plan;
 use rankfs_proto::Instant;
 use storm::Storm;
 use workload::Workload;
@@ -29,9 +30,9 @@ use crate::{
 const RECOVERY: Duration = seconds(40);
 
 /// Panics if a promise is broken.
-pub fn run(seed: u64, trace: Trace) -> Cluster {
+pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
     let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice);
+    let plan = Plan::draw(&mut dice, jobs);
     trace.line(Instant(0), "plan", format_args!("{plan:?}"));
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
     let mut workload = Workload::set_up(&mut cluster, &plan, dice.fork());

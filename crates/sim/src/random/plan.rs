@@ -13,8 +13,19 @@ use crate::{
     world::Weather,
 };
 
+/// The kinds of workload. A seed draws the same cluster and the same kinds of fault under each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Jobs {
+    /// Any call, anywhere
+    #[default]
+    Mixed,
+    /// Every worker mostly keeps to files of its own in a shared directory, and so earns prefix grants
+    Sharing,
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
+    pub jobs: Jobs,
     pub shape: Shape,
     /// For each client, its cache size and its number of workers.
     pub clients: Vec<(usize, usize)>,
@@ -29,7 +40,7 @@ pub struct Plan {
     /// How many names, and how many recent inodes, the workers contend for.
     pub names: usize,
     pub focus: usize,
-    /// The chances that a call is made in its worker's own directory, and by a user other than root.
+    /// The chances that a call is about its worker's own files, and by a user other than root.
     pub private: f64,
     pub unprivileged: f64,
     /// How readily the other clients look at what has just been changed.
@@ -45,7 +56,30 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Plan {
+    pub fn draw(dice: &mut Dice, jobs: Jobs) -> Plan {
+        let plan = Plan::mixed(dice);
+        match jobs {
+            Jobs::Mixed => plan,
+            Jobs::Sharing => plan.sharing(dice),
+        }
+    }
+
+    /// The calls that a prefix grant covers come often, and the others now and then cut across them.
+    fn sharing(mut self, dice: &mut Dice) -> Plan {
+        let covered = [Kind::Create, Kind::Unlink, Kind::Rename, Kind::SetAttr, Kind::SetXattr, Kind::Write];
+        let emphasis = dice.one_of(&[5, 20, 80]);
+        self.calls.extend(covered.map(|kind| (kind, emphasis * dice.one_of(&[1, 1, 3]))));
+        Plan {
+            jobs: Jobs::Sharing,
+            burst: dice.one_of(&[20, 50]),
+            names: dice.one_of(&[4, 8, 24]),
+            private: dice.one_of(&[0.8, 0.95, 1.0]),
+            initials: true,
+            ..self
+        }
+    }
+
+    fn mixed(dice: &mut Dice) -> Plan {
         let ranks = dice.one_of(&[1, 2, 2, 3, 3, 3, 4, 5]);
         let tuning = if dice.chance(0.85) { Tuning::tiny() } else { Tuning::default() };
         let shape =
@@ -59,6 +93,7 @@ impl Plan {
         let mut calls = swarm(dice, Kind::WEIGHTS);
         calls.push((Kind::Create, 4));
         Plan {
+            jobs: Jobs::Mixed,
             shape,
             clients,
             calls,

@@ -12,7 +12,7 @@ use rankfs_proto::{
 use rankfs_store::Store;
 
 use super::{
-    Plan,
+    Jobs, Plan,
     calls::Kind,
     known::{Choices, Known},
 };
@@ -41,7 +41,7 @@ struct Worker {
     /// Calls still to make.
     quota: usize,
     state: State,
-    /// What is in the directory that it made for itself.
+    /// What is in the directory that it made for itself, or what it has met in the one that all share.
     own: Known,
     block: Option<(BlockId, SessionId)>,
 }
@@ -96,6 +96,10 @@ impl Workload {
             let file = cluster.by(0).make(dir, "hot", NodeKind::File);
             workload.shared.keep(dir, Some(file));
             parent = workload.dice.one_of(&[Handle::ROOT, parent, dir]);
+        }
+        if plan.jobs == Jobs::Sharing {
+            let dir = workload.shared.any_dir(&mut workload.dice);
+            workload.workers.iter_mut().for_each(|worker| worker.own.keep(dir, None));
         }
         workload
     }

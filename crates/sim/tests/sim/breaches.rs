@@ -4,6 +4,7 @@
 
 use rankfs_proto::probe::Breach;
 use rankfs_sim::{
+    random::Jobs,
     seeds::{catch, run_one},
     world::Trace,
 };
@@ -16,7 +17,9 @@ fn is_noticed(breach: Breach, script: fn()) {
     Breach::plant(Some(breach));
     let failure = catch(script).expect_err("the script passed");
     assert!(failure.contains("broken promise"), "{failure}");
-    let breaks = |seed| run_one(seed, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"));
+    let breaks = |seed| {
+        run_one(seed, Jobs::Mixed, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"))
+    };
     let seed = (0..MOST_SEEDS).find(|&seed| breaks(seed)).expect("every seed passed");
     Breach::plant(None);
     assert!(!breaks(seed), "seed {seed} fails anyway");

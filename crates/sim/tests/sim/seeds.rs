@@ -1,15 +1,17 @@
 //! A sample of random runs. `rankfs-sim run` does the rest.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use rankfs_sim::{
+    random::Jobs,
     seeds::{Tally, run_many, run_one},
     world::Trace,
 };
 
-#[test]
-fn three_hundred_seeds_pass() {
+fn all_pass(seeds: Range<u64>, jobs: Jobs) -> Tally {
     let (total, failures) = (Mutex::new(Tally::default()), Mutex::new(Vec::new()));
-    run_many(0..300, 2, |seed, result| {
+    run_many(seeds, jobs, 2, |seed, result| {
         match result {
             Ok(tally) => total.lock().add(tally),
             Err(failure) => failures.lock().push(format!("seed {seed} {failure}")),
@@ -17,7 +19,12 @@ fn three_hundred_seeds_pass() {
         true
     });
     assert!(failures.lock().is_empty(), "{}", failures.lock().join("\n\n"));
-    let total = total.into_inner();
+    total.into_inner()
+}
+
+#[test]
+fn three_hundred_seeds_pass() {
+    let total = all_pass(0..300, Jobs::Mixed);
     assert!(
         total.takeovers > 300 && total.early_replies > 3000 && total.lost_changes > 0,
         "too tame: {total:?}"
@@ -25,10 +32,16 @@ fn three_hundred_seeds_pass() {
 }
 
 #[test]
+fn sixty_seeds_of_jobs_that_share_a_directory_pass() {
+    let total = all_pass(0..60, Jobs::Sharing);
+    assert!(total.takeovers > 60 && total.early_replies > 3000, "too tame: {total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let trace = Trace::on();
-        (run_one(seed, trace.clone()).map(|tally| tally.steps), trace.take())
+        (run_one(seed, Jobs::Mixed, trace.clone()).map(|tally| tally.steps), trace.take())
     };
     for seed in 0..5 {
         let (steps, text) = story(seed);
@@ -37,7 +50,11 @@ fn a_seed_replays_exactly() {
             text.lines().count() > 1000 && (&steps, &text) == (&elsewhere.0, &elsewhere.1),
             "seed {seed} differs"
         );
-        assert_eq!(run_one(seed, Trace::OFF).map(|tally| tally.steps), steps, "tracing changes the run");
+        assert_eq!(
+            run_one(seed, Jobs::Mixed, Trace::OFF).map(|tally| tally.steps),
+            steps,
+            "tracing changes the run"
+        );
     }
 }
 
@@ -50,6 +67,6 @@ fn seeds_that_found_bugs_pass() {
         .into_iter()
         .chain([early_chmod_under_an_undurable_parent_grant])
     {
-        run_one(seed, Trace::OFF).map(drop).unwrap();
+        run_one(seed, Jobs::Mixed, Trace::OFF).map(drop).unwrap();
     }
 }
