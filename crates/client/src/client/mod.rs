@@ -192,6 +192,11 @@ impl Client {
         self.0.driver.read(|shell, _| shell.session_ends())
     }
 
+    /// How many calls wait for their answer.
+    pub fn open_calls(&self) -> usize {
+        MAX_OPEN_CALLS - self.0.room.available_permits()
+    }
+
     pub fn stats(&self) -> Stats {
         self.0.driver.read(|shell, _| shell.machine.stats())
     }

@@ -35,9 +35,10 @@ pub async fn as_admin(dir: &Path, work: impl AsyncFnOnce(&Paths) -> Result<()>) 
     run(dir, "admin", Caller::root(), work).await
 }
 
+/// A command that sends nothing may just be busy by itself.
 async fn hint_when_stuck(client: &Client) {
     let mut sent = None;
-    while sent.replace(client.stats().requests_sent) != sent {
+    while sent.replace(client.stats().requests_sent) != sent || client.open_calls() == 0 {
         sleep(HINT_AFTER).await;
     }
     eprintln!("rankfs: still waiting for a rank; `rankfs status` says why");

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{MetadataExt, symlink},
     path::Path,
     process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use rankfs::{
@@ -21,6 +22,7 @@ on_the_local_store!(
     an_import_that_loses_its_holder_leaves_nothing,
     a_successor_finishes_an_import_that_was_taken_in,
     a_tree_whose_name_was_taken_gets_another,
+    a_slow_listing_is_not_blamed_on_a_rank,
 );
 
 fn make_tree(top: &Path) {
@@ -152,4 +154,12 @@ async fn a_tree_whose_name_was_taken_gets_another(harness: &mut Harness) {
     harness.run("fs touch /new");
     assert!(complaint(importer).contains("so it is \"imported-"));
     assert!(harness.run("check").starts_with("20003 inodes checked"));
+}
+
+/// Any command says that it is waiting if it has sent no request for a while, but only if one is unanswered.
+async fn a_slow_listing_is_not_blamed_on_a_rank(harness: &mut Harness) {
+    let mut importer = start_import(harness, "--listing -");
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    importer.stdin.as_mut().unwrap().write_all(record("d", "").as_bytes()).unwrap();
+    assert_eq!(complaint(importer), "");
 }
