@@ -1,14 +1,15 @@
 //! `rankfs check` on damage that is planted in a running rank, by posing as another rank.
 //! The audit's own tests have the finer kinds.
 
+use rankfs::cluster::Plan;
 use rankfs_database::Value;
-use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control};
+use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control, ops::Change};
 use rankfs_rank::{
     PeerMessage, TxnId,
     rows::{Key, StoredCounts, encode},
 };
 
-use crate::harness::{Harness, Raw, eventually};
+use crate::harness::{Harness, Raw, eventually, small_plan};
 
 on_the_local_store!(planted_damage_is_reported);
 
@@ -73,4 +74,27 @@ async fn assert_reports(cluster: &Harness, expected: &[&str]) {
     for what in expected {
         assert!(damage.iter().any(|damage| damage.what.contains(what)), "wanted {what:?} in {damage:#?}");
     }
+}
+
+/// A dead client's cache holds up the last step for a lease, which is longer than all the passes take.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_migration_under_way_is_waited_for_and_is_no_damage() {
+    let cluster = Harness::start(Plan { ranks: 2, standbys: 0, ..small_plan() }).await;
+    let fs = cluster.client().await;
+    let dir = fs.mkdir("/moving", 0o755).await.unwrap().outcome.handle;
+    let below = fs.mkdir("/moving/below", 0o755).await.unwrap().outcome.handle;
+    fs.client().close().await.unwrap();
+    let dead = cluster.client().await.client().clone();
+    let cached = async || {
+        let sent = dead.stats().requests_sent;
+        dead.lookup(fs.caller(), below, b"absent").await.is_err() && dead.stats().requests_sent == sent
+    };
+    eventually("the client caches a name there", cached).await;
+    drop(dead);
+
+    let mut admin = Raw::hello(&cluster, "admin", 0, 1, 0).await.ready().await;
+    admin.change(0, Change::Move { dir, to: 1, pinned: true }).await;
+    admin.leave().await;
+    assert!(cluster.run("check").starts_with("3 inodes checked, 0 problems"));
+    assert!(cluster.run("fs stat /moving/below").contains("rank:  1"));
 }
