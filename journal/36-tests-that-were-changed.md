@@ -52,3 +52,11 @@ The short chaos run in the suite passes `--starved`, so it cannot fail on promis
 
 One benchmark was eased, though it is no fault test: `big-directory` has 16 bystanders at 160 calls a second, where it
 had 4 at 200 (fef99f1). Figures from before and after do not compare.
+
+## The test of an fsync on a full store (915ddd4)
+It once saw `fsync` succeed after a failed write. The system was fixed ([16](16-file-contents.md)), and the test gained a second
+write whose failure a `close` meets first. No assertion, limit or timing was touched, and the new part fails without the fix.
+
+It was not quite as strict as before, though. The second write came before the test's last read, and to the same bytes. Had the
+first failed write stayed visible, the failure of the second could have cleared it away unseen. The test now reads the file back
+after each, so its first half is exactly the old test.

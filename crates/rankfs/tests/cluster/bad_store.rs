@@ -157,9 +157,15 @@ async fn a_mount_does_not_show_a_write_that_failed_at_close() {
     let file = fs::File::options().write(true).open(&path).unwrap();
     let written = file.write_all_at(&[2; 8192], 0).and_then(|()| file.sync_all());
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    drop(file);
+    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
+
     // The close of a copy meets the failure first, and must not use it up.
-    let written =
-        file.write_all_at(&[3; 8192], 0).map(|()| drop(file.try_clone())).and_then(|()| file.sync_all());
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let written = file
+        .write_all_at(&[3; 8192], 0)
+        .map(|()| drop(file.try_clone().unwrap()))
+        .and_then(|()| file.sync_all());
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
     drop(file);
     assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
