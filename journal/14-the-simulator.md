@@ -65,5 +65,17 @@ a fix was never judged by its seed passing later.
 
 The same seeds had 3 failures at 5a28a77 (journal/15), and none at 7acfc2d, where all 82 rare branches were reached.
 
+## Jobs that share a directory
+A prefix grant takes a few names of one client in a row, which the usual workload seldom makes. `--jobs sharing` draws the same
+clusters and kinds of fault, but each worker mostly keeps to its own files in one shared directory.
+
+| In seeds 0 to 999 | `mixed` | `sharing` |
+|---|---:|---:|
+| Early replies | 37,777 | 116,243 |
+| Replays under a prefix grant | 5 | 833 |
+| Waits for an absent session's prefix grant | 241 | 2,603 |
+
+Its first 20,000 seeds all passed, with 12,883 such replays.
+
 Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, the balancer (the load
 is too low to wake it), and more than a few dozen clients.

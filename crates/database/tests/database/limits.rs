@@ -171,6 +171,29 @@ fn an_operation_that_needs_more_than_the_cache_holds_completes() {
     assert!(world.database(holder).sizes().cache_bytes <= world.tuning.cache_bytes as u64);
 }
 
+/// Each try of an operation may miss early, and so not touch the block that an earlier try went on to read.
+#[test]
+fn a_reader_that_insists_keeps_the_blocks_that_it_does_not_reach() {
+    for insists in [false, true] {
+        let mut world = World::new(1, Tuning { cache_bytes: 0, ..Tuning::tiny() });
+        let holder = world.cold_takeover();
+        fill(&mut world, holder, 0..1000, Some(&[1; 70]));
+        world.run(3000);
+        world.check_get(holder, &numbered(500));
+        for early in (0..400).step_by(5) {
+            world.retry(holder, |database| {
+                let found = database.get(&numbered(early)).map(drop);
+                found.inspect_err(|&cold| {
+                    if insists {
+                        database.insist(cold)
+                    }
+                })
+            });
+        }
+        assert_eq!(world.database(holder).get(&numbered(500)).is_ok(), insists);
+    }
+}
+
 #[test]
 fn hot_rows_stay_cached_through_compactions_and_a_takeover() {
     let mut world = World::new(1, Tuning { cache_bytes: 1 << 20, ..Tuning::tiny() });

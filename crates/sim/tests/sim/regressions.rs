@@ -6,13 +6,14 @@ use rankfs_proto::{
     Caller, Handle, Kind, Name, Timestamp,
     content::{Data, Extent},
     control::Action,
-    ops::{Change, Outcome, SetTime, Write},
+    ops::{Answer, Change, Outcome, Query, SetTime, Write},
 };
 use rankfs_rank::server::Server;
 use rankfs_sim::{
     check::wire::CueKind,
     cluster::{Fault, Shape},
     dice::{millis, seconds},
+    random::Importer,
 };
 
 use crate::{absent_clients::lock, scene::*};
@@ -294,9 +295,8 @@ fn a_migration_survives_the_retirement_of_the_rank_that_it_was_bound_for() {
     }
 }
 
-/// The new name goes to a half-moved directory, so the link is a transaction though its file is local.
-#[test]
-fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
+/// All on rank 1: a directory that is half way to rank 0, another, and a file in that one.
+fn local_file_and_half_moved_directory() -> (Scene, Handle, Handle, Handle) {
     let mut scene = Scene::new(2, 0);
     let (dir, elsewhere) = (scene.dirs[1], scene.by(B).mkdir_on(Handle::ROOT, "elsewhere", 1));
     let file = scene.by(B).make(elsewhere, "f", Kind::File);
@@ -305,6 +305,13 @@ fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
     scene.cut_off(A);
     scene.by(B).change(Change::Move { dir, to: 0, pinned: true });
     scene.run_for(seconds(1));
+    (scene, dir, elsewhere, file)
+}
+
+/// The new name goes to a half-moved directory, so the link is a transaction though its file is local.
+#[test]
+fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
+    let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
     scene.stall_journal(0);
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
@@ -340,4 +347,64 @@ fn an_open_directory_outlives_a_migration_and_its_name() {
     let parent = scene.dirs[0];
     assert_eq!(scene.by(B).change(Change::Rmdir { dir: parent, name: Name::new("own1") }), Outcome::Done);
     stays_open(scene, open);
+}
+
+/// The link is a transaction, as its name goes to a half-moved directory. Another link comes meanwhile.
+#[test]
+fn a_link_that_waited_for_a_vote_reports_the_count_as_of_its_commit() {
+    let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
+    scene.by(B).change(link(file, elsewhere, "popular"));
+    let stall = scene.stall_journal(0);
+    scene.begin(B, link(file, dir, "a"));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    scene.begin(C, link(file, elsewhere, "g"));
+    scene.run_for(millis(100));
+    scene.lift(stall);
+    scene.end();
+}
+
+/// The next block is still on its way when the next page is asked for.
+#[test]
+fn a_page_of_names_always_gets_further() {
+    let tuning = Tuning { cache_bytes: 0, ..Tuning::tiny() };
+    let mut scene = Scene::with(Shape { tuning, ..Shape::new(1, 0) }, 0);
+    let (parent, dir) = (scene.dirs[0], scene.own_dir(C, 0));
+    (0..60).for_each(|number| _ = scene.by(C).make(dir, &format!("f{number}"), Kind::File));
+    scene.churn(C, parent);
+    scene.world.weather.store = millis(100);
+    let mut next = Some(Name::default());
+    while let Some(after) = next {
+        let query = Query::List { dir: dir.ino, after: after.clone(), limit: 100, attrs: false };
+        let page = scene.by(C).read(Read::Raw { rank: 0, query });
+        let Ok(Value::Raw(Answer::Page { next: resume, .. })) = page else { panic!("{page:?}") };
+        assert!(resume.as_ref().is_none_or(|resume| *resume > after), "it stays at {after:?}");
+        next = resume;
+    }
+    scene.world.weather.store = millis(1);
+    scene.end();
+}
+
+/// The tree is in the tables and waits for rank 0 to give it a name, when its own rank is told to drain.
+#[test]
+fn a_drain_lets_an_imported_tree_get_its_name_first() {
+    let mut scene = Scene::new(2, 0);
+    scene.kill(0);
+    let mut importer = Importer::set_up(&mut scene, 1);
+    let mut import_for = |scene: &mut Scene, duration| {
+        let end = scene.now() + duration;
+        while scene.now() < end {
+            scene.step(end.min(importer.next_time));
+            importer.poll(scene);
+        }
+        importer.is_done()
+    };
+    assert!(!import_for(&mut scene, seconds(1)));
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    assert!(!import_for(&mut scene, seconds(2)));
+    // A successor finds all of its chores at once.
+    scene.kill(1);
+    scene.heal();
+    assert!(import_for(&mut scene, seconds(20)), "the import never ended");
+    assert!(scene.exists(A, Handle::ROOT, "imported"));
+    scene.end();
 }
