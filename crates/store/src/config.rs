@@ -53,7 +53,7 @@ impl StoreConfig {
         paths.into_iter().for_each(|path| *path = base.join(&path));
     }
 
-    /// Journals, tables, manifests and the rank map. Blocks.
+    /// Journals, tables, manifests and the rank map. Opening it blocks the thread.
     pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
         Ok(match self {
             Self::Local { dir } => Arc::new(LocalStore::open(dir.join("metadata"))?),
@@ -65,7 +65,7 @@ impl StoreConfig {
         })
     }
 
-    /// The blocks of files. Blocks.
+    /// File contents. Opening it blocks the thread.
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
         Ok(match self.clone() {
             Self::Local { dir } => Arc::new(LocalStore::open(dir.join("data"))?),

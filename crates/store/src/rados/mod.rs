@@ -33,7 +33,7 @@ const FIRST_BUFFER_BYTES: usize = 16 << 20;
 pub struct RadosStore(&'static Pool);
 
 impl RadosStore {
-    /// Blocks, for about 10 s if the cluster does not answer. A connection costs a dozen threads, so
+    /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
     /// a process makes one for each login and pool, and keeps it.
     pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
         /// The configuration's text tells a cluster from an earlier one in the same place.
