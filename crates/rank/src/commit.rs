@@ -34,7 +34,10 @@ impl Rank {
             Goal::Change(change) => self.conclude_change(change, proposal, rows),
             Goal::Chore(chore) => {
                 self.chores.finished(&chore);
-                self.counters.directories_exported_total += u64::from(proposal.plan.vacates.is_some());
+                if let Some(dir) = proposal.plan.vacates {
+                    self.counters.directories_exported_total += 1;
+                    self.vacating.has_left(dir);
+                }
                 self.record(proposal.plan, rows, None)
             }
             _ => unreachable!("only changes and chores make proposals"),

@@ -161,7 +161,7 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
             if view.get_raw(here, Key::Export(ino))?.is_none() {
                 view.put(here, Key::Export(ino), &Export::new(heir, true))?;
             }
-        } else if view.planned(heir).is_none_or(|part| part.bytes() < BYTES_PER_STEP) {
+        } else if view.planned(heir).is_none_or(|part| part.bytes < BYTES_PER_STEP) {
             if view.exact_counts(&node)?.links == 0 {
                 view.part(heir).purges.push(Purge::Orphan(ino));
             }
@@ -189,9 +189,9 @@ fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
         return Ok(());
     }
     // A file's stub is what keeps it from being purged while one of this rank's clients has it open.
-    let stub = node.map(|node| Place::Moved {
-        to: node.rank,
-        expires: (!node.is_directory()).then(|| view.expiry(heir, &node)),
-    });
+    let stub = match node {
+        Some(node) => Some(Place::Moved { to: node.rank, expires: view.expiry_unless_named(heir, &node)? }),
+        None => None,
+    };
     view.write(heir, Key::Inode(ino), stub.as_ref().map(rows::encode))
 }

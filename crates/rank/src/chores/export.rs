@@ -1,14 +1,14 @@
-//! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over a few
-//! hundred names, so nothing is frozen for longer than a commit, and every name always has one owner.
+//! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over a
+//! thousand names at most, so nothing is frozen for longer than a commit, and every name always has one owner.
 
-use rankfs_proto::{Entry, Ino, Kind, Name, RankId, control::Service, mark};
+use rankfs_proto::{Entry, Ino, Kind, Name, RankId, Topic, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, shadows},
     rows::{Export, Key, Table},
 };
 
-const NAMES_PER_STEP: usize = 256;
+const NAMES_PER_STEP: usize = 1024;
 const BYTES_PER_STEP: usize = 1 << 20;
 
 pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
@@ -30,24 +30,30 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     if directory.removed || stays || export.to == here {
         return view.delete(here, key);
     }
+    let (entries, mut next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
+    if next.is_none() {
+        view.vacating.require(dir.ino, view.now)?;
+        view.prefetch(view.map.resolve(dir.parent().rank), Key::Inode(dir.inode.parent));
+    }
     if !leaving && view.get_raw(export.to, Key::Sweep(dir.ino))?.is_some() {
         // It has only just left that rank, whose old entries would mix with the new. A later pass tries
         // again: to wait here would hold up this rank's own sweeps, for which the other may be waiting.
         return Ok(());
     }
 
-    let (entries, mut next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
     for (_, entry) in &entries {
         view.prefetch(here, Key::Inode(entry.handle.ino));
     }
     let mut names = Vec::new();
     for (name, entry) in entries {
-        copy_entry(view, &dir, &name, entry, export.to)?;
-        names.push(name);
-        if view.part(export.to).bytes() > BYTES_PER_STEP {
+        // Files that transactions keep linking might never be free all at once, so each begins a step.
+        let busy = view.locks.is_held(Topic::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
+        if !names.is_empty() && (busy || view.part(export.to).bytes > BYTES_PER_STEP) {
             next = names.last().cloned();
             break;
         }
+        copy_entry(view, &dir, &name, entry, export.to)?;
+        names.push(name);
     }
     let Some(copied_through) = next else { return hand_over(view, dir, export.to, names) };
     mark!("rank: copies part of a large directory");
@@ -75,7 +81,7 @@ fn copy_entry(view: &mut View, dir: &Node, name: &Name, mut entry: Entry, to: Ra
         && let Some(mut file) = view.local(entry.handle.ino)?
     {
         file.inode.parent_rank = if file.inode.parent == dir.ino { to } else { file.inode.parent_rank };
-        view.move_with_name(&mut file, to)?;
+        view.move_with_directory(&mut file, dir.ino, to)?;
         entry = file.entry();
         view.put(dir.rank, key.clone(), &entry)?;
     }
@@ -104,7 +110,7 @@ pub fn sweep(view: &mut View, dir: Ino) -> Step<()> {
     // The row holds the key to go on from.
     let Some(resume) = view.get_raw(here, Key::Sweep(dir))? else { return Ok(()) };
     let from = if resume.is_empty() { Key::Entry(dir, Name::default()).encode() } else { resume };
-    let scanned = view.scan(&from, &Table::Entries.end_of(dir.0), 4 * NAMES_PER_STEP)?;
+    let scanned = view.scan(&from, &Table::Entries.end_of(dir.0), NAMES_PER_STEP)?;
     scanned.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
     view.write(here, Key::Sweep(dir), scanned.resume)
 }

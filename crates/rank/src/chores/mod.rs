@@ -8,7 +8,7 @@ mod patrol;
 mod purge;
 mod unshadow;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_proto::{Ino, Instant, ops::Outcome};
 
@@ -29,7 +29,9 @@ use crate::{
     tasks::Goal,
 };
 
-const EXPORTS_AT_ONCE: usize = 64;
+const ROWS_PER_LOOK: usize = 64;
+/// Most of them are waiting, for clients to empty their caches or for a vote.
+const EXPORTS_AT_ONCE: usize = 1024;
 const EXPORT_REST: Duration = Duration::from_millis(100);
 const SHADOW_REST: Duration = Duration::from_secs(20);
 
@@ -47,8 +49,16 @@ pub enum Chore {
     Purge(Vec<(Key, Purge, bool)>),
 }
 
+impl Chore {
+    pub fn sheds_load(&self) -> bool {
+        matches!(self, Chore::Export(_) | Chore::Survey(_))
+    }
+}
+
 pub struct Chores {
     exports: Patrol,
+    /// The rows that it found whose chores are running. It does not wait for those before it goes on.
+    exporting: BTreeSet<Key>,
     shadows: Patrol,
     drain: Drain,
     pub purge: Purger,
@@ -59,6 +69,7 @@ impl Chores {
     pub fn new(now: Instant, epoch: u64) -> Chores {
         Chores {
             exports: Patrol::new(Table::Exports.start(), Table::Exports.end(), now),
+            exporting: BTreeSet::new(),
             shadows: Patrol::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
@@ -76,13 +87,26 @@ impl Chores {
 
     pub fn finished(&mut self, chore: &Chore) {
         let patrol = match chore {
-            Chore::Export(_) | Chore::Sweep(_) | Chore::Attach(_) => &mut self.exports,
+            &Chore::Export(dir) => return self.export_finished(&Key::Export(dir)),
+            &Chore::Sweep(dir) => return self.export_finished(&Key::Sweep(dir)),
+            &Chore::Attach(dir) => return self.export_finished(&Key::Arrival(dir)),
             Chore::Unshadow(_) => &mut self.shadows,
             Chore::Evacuate(_) | Chore::Bequeath(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
             Chore::Survey(_) => return self.balancer.surveying = false,
         };
         patrol.running -= 1;
+    }
+
+    /// An export leaves more of them behind, so another pass follows at once.
+    fn export_finished(&mut self, key: &Key) {
+        self.exporting.remove(key);
+        self.exports.noticed();
+        self.exports.hurry(Instant(0));
+    }
+
+    fn is_exporting(&self) -> bool {
+        !self.exporting.is_empty() || self.exports.has_found()
     }
 }
 
@@ -94,13 +118,15 @@ impl Rank {
         self.drain();
         self.purge();
         self.balance();
+        let vacating_due = self.vacate();
         let Chores { exports, shadows, drain, purge, .. } = &self.chores;
         let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
-        if busy { self.now.instant } else { Instant::NEVER }
+        if busy { self.now.instant } else { vacating_due }
     }
 
     fn look_for_exports(&mut self) {
-        let Some(rows) = self.chores.exports.next(&mut self.db, self.now.instant, EXPORTS_AT_ONCE) else {
+        let room = ROWS_PER_LOOK.min(EXPORTS_AT_ONCE - self.chores.exporting.len());
+        let Some(rows) = self.chores.exports.next(&mut self.db, self.now.instant, room) else {
             return;
         };
         for (key, _) in rows {
@@ -110,17 +136,17 @@ impl Rank {
                 Key::Arrival(dir) => Chore::Attach(dir),
                 _ => continue,
             };
-            self.chores.exports.started();
-            self.spawn(Goal::Chore(chore));
+            if self.chores.exporting.insert(key) {
+                self.spawn(Goal::Chore(chore));
+            }
         }
-        // An export leaves more of them behind, so a pass that found any is followed by another at once.
         if let Some(found) = self.chores.exports.end_of_pass() {
             self.chores.exports.restart(self.now.instant + if found { Duration::ZERO } else { EXPORT_REST });
         }
     }
 
     fn look_for_stale_shadows(&mut self) {
-        let Some(rows) = self.chores.shadows.next(&mut self.db, self.now.instant, EXPORTS_AT_ONCE) else {
+        let Some(rows) = self.chores.shadows.next(&mut self.db, self.now.instant, ROWS_PER_LOOK) else {
             return;
         };
         for (key, _) in rows {

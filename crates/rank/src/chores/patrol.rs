@@ -53,7 +53,7 @@ impl Patrol {
             return None;
         }
         self.advanced = false;
-        if now < self.starts {
+        if now < self.starts || limit == 0 {
             return None;
         }
         let mut rows = Vec::new();

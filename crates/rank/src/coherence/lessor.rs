@@ -3,7 +3,7 @@
 use rankfs_proto::{Ino, Topic, ops::Leased};
 use smallvec::SmallVec;
 
-use super::{CacheId, Grant, revokes::vacating};
+use super::{CacheId, Grant};
 use crate::{Rank, ledger::Note, namespace::View, rows::SessionNo};
 
 /// At this many, the session must empty its cache, and its grants start again from none.
@@ -44,7 +44,7 @@ impl Lessor {
         }
         let record = view.db.ledger().sessions.get(&self.session);
         if !record.is_some_and(|record| record.read_grants.contains(&dir)) {
-            if !self.lacking.contains(&dir) && !view.capabilities.is_contended(vacating(dir), view.now) {
+            if !self.lacking.contains(&dir) && !view.vacating.includes(dir) {
                 self.lacking.push(dir);
             }
             return false;

@@ -11,6 +11,7 @@ mod lessor;
 mod prefixes;
 mod revokes;
 mod undurable;
+mod vacating;
 
 pub use capabilities::{CacheId, Capabilities};
 pub use grants::Writers;
@@ -19,3 +20,4 @@ pub use lessor::Lessor;
 pub use prefixes::{Habits, Portion, Sharers};
 pub use revokes::Revokes;
 pub use undurable::{Grant, Undurable};
+pub use vacating::Vacating;

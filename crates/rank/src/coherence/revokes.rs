@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rankfs_proto::{
-    Ino, Instant, Topic, mark,
+    Instant, Topic, mark,
     probe::Breach,
     session::{MAX_TOPICS, ToClient},
 };
@@ -50,11 +50,6 @@ impl Revokes {
     }
 }
 
-/// Stands for all that can be cached in a directory.
-pub fn vacating(dir: Ino) -> Topic {
-    Topic::name(dir, b"/vacating")
-}
-
 impl Rank {
     /// Waits until no cache holds anything that the plan changes.
     ///
@@ -65,7 +60,7 @@ impl Rank {
             return Ok(());
         }
         let changed = || plan.claims.iter().filter(|claim| claim.revokes);
-        let mut wait = plan.vacates.and_then(|dir| self.vacate(dir));
+        let mut wait = None;
         for claim in changed() {
             for holder in self.capabilities.take(claim.topic) {
                 self.revoke(holder, claim.topic, replay && Some(holder) == author);
@@ -88,19 +83,6 @@ impl Rank {
         let Some(wait) = wait else { return Ok(()) };
         changed().for_each(|claim| self.capabilities.contend(claim.topic, self.now.instant));
         Err(wait.into())
-    }
-
-    /// Absent names cannot be listed, so all who have read in the directory must empty their caches.
-    fn vacate(&mut self, dir: Ino) -> Option<Wait> {
-        let reads_there = |rank: &Rank, no: &SessionNo| {
-            rank.db.ledger().sessions.get(no).is_some_and(|record| record.read_grants.contains(&dir))
-        };
-        let readers: Vec<_> = self.sessions.keys().copied().filter(|no| reads_there(self, no)).collect();
-        readers.iter().for_each(|&reader| self.empty_cache(reader));
-        let slow = readers.into_iter().find(|no| reads_there(self, no))?;
-        mark!("rank: a migration waits for a cache to empty");
-        self.capabilities.contend(vacating(dir), self.now.instant);
-        Some(Wait::Session(slow))
     }
 
     fn revoke(&mut self, no: SessionNo, topic: Topic, spare: bool) {

@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, ops::Range};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    BlockId, Errno, Kind, RankId,
+    BlockId, Errno, Ino, Kind, RankId,
     content::{CHUNK_BYTES, Data, Extent},
+    mark,
 };
 
 use super::{Node, Step, View};
@@ -76,12 +77,35 @@ impl View<'_> {
         if file.rank != self.rank || to == self.rank || self.rough_counts(file)?.links != 1 {
             return Ok(());
         }
+        self.move_unless_large(file, to)
+    }
+
+    /// A popular file follows the directory where it was made, however many names it has. The jobs that link
+    /// it are likely to be near there, and would otherwise keep the old rank busy.
+    pub fn move_with_directory(&mut self, file: &mut Node, dir: Ino, to: RankId) -> Step<()> {
+        if file.inode.parent == dir && self.is_popular(file)? {
+            mark!("rank: moves a popular file with its directory");
+            return self.move_unless_large(file, to);
+        }
+        self.move_with_name(file, to)
+    }
+
+    fn is_popular(&mut self, node: &Node) -> Step<bool> {
+        Ok(self.stored_counts(node.handle())?.is_of_a_popular_file(node.is_directory()))
+    }
+
+    fn move_unless_large(&mut self, file: &mut Node, to: RankId) -> Step<()> {
         let (chunks, more) = self.chunks(file, 0, MAX_MOVED_CHUNKS)?;
         if more.is_some() || rows::encode(&chunks).len() > MAX_MOVED_BYTES {
             return Ok(());
         }
-        let expiry = self.expiry(self.rank, file);
-        self.relocate(file, to, Some(expiry))
+        let expiry = self.expiry_unless_named(self.rank, file)?;
+        self.relocate(file, to, expiry)
+    }
+
+    /// The stubs of a directory or a popular file last as long as it has a name, since names may lead to them.
+    pub fn expiry_unless_named(&mut self, rank: RankId, node: &Node) -> Step<Option<Expiry>> {
+        Ok((!node.is_directory() && !self.is_popular(node)?).then(|| self.expiry(rank, node)))
     }
 
     /// Queues the purge of a stub for `file` that is about to be written on `rank`.

@@ -26,7 +26,7 @@ pub struct Plan {
     pub safe_only: bool,
     /// Its author has no business in one of the directories whose grants cover it.
     pub earns_no_grant: bool,
-    /// A directory that is leaving the rank, in which no client may keep anything cached.
+    /// A directory that leaves the rank with this plan.
     pub vacates: Option<Ino>,
 }
 
@@ -70,6 +70,9 @@ pub struct Part {
     pub inodes_added: i64,
     /// Only ever for another rank.
     pub tombstones: Vec<Tombstone>,
+    /// Roughly what its writes take to send.
+    #[serde(skip)]
+    pub bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,11 +162,6 @@ impl Part {
             && self.adjusts.is_empty()
             && self.purges.is_empty()
             && self.tombstones.is_empty()
-    }
-
-    /// Roughly what it takes to send.
-    pub fn bytes(&self) -> usize {
-        self.writes.values().flatten().map(|value| value.len()).sum()
     }
 
     /// The rows that carry this part out, if they are the database's next record.

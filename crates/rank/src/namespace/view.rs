@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Claim, Mode, Part, Plan, Step, Stop, shadows};
 use crate::{
-    coherence::{Capabilities, Grant, Inherited, Portion, Undurable},
+    coherence::{Capabilities, Grant, Inherited, Portion, Undurable, Vacating},
     ledger::Ledger,
     rows::{self, Key, Place, SessionNo},
     tasks::Wait,
@@ -40,6 +40,7 @@ pub struct View<'a> {
     pub undurable: &'a Undurable,
     pub inherited: &'a Inherited,
     pub capabilities: &'a mut Capabilities,
+    pub vacating: &'a mut Vacating,
     /// Counts the work done.
     pub rows_touched: &'a mut usize,
     pub remote: &'a mut RemoteRows,
@@ -187,7 +188,9 @@ impl View<'_> {
             self.claim_for_writing(&key, value.as_deref())?;
         }
         *self.rows_touched += 1;
-        self.part(rank).writes.insert(key, value);
+        let part = self.part(rank);
+        part.bytes += value.as_ref().map_or(0, |value| value.len());
+        part.writes.insert(key, value);
         Ok(())
     }
 

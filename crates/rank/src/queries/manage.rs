@@ -98,6 +98,7 @@ impl Rank {
                 self.name_of(no)
             ),
             Wait::Session(no) => format!("{} to empty its cache", self.name_of(no)),
+            Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Throttle => "the journal and the tables to catch up".into(),
             Wait::Until(_) => "another try, after another rank refused the last".into(),

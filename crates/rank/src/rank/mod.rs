@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::links::Link;
 use crate::{
     chores::{BlocksDeleted, Chores},
-    coherence::{Capabilities, Habits, Inherited, Undurable, Writers},
+    coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
     ledger::{Ledger, Note},
     outbox::Outbox,
     rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
@@ -70,6 +70,7 @@ pub struct Rank {
     pub(crate) undurable: Undurable,
     pub(crate) inherited: Inherited,
     pub(crate) capabilities: Capabilities,
+    pub(crate) vacating: Vacating,
     pub(crate) writers: Writers,
     pub(crate) habits: Habits,
     pub(crate) revokes_queued: BTreeSet<SessionNo>,
@@ -116,6 +117,7 @@ impl Rank {
             undurable: Undurable::default(),
             inherited: Inherited::new(inherited()),
             capabilities,
+            vacating: Vacating::default(),
             writers: Writers::default(),
             habits: Habits::default(),
             revokes_queued: BTreeSet::new(),
@@ -211,6 +213,7 @@ impl Rank {
         self.give_up_slow_prepares();
         self.check_peers();
         self.capabilities.sweep(self.now.instant);
+        self.vacating.sweep(self.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.remind(None);
             self.evict_silent();

@@ -2,6 +2,7 @@
 //! what it waits for and is run again from the start when that has changed.
 
 mod fair_queue;
+mod lanes;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -9,10 +10,10 @@ use std::{
 };
 
 use rankfs_database::Cold;
-use rankfs_proto::{Instant, RankId, Timestamp, Topic, machine::Conn, mark, probe::Breach};
+use rankfs_proto::{Ino, Instant, RankId, Timestamp, Topic, machine::Conn, mark, probe::Breach};
 use rustc_hash::FxHashMap;
 
-use self::fair_queue::FairQueue;
+use self::lanes::{Lane, Lanes};
 use crate::{
     Rank,
     changes::ChangeTask,
@@ -37,6 +38,8 @@ pub enum Wait {
     Revoked(Topic),
     /// For a session to come back, to empty its cache, or to end.
     Session(SessionNo),
+    /// For every client to lose its grant in a directory that is to leave.
+    Vacated(Ino),
     Peer(RankId),
     Throttle,
     Until(Instant),
@@ -68,34 +71,24 @@ pub struct Task {
 pub struct Tasks {
     /// These reveal nothing until they are durable, so they need no lease.
     settling: VecDeque<Task>,
-    ready: FairQueue<Origin, Task>,
+    ready: Lanes,
     parked: FxHashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
     rows_touched: usize,
 }
 
-/// Whose turn a task takes.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Origin {
-    Session(SessionNo),
-    Chores,
-    /// Each of a peer's requests stands for a client of its own.
-    PeerRead(Conn, u64),
-    Prepare(TxnId),
-}
-
 impl Tasks {
     pub fn push(&mut self, task: Task) {
-        let origin = match task.goal {
+        let lane = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
             Goal::Query(QueryTask { session, .. })
             | Goal::Change(ChangeTask { session, .. })
-            | Goal::Welcome(session, _) => Origin::Session(session),
-            Goal::Chore(_) => Origin::Chores,
-            Goal::PeerRead(PeerRead { conn, id, .. }) => Origin::PeerRead(conn, id),
-            Goal::Prepare(txn) | Goal::Acknowledge(txn) => Origin::Prepare(txn),
+            | Goal::Welcome(session, _) => Lane::Sessions(Some(*session)),
+            Goal::Chore(chore) if chore.sheds_load() => Lane::Migration,
+            Goal::Chore(_) => Lane::Sessions(None),
+            Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers,
         };
-        self.ready.push(origin, task);
+        self.ready.push(lane, task);
     }
 
     pub fn park(&mut self, wait: Wait, task: Task) {
@@ -132,7 +125,7 @@ impl Tasks {
 
     pub fn discard_queries(&mut self, session: SessionNo) {
         let wanted = |task: &Task| !matches!(&task.goal, Goal::Query(query) if query.session == session);
-        self.ready.retain(Origin::Session(session), wanted);
+        self.ready.retain(session, wanted);
         self.parked.retain(|_, tasks| {
             tasks.retain(wanted);
             !tasks.is_empty()
@@ -158,10 +151,11 @@ impl Rank {
     pub(crate) fn run_tasks(&mut self) {
         let serving = self.is_serving() && !(Breach::StallWithPeer.planted() && self.lacks_a_peer());
         self.tasks.rows_touched = 0;
+        self.tasks.ready.begin_turn();
         while self.tasks.rows_touched < ROWS_PER_TURN {
             self.tasks.rows_touched += 1;
             let next = self.tasks.settling.pop_front();
-            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop())?) else { return };
+            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop(self.tasks.rows_touched))?) else { return };
             self.run(task);
         }
     }
@@ -231,6 +225,7 @@ impl Rank {
             undurable: &self.undurable,
             inherited: &self.inherited,
             capabilities: &mut self.capabilities,
+            vacating: &mut self.vacating,
             rows_touched: &mut self.tasks.rows_touched,
             remote,
             plan: Plan::default(),

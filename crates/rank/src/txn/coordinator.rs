@@ -14,12 +14,16 @@ use crate::{
     tasks::{Goal, Task, Wait},
 };
 
+/// Chores begin no more transactions while theirs that are open have sent this much.
+const CHORE_BYTES_AT_ONCE: usize = 16 << 20;
+
 pub struct Undecided {
     pub task: Task,
     proposal: Proposal,
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
     locks: Vec<(Topic, Mode)>,
     pub awaited: Vec<RankId>,
+    chore_bytes: usize,
 }
 
 /// A commit, as the journal keeps it until every participant has finished.
@@ -59,6 +63,14 @@ impl Rank {
         if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
             return self.tasks.park(Wait::Unlock(topic), task);
         }
+        let mut chore_bytes = 0;
+        if matches!(task.goal, Goal::Chore(_)) {
+            if self.txns.chore_bytes >= CHORE_BYTES_AT_ONCE {
+                return self.retry(task);
+            }
+            chore_bytes = proposal.plan.remote.values().map(|part| part.bytes).sum();
+        }
+        self.txns.chore_bytes += chore_bytes;
 
         let txn = TxnId { coordinator: self.id, epoch: self.epoch, serial: self.txns.next_serial() };
         self.locks.take((task.born, txn), &locks);
@@ -69,7 +81,7 @@ impl Rank {
             );
         }
         self.counters.transactions_total += 1;
-        self.txns.undecided.insert(txn, Undecided { task, proposal, locks, awaited });
+        self.txns.undecided.insert(txn, Undecided { task, proposal, locks, awaited, chore_bytes });
     }
 
     pub(super) fn vote(&mut self, from: RankId, txn: TxnId, yes: bool) {
@@ -119,6 +131,7 @@ impl Rank {
 
     fn close_transaction(&mut self, txn: TxnId) -> Option<Undecided> {
         let undecided = self.txns.undecided.remove(&txn)?;
+        self.txns.chore_bytes -= undecided.chore_bytes;
         self.locks.release(txn, &undecided.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
         Some(undecided)
     }

@@ -110,6 +110,8 @@ pub struct Transactions {
     fetches: BTreeMap<u64, fetch::Fetch>,
     /// As coordinator, waiting for votes.
     undecided: BTreeMap<TxnId, coordinator::Undecided>,
+    /// What those of them that are chores have sent.
+    chore_bytes: usize,
     /// As coordinator, durably committed.
     unfinished: BTreeMap<TxnId, coordinator::Unfinished>,
     /// As coordinator, the results that must not be told yet, and where to tell each.

@@ -84,8 +84,9 @@ impl Rank {
                 self.send_to_peer(rank, PeerMessage::Load { requests_per_s: own });
             }
         }
+        let exporting = self.chores.is_exporting();
         let balancer = &mut self.chores.balancer;
-        if self.chores.exports.has_found() {
+        if exporting {
             balancer.rests_until = now + REST;
         }
         // While a rank is silent, the others' loads are not what they will be.

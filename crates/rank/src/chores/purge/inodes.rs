@@ -75,7 +75,7 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
     for rank in former_ranks(view, &orphan.inode.came_from) {
         let Some(Place::Moved { to, expires }) = view.peek(rank, &Key::Inode(ino))? else { continue };
         if expires.is_none() && view.map.service(rank) == Some(Service::Serving) {
-            // A directory's stub is kept for as long as the directory has a name.
+            // The stub of a directory or a popular file is kept for as long as that has a name.
             view.rely_on(rank, Key::Inode(ino))?;
             let expires = Some(view.expiry(rank, orphan));
             view.put(rank, Key::Inode(ino), &Place::Moved { to, expires })?;

@@ -1,0 +1,86 @@
+//! A directory may leave the rank only when no client can have anything of it cached. Absent names cannot
+//! be listed, so all who have read there must empty their caches.
+//!
+//! Nothing says who those are but each session's grants, so one look through them serves all the
+//! directories that are waiting.
+
+use std::time::Duration;
+
+use rankfs_proto::{Ino, Instant, mark};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{Rank, namespace::Step, rows::SessionNo, tasks::Wait};
+
+/// A vacant directory that has still not left by then may be cached again.
+const STAYS_VACANT: Duration = Duration::from_secs(12);
+/// Keeps the looks to a small part of the rank's time.
+const REST_PER_GRANT: Duration = Duration::from_nanos(500);
+
+/// No read grant is given in any of these directories.
+#[derive(Default)]
+pub struct Vacating {
+    occupied: FxHashSet<Ino>,
+    /// With the time at which each is given up.
+    vacant: FxHashMap<Ino, Instant>,
+    next_look: Instant,
+}
+
+impl Vacating {
+    pub fn require(&mut self, dir: Ino, now: Instant) -> Step<()> {
+        let Some(until) = self.vacant.get_mut(&dir) else {
+            self.occupied.insert(dir);
+            return Err(Wait::Vacated(dir).into());
+        };
+        *until = now + STAYS_VACANT;
+        Ok(())
+    }
+
+    pub fn includes(&self, dir: Ino) -> bool {
+        self.occupied.contains(&dir) || self.vacant.contains_key(&dir)
+    }
+
+    pub fn has_left(&mut self, dir: Ino) {
+        self.vacant.remove(&dir);
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        self.vacant.retain(|_, until| now < *until);
+    }
+}
+
+impl Rank {
+    /// Returns when it wants to look again, if it has had to put that off.
+    pub(crate) fn vacate(&mut self) -> Instant {
+        let now = self.now.instant;
+        if self.vacating.occupied.is_empty() {
+            return Instant::NEVER;
+        } else if now < self.vacating.next_look {
+            return self.vacating.next_look;
+        }
+        let (readers, still_read, compared) = self.readers_in(&self.vacating.occupied);
+        for &reader in &readers {
+            mark!("rank: a migration waits for a cache to empty");
+            self.empty_cache(reader);
+        }
+        for dir in std::mem::replace(&mut self.vacating.occupied, still_read) {
+            if !self.vacating.occupied.contains(&dir) {
+                self.vacating.vacant.insert(dir, now + STAYS_VACANT);
+                self.tasks.wake(Wait::Vacated(dir));
+            }
+        }
+        self.vacating.next_look = now + REST_PER_GRANT * compared;
+        Instant::NEVER
+    }
+
+    /// The sessions with a read grant in any of `dirs`, where those are, and how many grants it took to tell.
+    fn readers_in(&self, dirs: &FxHashSet<Ino>) -> (Vec<SessionNo>, FxHashSet<Ino>, u32) {
+        let (mut readers, mut read, mut compared) = (Vec::new(), FxHashSet::default(), 0);
+        for (&no, record) in &self.db.ledger().sessions {
+            let mut shared = record.read_grants.intersection(dirs).peekable();
+            readers.extend(shared.peek().map(|_| no));
+            read.extend(shared);
+            compared += record.read_grants.len().min(dirs.len()) as u32;
+        }
+        (readers, read, compared)
+    }
+}

@@ -1,0 +1,60 @@
+//! Which ready task runs next. Sessions, peers and migrations get equal shares of a turn's rows, if they
+//! want them. A peer holds locks while it waits, and a migration is the way out of an overload, so
+//! neither should have to queue behind thousands of sessions.
+
+use std::collections::VecDeque;
+
+use super::{Task, fair_queue::FairQueue};
+use crate::rows::SessionNo;
+
+pub enum Lane {
+    /// Here each session takes its turn. The chores that can wait count as one more.
+    Sessions(Option<SessionNo>),
+    Peers,
+    Migration,
+}
+
+#[derive(Default)]
+pub struct Lanes {
+    peers: VecDeque<Task>,
+    sessions: FairQueue<Option<SessionNo>, Task>,
+    migration: VecDeque<Task>,
+    /// The rows that each of those three has touched in this turn.
+    spent: [usize; 3],
+    /// Which ran last, and how many rows the turn had touched before.
+    last: (usize, usize),
+}
+
+impl Lanes {
+    pub fn push(&mut self, lane: Lane, task: Task) {
+        match lane {
+            Lane::Sessions(session) => self.sessions.push(session, task),
+            Lane::Peers => self.peers.push_back(task),
+            Lane::Migration => self.migration.push_back(task),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty() && self.peers.is_empty() && self.migration.is_empty()
+    }
+
+    pub fn begin_turn(&mut self) {
+        (self.spent, self.last) = Default::default();
+    }
+
+    pub fn pop(&mut self, rows_touched: usize) -> Option<Task> {
+        self.spent[self.last.0] += rows_touched - self.last.1;
+        let empty = [self.peers.is_empty(), self.sessions.is_empty(), self.migration.is_empty()];
+        let lane = (0..3).filter(|&lane| !empty[lane]).min_by_key(|&lane| self.spent[lane]);
+        self.last = (lane.unwrap_or_default(), rows_touched);
+        match lane? {
+            0 => self.peers.pop_front(),
+            1 => self.sessions.pop(),
+            _ => self.migration.pop_front(),
+        }
+    }
+
+    pub fn retain(&mut self, session: SessionNo, wanted: impl Fn(&Task) -> bool) {
+        self.sessions.retain(Some(session), wanted);
+    }
+}
