@@ -155,7 +155,11 @@ impl Rank {
         while self.tasks.rows_touched < ROWS_PER_TURN {
             self.tasks.rows_touched += 1;
             let next = self.tasks.settling.pop_front();
-            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop(self.tasks.rows_touched))?) else { return };
+            let Some(task) =
+                next.or_else(|| serving.then(|| self.tasks.ready.pop(self.tasks.rows_touched))?)
+            else {
+                return;
+            };
             self.run(task);
         }
     }

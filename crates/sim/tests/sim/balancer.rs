@@ -1,7 +1,10 @@
 //! The balancer spreads what is hot and not pinned, and then leaves it alone.
 
 use rankfs_proto::{Handle, Kind, RankId, control::Action};
-use rankfs_sim::dice::millis;
+use rankfs_sim::{
+    cluster::{Cluster, Fault, Shape},
+    dice::{millis, seconds},
+};
 
 use crate::scene::*;
 
@@ -38,4 +41,74 @@ fn load_on_one_rank_is_spread_once_and_only_when_asked_for() {
     assert_eq!(load(&mut scene, &mut dirs, 14), spread);
     assert_eq!(scene.by(C).lookup(Handle::ROOT, "d0").unwrap().handle, pinned);
     scene.end();
+}
+
+/// A job's directory, the one in it where it works, and a file there that has three names.
+struct Job {
+    top: Handle,
+    work: Handle,
+    reference: Handle,
+}
+
+impl Job {
+    fn new(scene: &mut Scene, number: usize) -> Job {
+        let top = scene.by(A).make(Handle::ROOT, &format!("job{number}"), Kind::Directory);
+        let work = scene.by(A).make(top, "work", Kind::Directory);
+        let reference = scene.by(A).make(top, "reference", Kind::File);
+        ["g", "h"].into_iter().for_each(|name| _ = scene.by(A).change(link(reference, work, name)));
+        Job { top, work, reference }
+    }
+}
+
+/// Reads as `load` does, while the jobs take turns to change things. Stops early if `over`.
+fn work(scene: &mut Scene, jobs: &[Job], seconds: usize, over: impl Fn(&Cluster) -> bool) -> bool {
+    (0..250 * seconds).any(|tick| {
+        if scene.history.unfinished().len() < 100 {
+            jobs.iter().for_each(|job| _ = scene.begin_lookup(C, job.work, "absent"));
+            let (Job { top, work, reference }, turn) = (&jobs[tick / 40 % jobs.len()], tick % 40);
+            match turn {
+                0 => _ = scene.begin(A, link(*reference, *work, "staged")),
+                10 => _ = scene.begin(B, rename((*work, "staged"), (*top, "published"))),
+                20 => _ = scene.begin_lookup(B, *top, "published"),
+                30 => _ = scene.begin(A, unlink(*top, "published")),
+                _ => {}
+            }
+        }
+        scene.run_until(millis(4), &over)
+    })
+}
+
+#[test]
+fn the_balancer_loses_nothing_and_finishes_whoever_fails_amid_its_moves() {
+    let faults: [fn(&mut Scene); 5] = [
+        |scene| _ = scene.kill(0),
+        |scene| _ = scene.kill(1),
+        |scene| [0, 1].into_iter().for_each(|rank| _ = scene.kill(rank)),
+        |scene| _ = scene.stall_journal(0),
+        |scene| {
+            let client = scene.clients[B];
+            scene.inflict(Fault::Pause(client));
+        },
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        let mut scene = Scene::with(Shape::new(3, 2), seed);
+        let jobs: Vec<_> = (0..12).map(|number| Job::new(&mut scene, number)).collect();
+        scene.order(Action::Balancer { on: true });
+        assert!(work(&mut scene, &jobs, 20, |cluster| cluster.prepared(1) > 0), "nothing moves");
+        fault(&mut scene);
+        work(&mut scene, &jobs, 4, |_| false);
+        scene.heal();
+        scene.run_for(seconds(15));
+
+        let mut placed = [0; 3];
+        for number in 0..jobs.len() {
+            let top = scene.by(C).lookup(Handle::ROOT, &format!("job{number}")).unwrap().handle;
+            for name in ["work", "reference"] {
+                assert_eq!(scene.by(C).lookup(top, name).unwrap().handle.rank, top.rank);
+            }
+            placed[usize::from(top.rank)] += 1;
+        }
+        assert!(placed.iter().all(|jobs| (3..=6).contains(jobs)), "{placed:?}");
+        scene.end();
+    }
 }

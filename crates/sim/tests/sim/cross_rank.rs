@@ -333,3 +333,23 @@ fn a_rank_can_be_added_and_drained_with_a_file_open_on_it() {
     scene.promptly(A, create(dir, "g"), seconds(1));
     scene.end();
 }
+
+/// Its other names still lead to the rank where it was made.
+#[test]
+fn a_popular_file_follows_its_directory_and_keeps_its_other_names_through_moves_and_drains() {
+    let mut scene = Scene::new(4, 0);
+    let (d0, home) = (scene.dirs[0], scene.own_dir(C, 1));
+    let file = scene.by(C).make(home, "f", Kind::File);
+    ["g", "h"].into_iter().for_each(|name| _ = scene.by(C).change(link(file, d0, name)));
+    scene.by(C).change(Change::Move { dir: home, to: 2, pinned: true });
+    scene.by(C).await_move(home, 2);
+    scene.order(Action::Drain { rank: 1, heir: 3 });
+    scene.expect("rank 1 retires", seconds(60), |cluster| !cluster.live_ranks().contains(&1));
+    scene.run_for(seconds(30));
+    let found = scene.by(C).lookup(d0, "g").unwrap();
+    assert_eq!((found.handle.rank, found.counts.links), (2, 3));
+    for (dir, name) in [(home, "f"), (d0, "g"), (d0, "h")] {
+        scene.promptly(C, unlink(dir, name), seconds(1));
+    }
+    scene.end();
+}
