@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 
-use crate::{runtime::StopRequests, runtime::block_on};
+use crate::runtime::{StopRequests, block_on};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]

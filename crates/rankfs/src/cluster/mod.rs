@@ -33,10 +33,13 @@ use rustix::fs::{FlockOperation, flock};
 pub use rustix::process::Signal;
 use tokio::{select, time::sleep};
 
-pub use self::plan::{Launch, Place, Plan, StoreArgs, StoreChoice};
 use self::{
     layout::{Layout, free_address},
     node::Node,
+};
+pub use self::{
+    node::send_signal,
+    plan::{Launch, Place, Plan, StoreArgs, StoreChoice},
 };
 use crate::admin::Admin;
 
@@ -102,7 +105,7 @@ impl LocalCluster {
 
     /// The names of all monitors and servers, running or not.
     pub fn nodes(&self) -> Vec<String> {
-        [self.monitors(), self.servers()].concat()
+        node_names(self.layout.lock().servers.len()).collect()
     }
 
     /// None if the node is down.
@@ -267,6 +270,20 @@ impl Drop for LocalCluster {
             let _ = self.ceph().map(|ceph| ceph.stop());
         }
     }
+}
+
+/// A Ceph cluster that stops when this is dropped.
+pub struct TiedCeph(pub LocalCeph);
+
+impl Drop for TiedCeph {
+    fn drop(&mut self) {
+        _ = self.0.stop();
+    }
+}
+
+/// What the monitors and servers of a new cluster will be called.
+pub fn node_names(servers: usize) -> impl Iterator<Item = String> {
+    MONITORS.map(str::to_owned).into_iter().chain((0..servers).map(server_name))
 }
 
 fn own_ceph(dir: &Path) -> LocalCeph {

@@ -62,8 +62,8 @@ impl Node<'_> {
 
     /// Does nothing if the node is down.
     pub fn signal(&self, signal: Signal) {
-        if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid as i32)) {
-            let _ = kill_process(pid, signal);
+        if let Some(pid) = self.pid() {
+            _ = send_signal(pid, signal);
         }
     }
 
@@ -81,6 +81,11 @@ impl Node<'_> {
         let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
         anyhow!("{} has exited. {} ends with:\n{last_words}", self.name, self.log().display())
     }
+}
+
+pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+    let process = Pid::from_raw(pid.try_into()?).context("0 is not a process")?;
+    kill_process(process, signal).with_context(|| format!("cannot signal process {pid}"))
 }
 
 /// Tells a living process from any other that has had its id: the boot, and the tick of its start.

@@ -8,13 +8,16 @@ use rustix::{
 };
 
 use super::{Conductor, crew::Crew, meter::Reading};
-use crate::bench::{
-    clock::{self, Micros},
-    layout::Needs,
-    report::{TAKEOVERS, Takeover},
-    tally::Tally,
-    testbed::{RankState, signal},
-    worker::orders::Order,
+use crate::{
+    bench::{
+        clock::{self, Micros},
+        layout::Needs,
+        report::{TAKEOVERS, Takeover},
+        tally::Tally,
+        testbed::RankState,
+        worker::orders::Order,
+    },
+    cluster::send_signal,
 };
 
 pub struct Outage {
@@ -74,14 +77,14 @@ impl Outage {
     }
 
     pub fn kill(&mut self, rank: RankId) -> Result<()> {
-        signal(self.holder(rank).pid, Signal::KILL)
+        send_signal(self.holder(rank).pid, Signal::KILL)
     }
 
     /// A stopped holder closes no socket. It is resumed at the end of the outage, if not before.
     pub fn set_stopped(&mut self, rank: RankId, stopped: bool) -> Result<()> {
         let holder = self.holder(rank);
         holder.stopped = stopped;
-        signal(holder.pid, if stopped { Signal::STOP } else { Signal::CONT })
+        send_signal(holder.pid, if stopped { Signal::STOP } else { Signal::CONT })
     }
 
     pub fn kill_doomed_clients(&self, conductor: &mut Conductor) {
@@ -187,7 +190,7 @@ impl Outage {
     fn resume(&mut self) {
         for holder in self.holders.iter_mut().filter(|holder| holder.stopped) {
             holder.stopped = false;
-            _ = signal(holder.pid, Signal::CONT);
+            _ = send_signal(holder.pid, Signal::CONT);
         }
     }
 }

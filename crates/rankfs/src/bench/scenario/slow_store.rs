@@ -11,11 +11,13 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
 use super::long_journal::{self, WRITERS};
-use crate::bench::{
-    clock,
-    conductor::{Conductor, Outage},
-    testbed::signal,
-    workload::{Churn, Shuttle, Stage, Workload},
+use crate::{
+    bench::{
+        clock,
+        conductor::{Conductor, Outage},
+        workload::{Churn, Shuttle, Stage, Workload},
+    },
+    cluster::send_signal,
 };
 
 const RENAMERS: u64 = 64;
@@ -88,7 +90,7 @@ fn with_store_at<T>(
         scope.spawn(|| {
             while !done.load(Relaxed) {
                 for (order, millis) in pace {
-                    osds.iter().for_each(|&pid| _ = signal(pid, order));
+                    osds.iter().for_each(|&pid| _ = send_signal(pid, order));
                     thread::sleep(Duration::from_millis(millis));
                 }
             }

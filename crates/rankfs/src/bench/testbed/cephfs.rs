@@ -12,9 +12,12 @@ use rankfs_proto::RankId;
 use rankfs_store::ceph::{self, LocalCeph, MetadataServer};
 
 use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
-use crate::bench::{
-    layout::{Layout, Place},
-    session::{Access, libcephfs::CephMount},
+use crate::{
+    bench::{
+        layout::{Layout, Place},
+        session::{Access, libcephfs::CephMount},
+    },
+    cluster::TiedCeph,
 };
 
 /// For a minute after it starts, a monitor replaces no server, which would be unfair to a new cluster.
@@ -25,18 +28,9 @@ const PIN_PATIENCE: Duration = Duration::from_secs(120);
 pub struct CephFs {
     mounts: Mounts,
     cephfs: ceph::CephFs,
-    ceph: Running,
+    ceph: TiedCeph,
     tuned: bool,
     holders: Vec<Holder>,
-}
-
-/// Stops the daemons when it is dropped.
-struct Running(LocalCeph);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.stop();
-    }
 }
 
 /// Ceph's map has no history, so holders are counted and their phases timed as they are seen.
@@ -72,7 +66,7 @@ impl Holder {
 
 impl CephFs {
     pub fn start(scratch: &Path, shape: Shape, tuned: bool, mounts: u16) -> Result<CephFs> {
-        let ceph = Running(LocalCeph::new(scratch.join("ceph")));
+        let ceph = TiedCeph(LocalCeph::new(scratch.join("ceph")));
         let extra_conf = format!("{AS_IF_OLD}\n{}", if tuned { TUNED_TIMERS } else { "" });
         ceph.0.start(&ceph::Options { extra_conf, ..Default::default() })?;
         let cephfs = ceph.0.start_cephfs(shape.ranks.into(), shape.standbys.into())?;

@@ -6,10 +6,9 @@ mod rankfs;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use rankfs_proto::{RankId, control::RankCounters};
 use rankfs_store::ceph::LocalCeph;
-use rustix::process::{Pid, Signal, kill_process};
 
 use self::{cephfs::CephFs, mounts::Foreign, rankfs::Rankfs};
 use super::{
@@ -17,7 +16,6 @@ use super::{
     options::{Options, Target},
     session::Access,
 };
-
 use crate::admin::import::Archive;
 
 const ONLY_RANKFS: &str = "only rankfs can run this scenario";
@@ -138,11 +136,6 @@ pub fn start(
             Box::new(Rankfs::start(scratch, shape, options.store.choice()?.unwrap_or_default(), mounts)?)
         }
     })
-}
-
-pub fn signal(pid: u32, signal: Signal) -> Result<()> {
-    let process = Pid::from_raw(pid.try_into()?).context("0 is not a process")?;
-    kill_process(process, signal).with_context(|| format!("cannot signal process {pid}"))
 }
 
 /// The object store's own daemons.

@@ -14,7 +14,10 @@ use rankfs_proto::RankId;
 use rustix::process::Signal;
 
 use super::{Process, RankState, Testbed};
-use crate::bench::{layout::Layout, session::Access};
+use crate::{
+    bench::{layout::Layout, session::Access},
+    cluster::send_signal,
+};
 
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -62,7 +65,7 @@ impl Drop for Mounts {
             thread::sleep(Duration::from_millis(50));
         }
         // It would wait for ever to say goodbye to servers that are about to be stopped.
-        daemons().for_each(|pid| _ = super::signal(pid, Signal::KILL));
+        daemons().for_each(|pid| _ = send_signal(pid, Signal::KILL));
     }
 }
 

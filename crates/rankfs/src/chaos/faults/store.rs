@@ -8,11 +8,14 @@ use rankfs_store::{
     SetupError,
     ceph::{DATA_POOL, LocalCeph, METADATA_POOL, OSDS},
 };
-use rustix::process::{Pid, Signal, kill_process};
+
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Kind, Lane};
-use crate::chaos::history::Fault;
+use crate::{
+    chaos::history::Fault,
+    cluster::{Signal, send_signal},
+};
 
 const STORE_PAUSE: Duration = Duration::from_secs(30);
 
@@ -58,11 +61,7 @@ impl Lane<'_> {
 }
 
 async fn pause(pids: &[u32], time: Duration) {
-    let send = |signal| {
-        pids.iter()
-            .filter_map(|&pid| Pid::from_raw(pid as i32))
-            .for_each(|pid| _ = kill_process(pid, signal));
-    };
+    let send = |signal| pids.iter().for_each(|&pid| _ = send_signal(pid, signal));
     send(Signal::STOP);
     sleep(time).await;
     send(Signal::CONT);

@@ -6,16 +6,19 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rustix::process::{Pid, Signal, kill_process};
+
 use tokio::{
     process::{Child, Command},
     time::{sleep, timeout},
 };
 
-use crate::chaos::{
-    check::Promise,
-    history::{Event, Recorder},
-    layout::Seat,
+use crate::{
+    chaos::{
+        check::Promise,
+        history::{Event, Recorder},
+        layout::Seat,
+    },
+    cluster::{Signal, send_signal},
 };
 
 /// For the last calls to be answered, once all is healed: an eviction, then a takeover.
@@ -90,7 +93,7 @@ impl Crew {
     pub fn signal(&self, seat: Seat, signal: Signal) {
         if let Some(member) = self.members.lock().get(&Some(seat)) {
             let process = member.mount.as_ref().map_or(&member.caller, |mount| &mount.daemon);
-            _ = process.id().and_then(|pid| Pid::from_raw(pid as i32)).map(|pid| kill_process(pid, signal));
+            _ = process.id().map(|pid| send_signal(pid, signal));
         }
     }
 

@@ -17,26 +17,17 @@ use super::{
     layout::Layout,
     load::{PROBE, client_name},
 };
-use crate::cluster::{Launch, LocalCluster, Place, Plan, StoreChoice};
+use crate::cluster::{Launch, LocalCluster, Place, Plan, StoreChoice, TiedCeph, node_names};
 
 const STANDBYS: u16 = 2;
 
 pub struct Testbed {
     pub cluster: LocalCluster,
-    pub ceph: Option<OwnCeph>,
+    pub ceph: Option<TiedCeph>,
     pub network: Option<Network>,
     pub clocks: Option<Clocks>,
     /// By name, the words to put before each node's or client's command.
     pub prefixes: BTreeMap<String, Vec<String>>,
-}
-
-/// Stops when it is dropped.
-pub struct OwnCeph(pub LocalCeph);
-
-impl Drop for OwnCeph {
-    fn drop(&mut self) {
-        _ = self.0.stop();
-    }
 }
 
 impl Testbed {
@@ -61,8 +52,8 @@ impl Testbed {
         let prefixes =
             launch.places.iter().map(|(name, place)| (name.clone(), place.prefix.clone())).collect();
         let ceph =
-            matches!(store, StoreChoice::OwnCeph).then(|| OwnCeph(LocalCeph::new(folder.join("ceph"))));
-        if let Some(OwnCeph(ceph)) = &ceph {
+            matches!(store, StoreChoice::OwnCeph).then(|| TiedCeph(LocalCeph::new(folder.join("ceph"))));
+        if let Some(TiedCeph(ceph)) = &ceph {
             let usual = ceph::Options::default();
             let host = network.as_ref().map_or(usual.host, |network| network.address(network::STORE));
             ceph.start(&ceph::Options { host, ..usual })?;
@@ -87,9 +78,8 @@ impl Testbed {
 }
 
 fn hosts(layout: &Layout) -> Vec<String> {
-    let servers = (0..layout.ranks + STANDBYS).map(|index| format!("s{index}"));
-    let others = ["a", "b", "c", PROBE].map(str::to_owned);
-    servers.chain((0..layout.seats).map(client_name)).chain(others).collect()
+    let clients = (0..layout.seats).map(client_name).chain([PROBE.to_owned()]);
+    node_names((layout.ranks + STANDBYS).into()).chain(clients).collect()
 }
 
 /// Small enough that faults also meet journals that roll, checkpoints, compactions and cold reads.
