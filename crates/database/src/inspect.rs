@@ -4,7 +4,7 @@
 
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
 use crate::{
     Failure, Key, Ledger, Seq, Value,
@@ -27,16 +27,12 @@ pub struct Inspector {
     epoch: Epoch,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct Summary {
     /// The latest that has sealed the manifest.
     pub epoch: Epoch,
     /// The last record that the tables and the stored ledger hold.
     pub checkpoint: Seq,
-    pub layers: usize,
-    /// Hidden versions and tombstones count too.
-    pub table_rows: u64,
-    pub table_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -47,7 +43,7 @@ pub struct Record<N> {
     pub notes: Vec<N>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct JournalEnd {
     pub seq: Seq,
     pub object: String,
@@ -65,14 +61,7 @@ impl Inspector {
     }
 
     pub fn summary(&self) -> Summary {
-        let layers = &self.manifest.layers;
-        Summary {
-            epoch: self.epoch,
-            checkpoint: self.manifest.checkpoint.position.seq,
-            layers: layers.len(),
-            table_rows: layers.iter().map(|layer| layer.rows).sum(),
-            table_bytes: layers.iter().map(|layer| layer.bytes).sum(),
-        }
+        Summary { epoch: self.epoch, checkpoint: self.manifest.checkpoint.position.seq }
     }
 
     /// As of the checkpoint.

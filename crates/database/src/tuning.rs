@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
     /// Cached blocks, indexes and filters. A compaction may briefly hold as much again.
     pub cache_bytes: usize,

@@ -1,3 +1,5 @@
+//! The program. All that it does is in the library.
+
 use rankfs::{commands::Cli, output::OutputClosed, runtime::exit};
 
 #[global_allocator]

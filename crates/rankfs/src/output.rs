@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use comfy_table::{Table, presets::NOTHING};
+use indicatif::{ProgressBar, ProgressStyle};
 
 /// Whoever was reading standard output has gone.
 #[derive(Debug, thiserror::Error)]
@@ -35,4 +36,10 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [
     table.load_preset(NOTHING).set_header(header).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     if table.is_empty() { String::new() } else { table.trim_fmt() }
+}
+
+/// On standard error, if that is a terminal.
+pub fn progress(doing: &'static str, steps: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg:8} {wide_bar} {percent}%, {eta} left");
+    ProgressBar::new(steps).with_style(style.expect("the template is sound")).with_message(doing)
 }

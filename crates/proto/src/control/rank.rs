@@ -29,7 +29,7 @@ impl fmt::Display for Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankStatus {
     pub phase: Phase,
-    /// Microseconds spent in each phase of this takeover so far.
+    /// Microseconds spent in each phase of this takeover so far. `Active` is not among them.
     pub phase_micros: Vec<(Phase, u64)>,
     /// In words: what the phase, or the locks that it left behind, are waiting for.
     pub waiting_for: Vec<String>,

@@ -74,13 +74,7 @@ impl Rows {
 }
 
 fn inode(kind: Kind, parent: Ino, directory: Option<Directory>) -> Inode {
-    Inode {
-        core: Core::new(kind, 0o755),
-        parent,
-        parent_rank: 0,
-        came_from: Default::default(),
-        directory: directory.map(Box::new),
-    }
+    Inode::new(Core::new(kind, 0o755), Handle { ino: parent, rank: 0 }, directory)
 }
 
 #[track_caller]

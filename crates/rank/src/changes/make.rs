@@ -19,13 +19,8 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
     dir.check_add(author.caller)?;
 
     let is_directory = new.kind == Kind::Directory;
-    let inode = Inode {
-        core: core(author.caller, dir.core(), new)?,
-        parent: dir.ino,
-        parent_rank: dir.rank,
-        came_from: Default::default(),
-        directory: is_directory.then(|| Box::new(Directory { name: name.clone(), ..Directory::default() })),
-    };
+    let directory = is_directory.then(|| Directory { name: name.clone(), ..Directory::default() });
+    let inode = Inode::new(core(author.caller, dir.core(), new)?, dir.handle(), directory);
     let rank = if is_directory && dir.directory()?.spread { scatter(view, &dir, name) } else { dir.rank };
     let mut node = Node { ino: author.new_ino, rank, inode };
     let (links, time) = (1 + u32::from(is_directory), view.time);

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rankfs_database::{Database, Done, Halt, Seq};
 use rankfs_proto::{
-    Core, Counts, Epoch, Ino, Instant, Kind, Now, RankId,
+    Core, Counts, Epoch, Handle, Ino, Instant, Kind, Now, RankId,
     control::{Phase, RankCounters, RankMap},
     machine::{Conn, Effect, Event, Machine},
     probe::Breach,
@@ -21,7 +21,7 @@ use crate::{
     coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
     ledger::{Ledger, Note},
     outbox::Outbox,
-    rows::{self, Inode, Key, Place, SessionNo, StoredCounts},
+    rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
     sessions::Session,
     takeover::Takeover,
     tasks::{Tasks, Wait},
@@ -143,13 +143,7 @@ impl Rank {
     fn make_root(&mut self) {
         let time = self.now.wall;
         let core = Core::new(Kind::Directory, 0o1777);
-        let inode = Inode {
-            core,
-            parent: Ino::ROOT,
-            parent_rank: 0,
-            came_from: Default::default(),
-            directory: Some(Box::default()),
-        };
+        let inode = Inode::new(core, Handle::ROOT, Some(Directory::default()));
         let counts =
             StoredCounts::from(Counts { links: 2, entries: 0, atime: time, mtime: time, ctime: time });
         let rows = [

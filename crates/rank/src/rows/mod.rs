@@ -54,6 +54,12 @@ pub struct Inode {
 }
 
 impl Inode {
+    /// One that has never moved.
+    pub fn new(core: Core, parent: Handle, directory: Option<Directory>) -> Inode {
+        let (parent, parent_rank) = (parent.ino, parent.rank);
+        Inode { core, parent, parent_rank, came_from: SmallVec::new(), directory: directory.map(Box::new) }
+    }
+
     /// The directory whose grants cover this inode.
     pub fn scope(&self, ino: Ino) -> Ino {
         if self.directory.is_some() { ino } else { self.parent }

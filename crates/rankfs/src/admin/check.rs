@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rankfs_client::Client;
 use rankfs_proto::{
@@ -29,6 +29,8 @@ use rankfs_rank::{
 };
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::output::progress;
 
 /// About 400 MB of memory to judge.
 const INODES_PER_FILE: u64 = 1 << 20;
@@ -65,7 +67,7 @@ pub async fn check(client: &Client) -> Result<Verdict> {
     Ok(Verdict { inodes, damage: lasting, unverified: suspects.len() })
 }
 
-/// One that is under way is no damage, and a dead client can hold it up until its eviction.
+/// A migration that is under way is no damage, and a dead client can hold it up until its eviction.
 /// One that outlasts that is reported.
 async fn await_migrations(client: &Client) -> Result<()> {
     let give_up_at = Instant::now() + EVICT_AFTER + CACHE_LEASE;
@@ -77,10 +79,7 @@ async fn await_migrations(client: &Client) -> Result<()> {
 
 async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
     let expected = client.usage(&Caller::root()).await?.inodes;
-    let template = "{msg:8} {wide_bar} {human_pos}/{human_len} inodes, {eta} left";
-    let progress = ProgressBar::new(expected)
-        .with_style(ProgressStyle::with_template(template)?)
-        .with_message("reading");
+    let progress = progress("reading", expected);
     let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1)?);
     let map = client.map();
     let ranks = map.living();

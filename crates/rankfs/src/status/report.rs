@@ -96,7 +96,6 @@ fn takeovers(status: &ClusterStatus) -> String {
 }
 
 fn phases(micros: &[(Phase, u64)]) -> String {
-    let recovery = micros.iter().filter(|(phase, _)| *phase != Phase::Active);
-    let times = recovery.map(|&(phase, micros)| format!("{phase} {:.0}", micros as f64 / 1000.0));
+    let times = micros.iter().map(|&(phase, micros)| format!("{phase} {:.0}", micros as f64 / 1000.0));
     times.collect::<Vec<_>>().join(", ")
 }

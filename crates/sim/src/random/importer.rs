@@ -101,8 +101,8 @@ impl Importer {
 }
 
 async fn store(mut loader: Loader, Attr { handle, core, counts }: Attr) -> Option<Loaded> {
-    let directory = Some(Box::new(Directory { name: Name::new(NAME), ..Directory::default() }));
-    let inode = Inode { core, parent: Ino::ROOT, parent_rank: 0, came_from: Default::default(), directory };
+    let inode =
+        Inode::new(core, Handle::ROOT, Some(Directory { name: Name::new(NAME), ..Directory::default() }));
     for (key, value) in [
         (Key::Inode(handle.ino), encode(&Place::Here(inode))),
         (Key::Counts(handle.ino), encode(&StoredCounts::from(counts))),

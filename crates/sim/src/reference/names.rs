@@ -12,7 +12,7 @@ use super::{FileSystem, Node, Objections};
 type Place<'a> = (Ino, &'a Name);
 
 pub fn fresh_core(kind: Kind, mode: u16, caller: &Caller) -> Core {
-    Core { kind, mode, uid: caller.uid, gid: caller.gid, rdev: 0, size: 0, version: 0, has_xattrs: false }
+    Core { uid: caller.uid, gid: caller.gid, ..Core::new(kind, mode) }
 }
 
 impl FileSystem {

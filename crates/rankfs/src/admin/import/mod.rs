@@ -14,7 +14,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use indicatif::{ProgressBar, ProgressStyle};
+
 use rankfs_client::{Client, Paths};
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
 use rankfs_proto::{
@@ -30,7 +30,8 @@ use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
 
 use self::rows::{Site, Tree};
 pub use self::{archive::Archive, sources::FIND_FORMAT};
-use crate::admin::subtree::locate;
+use super::subtree::locate;
+use crate::output::progress;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
@@ -155,9 +156,4 @@ async fn ask(client: &Client, rank: RankId, request: Request) -> Result<Reply> {
         Answer::Error(errno) => bail!("rank {rank} refuses the import: {errno}"),
         other => bail!("rank {rank} answered {other:?}"),
     }
-}
-
-fn progress(doing: &'static str, steps: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg:8} {wide_bar} {percent}%, {eta} left");
-    ProgressBar::new(steps).with_style(style.expect("the template is sound")).with_message(doing)
 }

@@ -67,15 +67,9 @@ impl Site {
             0 => (self.parent, self.name.clone(), self.pinned),
             _ => (self.handle(parent), name, false),
         };
-        let directory = (core.kind == Kind::Directory)
-            .then(|| Box::new(Directory { name, pinned, ..Directory::default() }));
-        let inode = Inode {
-            core,
-            parent: parent.ino,
-            parent_rank: parent.rank,
-            came_from: Default::default(),
-            directory,
-        };
+        let directory =
+            (core.kind == Kind::Directory).then(|| Directory { name, pinned, ..Directory::default() });
+        let inode = Inode::new(core, parent, directory);
         let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime };
         let ino = self.handle(number).ino;
         sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;

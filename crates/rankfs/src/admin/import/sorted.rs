@@ -11,10 +11,10 @@ use rankfs_proto::{Kind, Name, content::MAX_FILE_BYTES, ops::MAX_SYMLINK_BYTES};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    progress,
     rows::{Attributes, Member, Row, Sink, Site, Tree},
     sources::Found,
 };
+use crate::output::progress;
 
 /// For each of the three sorts.
 const SORT_MEMORY: usize = 128 << 20;

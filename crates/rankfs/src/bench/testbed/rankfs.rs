@@ -97,14 +97,12 @@ impl Rankfs {
 
     fn state(&self, rank: &RankInfo) -> RankState {
         let phases = rank.status.iter().flat_map(|status| &status.phase_micros);
-        let phases = phases.filter(|(phase, _)| *phase != Phase::Active);
+
         RankState {
             epoch: rank.epoch,
             active: rank.phase == Some(Phase::Active),
             pid: rank.server.as_ref().and_then(|server| self.local_pid(server)),
-            phases: phases
-                .map(|(phase, micros)| (format!("{phase:?}").to_lowercase(), *micros as f64 / 1e6))
-                .collect(),
+            phases: phases.map(|(phase, micros)| (phase.to_string(), *micros as f64 / 1e6)).collect(),
             counters: rank.status.as_ref().map(|status| status.counters).unwrap_or_default(),
         }
     }

@@ -75,8 +75,7 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
     });
     gauge(registry, "phase", "1 for the phase that the rank is in, and for none while it is down", phases);
     let times = reports().flat_map(|(info, report)| {
-        let recovery = report.phase_micros.iter().filter(|(phase, _)| *phase != Phase::Active);
-        recovery.map(move |&(phase, micros)| (by_phase(info, phase), micros as f64 / 1e6))
+        report.phase_micros.iter().map(move |&(phase, micros)| (by_phase(info, phase), micros as f64 / 1e6))
     });
     gauge(registry, "takeover_seconds", "How long each phase of the latest takeover took", times);
 }
