@@ -4,7 +4,7 @@
 
 use crate::{
     Ledger,
-    format::{self, block::Block, envelope::Place, filter::Hashed},
+    format::{self, block::Block, dense::Dense, envelope::Place, filter::Hashed},
     journal::{frame::Span, stretch},
     manifest::Manifest,
     table::stored::{Index, Mask, decode_directory},
@@ -27,6 +27,9 @@ pub fn table(input: &[u8]) {
     for body in [input, &format::compress(input)] {
         if let Ok(block) = Block::decode(body) {
             assert!(block.rows().all(|row| block.get(Hashed::new(row.key)) == Some(row)));
+            if let Ok(dense) = Dense::of(&block) {
+                assert!(block.rows().all(|row| dense.get(Hashed::new(row.key)) == Some(row.value)));
+            }
         }
         let _ = decode_directory(body);
         if let Ok(index) = Index::decode(body) {

@@ -2,7 +2,7 @@
 
 use crate::{
     Tuning,
-    format::{filter::Hashed, row::Row},
+    format::filter::Hashed,
     manifest::Manifest,
     memory::Recent,
     table::{Cold, Fetcher, Tables},
@@ -23,16 +23,16 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get(&mut self, key: Hashed) -> Result<Option<Row<'_>>, Cold> {
+    pub fn get(&mut self, key: Hashed) -> Result<Option<&[u8]>, Cold> {
         if let Some(row) = self.recent.get(key) {
-            return Ok(Some(row));
+            return Ok(row.value);
         }
         let (now, mut first_miss) = (self.tables.tick, None);
         // After a miss it goes on, so that what older layers lack is fetched at the same time.
         for layer in self.tables.layers.iter().rev() {
             match layer.get(key, now) {
                 Ok(None) => {}
-                Ok(row) => return first_miss.map_or(Ok(row), Err),
+                Ok(Some(value)) => return first_miss.map_or(Ok(value), Err),
                 Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
             }
         }

@@ -1,5 +1,7 @@
 //! Point reads and scans. Both see records that are not yet durable.
 
+use bumpalo::Bump;
+
 use super::Database;
 use crate::{
     Cold, Key, Ledger,
@@ -19,11 +21,10 @@ impl<L: Ledger> Database<L> {
         if let Some(hit) = self.row_cache.find(key) {
             return Ok(self.row_cache.value(hit));
         }
-        let row = match self.memtable.get(key) {
+        let value = match self.memtable.get(key) {
+            Some(newest) => newest.value,
             None => self.rows.get(key)?,
-            newest => newest,
         };
-        let value = row.and_then(|row| row.value);
         self.row_cache.set(key, value);
         Ok(value)
     }
@@ -39,11 +40,12 @@ impl<L: Ledger> Database<L> {
     ) -> Result<Option<Key>, Cold> {
         self.memtable.sort();
         let Rows { recent, tables, fetcher, .. } = &mut self.rows;
+        let keys = Bump::new();
         let mut sources: Vec<Box<dyn Iterator<Item = Step>>> =
             vec![Box::new(self.memtable.rows_from(from).map(Step::Row))];
         sources.extend(recent.newest_first().map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
         sources.extend(
-            tables.layers.iter().rev().map(|layer| Box::new(layer.steps_from(from, tables.tick)) as _),
+            tables.layers.iter().rev().map(|layer| Box::new(layer.steps_from(from, tables.tick, &keys)) as _),
         );
         let mut steps = Merge::new(sources);
         let mut work = 0;

@@ -1,5 +1,7 @@
 //! Sorted rows that are searched in place. Data, indexes and roots are all blocks.
 
+use std::ops::Deref;
+
 use super::{
     filter::Hashed,
     row::{Row, head},
@@ -21,9 +23,22 @@ pub struct Block {
     slots: Box<[Slot]>,
     /// Some bits of each key's hash. Names in one directory often begin alike, which defeats the heads.
     tags: Box<[u16]>,
-    /// All keys start with the first `shared` bytes of this.
-    prefix: [u8; MAX_PREFIX],
-    shared: u8,
+    prefix: Prefix,
+}
+
+/// What all the keys of a block start with.
+#[derive(Clone, Copy, Default)]
+pub struct Prefix {
+    bytes: [u8; MAX_PREFIX],
+    length: u8,
+}
+
+impl Deref for Prefix {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
 }
 
 impl Block {
@@ -54,11 +69,19 @@ impl Block {
         let slot = |offset| Slot { head: u32::from_be_bytes(head(&key(offset)[shared..])), offset: *offset };
         let slots = offsets.iter().map(slot).collect();
         let tags = offsets.iter().map(|offset| Hashed::new(key(offset)).hash as u16).collect();
-        Block { prefix: head(first), shared: shared as u8, bytes, slots, tags }
+        Block { prefix: Prefix { bytes: head(first), length: shared as u8 }, bytes, slots, tags }
     }
 
     pub fn len(&self) -> usize {
         self.slots.len()
+    }
+
+    pub fn prefix(&self) -> Prefix {
+        self.prefix
+    }
+
+    pub fn tags(&self) -> &[u16] {
+        &self.tags
     }
 
     pub fn memory(&self) -> usize {
@@ -85,16 +108,7 @@ impl Block {
     }
 
     pub fn get(&self, key: Hashed) -> Option<Row<'_>> {
-        const LANES: usize = 32;
-        let tag = key.hash as u16;
-        // With no early exit, the test of each group compiles to a few vector instructions.
-        let groups = self.tags.chunks(LANES).enumerate();
-        let groups = groups.filter(|(_, tags)| tags.iter().fold(false, |any, &other| any | (other == tag)));
-        let candidates = groups.flat_map(|(group, tags)| (group * LANES..).zip(tags));
-        candidates
-            .filter(|&(_, &other)| other == tag)
-            .map(|(index, _)| self.row(index))
-            .find(|row| row.key == key.key)
+        tagged(&self.tags, key).map(|index| self.row(index)).find(|row| row.key == key.key)
     }
 
     /// The last row at or before `key`. In an index, that is the child that would hold `key`.
@@ -103,7 +117,7 @@ impl Block {
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let prefix = &self.prefix[..self.shared.into()];
+        let prefix = &*self.prefix;
         let Some(rest) = key.strip_prefix(prefix) else {
             return Err(if key < prefix { 0 } else { self.len() });
         };
@@ -112,6 +126,18 @@ impl Block {
             slot.head.cmp(&wanted).then_with(|| row_at(&self.bytes, slot.offset).key.cmp(key))
         })
     }
+}
+
+/// The rows that may have this key.
+#[inline]
+pub fn tagged<'a>(tags: &'a [u16], key: Hashed) -> impl Iterator<Item = usize> + use<'a> {
+    const LANES: usize = 32;
+    let tag = key.hash as u16;
+    // With no early exit, the test of each group compiles to a few vector instructions.
+    let groups = tags.chunks(LANES).enumerate();
+    let groups = groups.filter(move |(_, tags)| tags.iter().fold(false, |any, &other| any | (other == tag)));
+    let candidates = groups.flat_map(|(group, tags)| (group * LANES..).zip(tags));
+    candidates.filter(move |&(_, &other)| other == tag).map(|(index, _)| index)
 }
 
 #[inline]

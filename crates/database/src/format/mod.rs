@@ -1,6 +1,7 @@
 //! Encodings that the journal, the tables and the manifest share. No input makes a decoder panic.
 
 pub mod block;
+pub mod dense;
 pub mod envelope;
 pub mod filter;
 pub mod merge;

@@ -8,7 +8,8 @@ use crate::{
     Tuning,
     failure::Fallible,
     format::{
-        block::{Block, BlockBuilder},
+        block::BlockBuilder,
+        dense::{Dense, MAX_BLOCK_BYTES},
         envelope::Place,
         filter::{Filter, Hashed},
         row::Row,
@@ -45,7 +46,7 @@ pub struct LayerBuilder {
     directory: BlockBuilder,
     hashes: Vec<u64>,
     /// The partition's blocks so far: those to keep, with whether they count as read.
-    blocks: Vec<Option<(Block, bool)>>,
+    blocks: Vec<Option<(Dense, bool)>>,
     partition_was_cached: bool,
     root: BlockBuilder,
     part: u32,
@@ -83,7 +84,7 @@ impl LayerBuilder {
         self.tally[warmth as usize] += 1;
         self.layer.stored.rows += 1;
         self.layer.stored.tombstones += u64::from(row.value.is_none());
-        if self.block.bytes() >= self.tuning.block_bytes {
+        if self.block.bytes() >= self.tuning.block_bytes.min(MAX_BLOCK_BYTES) {
             self.end_block();
             let blocks = self.tuning.partition_blocks.min(MAX_PARTITION_BLOCKS);
             // Huge rows end a partition early, so that no object outgrows what the store takes.
@@ -133,7 +134,8 @@ impl LayerBuilder {
             self.diluted_budget = self.diluted_budget.saturating_sub(block.memory());
             keep = self.diluted_budget > 0;
         }
-        self.blocks.push((keep && self.layer.cached_bytes < self.budget).then_some((block, read > 0)));
+        let dense = || (Dense::of(&block).expect("it was ended in time"), read > 0);
+        self.blocks.push((keep && self.layer.cached_bytes < self.budget).then(dense));
     }
 
     fn end_partition(&mut self) {

@@ -66,7 +66,7 @@ impl Input {
             Some((cached, _)) if cached >> number & 1 == 1 => Warmth::Cached,
             Some(_) => Warmth::Indexed,
         };
-        let blocks = self.stored.read_blocks(objects, &index.select(Mask::MAX)).await?;
+        let blocks = self.stored.read_blocks(objects, &index.select(Mask::MAX), Block::decode).await?;
         self.blocks = blocks.into_iter().map(|(number, block)| (block, warmth(number))).collect();
         self.next_partition += 1;
         Ok(())

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     failure::Fallible,
-    format::block::Block,
+    format::{block::Block, dense::Dense},
     manifest::Manifest,
     objects::{Id, Objects},
 };
@@ -43,7 +43,7 @@ pub struct Fetched {
 
 enum Contents {
     Root(Block),
-    Partition(usize, Option<Index>, Vec<(usize, Block)>),
+    Partition(usize, Option<Index>, Vec<(usize, Dense)>),
 }
 
 #[derive(Default)]
@@ -197,14 +197,18 @@ fn read(
         let extent = Extent::of(layer.root.as_ref()?, number);
         return Some(Box::pin(async move {
             let index = stored.read_index(&objects, extent).await?;
-            let blocks = stored.read_blocks(&objects, &index.select(mask)).await?;
+            let blocks = stored.read_blocks(&objects, &index.select(mask), Dense::decode).await?;
             Ok(Contents::Partition(number, Some(index), blocks))
         }));
     };
     let lacking = partition.index.select(mask & !partition.cached);
     (!lacking.is_empty()).then(|| {
         Box::pin(async move {
-            Ok(Contents::Partition(number, None, stored.read_blocks(&objects, &lacking).await?))
+            Ok(Contents::Partition(
+                number,
+                None,
+                stored.read_blocks(&objects, &lacking, Dense::decode).await?,
+            ))
         }) as _
     })
 }

@@ -3,11 +3,13 @@
 
 use std::cell::Cell;
 
+use bumpalo::Bump;
+
 use super::{
     fetch::{Cold, Piece},
     stored::{Index, Mask, StoredLayer, numbers},
 };
-use crate::format::{block::Block, filter::Hashed, merge::Keyed, row::Row};
+use crate::format::{block::Block, dense::Dense, filter::Hashed, merge::Keyed, row::Row};
 
 /// The cache's clock.
 pub type Tick = u32;
@@ -37,7 +39,7 @@ pub struct Partition {
 
 #[derive(Default)]
 pub struct Slot {
-    pub block: Option<Block>,
+    pub block: Option<Dense>,
     pub used: Cell<Tick>,
 }
 
@@ -53,7 +55,7 @@ impl Partition {
     }
 
     /// Returns the memory that it has added.
-    pub fn insert(&mut self, number: usize, block: Block, is_read: bool) -> usize {
+    pub fn insert(&mut self, number: usize, block: Dense, is_read: bool) -> usize {
         self.cached |= 1 << number;
         *self.read.get_mut() |= Mask::from(is_read) << number;
         let added = block.memory();
@@ -74,7 +76,7 @@ impl Partition {
         freed
     }
 
-    fn block(&self, number: usize, now: Tick) -> Option<&Block> {
+    fn block(&self, number: usize, now: Tick) -> Option<&Dense> {
         let slot = &self.slots[number];
         let block = slot.block.as_ref()?;
         slot.used.set(now);
@@ -105,8 +107,9 @@ impl Layer {
         Layer { stored, root: None, partitions: Vec::new(), cached_bytes: 0, born: 0 }
     }
 
+    /// The inner `None` is a tombstone.
     #[inline]
-    pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Row<'_>>, Cold> {
+    pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Option<&[u8]>>, Cold> {
         let root = self.root.as_ref().ok_or(self.lacks(Piece::Root))?;
         let Some(number) = root.floor(key.key) else { return Ok(None) };
         let partition = self.partition(number, now)?;
@@ -119,8 +122,8 @@ impl Layer {
     }
 
     /// The rows at or after `from`, as far as the first gap.
-    pub fn steps_from<'a>(&'a self, from: &'a [u8], now: Tick) -> Cursor<'a> {
-        Cursor { layer: self, from, now, next_block: None, rows: None, ended: false }
+    pub fn steps_from<'a>(&'a self, from: &'a [u8], now: Tick, keys: &'a Bump) -> Cursor<'a> {
+        Cursor { layer: self, from, now, keys, next_block: None, rows: None, ended: false }
     }
 
     #[inline]
@@ -139,15 +142,16 @@ pub struct Cursor<'a> {
     layer: &'a Layer,
     from: &'a [u8],
     now: Tick,
+    keys: &'a Bump,
     /// Partition and block; `None` before the first.
     next_block: Option<(usize, usize)>,
-    rows: Option<(&'a Block, usize)>,
+    rows: Option<(&'a Dense, usize)>,
     ended: bool,
 }
 
 impl<'a> Cursor<'a> {
     /// The error is the gap that stands in the next block's place.
-    fn open_next_block(&mut self) -> Result<Option<&'a Block>, Step<'a>> {
+    fn open_next_block(&mut self) -> Result<Option<&'a Dense>, Step<'a>> {
         let (layer, from) = (self.layer, self.from);
         let gap = |first: &'a [u8], cold| Step::Gap(first.max(from), cold);
         let root = layer.root.as_ref().ok_or(gap(from, layer.lacks(Piece::Root)))?;
@@ -176,7 +180,7 @@ impl<'a> Iterator for Cursor<'a> {
         while !self.ended {
             if let Some((block, next)) = self.rows.as_mut().filter(|(block, next)| *next < block.len()) {
                 *next += 1;
-                return Some(Step::Row(block.row(*next - 1)));
+                return Some(Step::Row(block.row(*next - 1, self.keys)));
             }
             match self.open_next_block() {
                 Ok(Some(block)) => self.rows = Some((block, block.count_before(self.from))),

@@ -107,11 +107,12 @@ impl StoredLayer {
     }
 
     /// Blocks of one partition, in a single read.
-    pub async fn read_blocks(
+    pub async fn read_blocks<T>(
         self,
         objects: &Objects,
         wanted: &[(usize, Extent)],
-    ) -> Fallible<Vec<(usize, Block)>> {
+        decode: fn(&[u8]) -> Result<T, Flaw>,
+    ) -> Fallible<Vec<(usize, T)>> {
         let (Some((_, first)), Some((_, last))) = (wanted.first(), wanted.last()) else {
             return Ok(Vec::new());
         };
@@ -120,7 +121,7 @@ impl StoredLayer {
         let name = objects.name(object);
         let decode = |&(number, extent): &(usize, Extent)| {
             let stored = bytes.get(extent.offset.wrapping_sub(first.offset) as usize..).unwrap_or_default();
-            Ok((number, Place { object: &name, offset: extent.offset.into() }.decode(stored, Block::decode)?))
+            Ok((number, Place { object: &name, offset: extent.offset.into() }.decode(stored, decode)?))
         };
         wanted.iter().map(decode).collect()
     }
