@@ -20,6 +20,9 @@ const PROTECTED_TICKS: Tick = 3;
 /// With this much too much, the clock no longer waits for a fetch that is stuck.
 const MAX_OVERSHOOT: usize = 64 << 20;
 const PARTITIONS_SWEPT_AT_ONCE: usize = 256;
+/// A block that was used once goes after a whole lap of the hand without use. Indexes and proven blocks get
+/// this many, so that a stream of cold look-ups does not wash out what every look-up needs.
+const PROVEN_LAPS: usize = 8;
 const MAX_HOT_PARTITIONS: usize = 2048;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,13 +47,20 @@ pub struct Tables {
     limit: usize,
     /// The layer and partition that eviction looks at next.
     hand: (usize, usize),
-    /// When the hand began its previous lap and this one. What has not been used since the first may go.
-    laps: [Tick; 2],
+    /// When the hand began this lap, the one before, and so on.
+    laps: [Tick; PROVEN_LAPS + 1],
 }
 
 impl Tables {
     pub fn new(limit: usize) -> Tables {
-        Tables { layers: Vec::new(), tick: 0, tick_ends: Instant(0), limit, hand: (0, 0), laps: [0; 2] }
+        Tables {
+            layers: Vec::new(),
+            tick: 0,
+            tick_ends: Instant(0),
+            limit,
+            hand: (0, 0),
+            laps: Default::default(),
+        }
     }
 
     pub fn stored(&self) -> Vec<StoredLayer> {
@@ -125,18 +135,21 @@ impl Tables {
             }
             self.hand = (self.hand.0 + 1, 1);
         }
-        (self.hand, self.laps) = ((0, 0), [self.laps[1], self.tick]);
+        self.laps.rotate_right(1);
+        (self.hand, self.laps[0]) = ((0, 0), self.tick);
         false
     }
 
     fn evict_at_hand(&mut self) -> usize {
         let (tick, layer) = (self.tick, &mut self.layers[self.hand.0]);
-        let spared = tick.wrapping_sub(self.laps[0]).max(PROTECTED_TICKS);
-        let is_stale = |used: Tick| tick.wrapping_sub(used).min(tick.wrapping_sub(layer.born)) > spared;
+        let is_stale = |used: Tick, is_proven: bool| {
+            let spared = tick.wrapping_sub(self.laps[if is_proven { PROVEN_LAPS } else { 1 }]);
+            tick.wrapping_sub(used).min(tick.wrapping_sub(layer.born)) > spared.max(PROTECTED_TICKS)
+        };
         let place = &mut layer.partitions[self.hand.1 - 1];
         let Some(partition) = place else { return 0 };
-        let mut freed = partition.evict(is_stale);
-        if is_stale(partition.used.get()) && partition.cached == 0 {
+        let mut freed = partition.evict(|slot| is_stale(slot.used.get(), slot.is_proven()));
+        if is_stale(partition.used.get(), true) && partition.cached == 0 {
             mark!("database: an index was evicted");
             freed += partition.memory();
             *place = None;

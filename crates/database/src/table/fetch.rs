@@ -228,7 +228,8 @@ fn install(layer: &mut Layer, contents: Contents, now: Tick) {
             let Some(partition) = place else { return };
             partition.used.set(now);
             for (number, block) in blocks {
-                partition.slots[number].used.set(now);
+                let slot = &mut partition.slots[number];
+                (slot.came, *slot.used.get_mut()) = (now, now);
                 layer.cached_bytes += partition.insert(number, block, true);
             }
         }

@@ -14,6 +14,9 @@ use crate::format::{block::Block, dense::Dense, filter::Hashed, merge::Keyed, ro
 /// The cache's clock.
 pub type Tick = u32;
 
+/// About the longest that one request, with its retries and the next steps of its path, goes on using a block.
+const ONE_REQUEST: Tick = 32;
+
 /// Blocks that a scan asks for at once, when it has already run off the end of one.
 const READ_AHEAD: Mask = 0xffff;
 
@@ -40,7 +43,16 @@ pub struct Partition {
 #[derive(Default)]
 pub struct Slot {
     pub block: Option<Dense>,
+    /// When it was fetched.
+    pub came: Tick,
     pub used: Cell<Tick>,
+}
+
+impl Slot {
+    /// Whether it has been of use to more than the request that fetched it.
+    pub fn is_proven(&self) -> bool {
+        self.used.get().wrapping_sub(self.came) > ONE_REQUEST
+    }
 }
 
 impl Partition {
@@ -63,11 +75,13 @@ impl Partition {
     }
 
     /// Returns the memory that it has freed.
-    pub fn evict(&mut self, is_stale: impl Fn(Tick) -> bool) -> usize {
+    pub fn evict(&mut self, is_stale: impl Fn(&Slot) -> bool) -> usize {
         let mut freed = 0;
         for number in numbers(self.cached) {
             let slot = &mut self.slots[number];
-            if let Some(block) = slot.block.take_if(|_| is_stale(slot.used.get())) {
+            if is_stale(slot)
+                && let Some(block) = slot.block.take()
+            {
                 freed += block.memory();
                 self.cached &= !(1 << number);
             }
