@@ -195,6 +195,32 @@ fn a_reader_that_insists_keeps_the_blocks_that_it_does_not_reach() {
 }
 
 #[test]
+fn a_block_that_was_used_twice_outlasts_a_stream_of_cold_reads() {
+    for used_twice in [false, true] {
+        let sizes =
+            Tuning { cache_bytes: 150_000, block_bytes: 1000, partition_blocks: 32, ..Tuning::tiny() };
+        let mut world = World::new(1, sizes);
+        let first = world.cold_takeover();
+        fill(&mut world, first, 0..4000, Some(&[1; 70]));
+        world.run(3000);
+        let holder = world.cold_takeover();
+        // The first stream washes out whatever the takeover warmed.
+        let stream = |world: &mut World| {
+            (100..3500).step_by(14).for_each(|cold| world.check_get(holder, &numbered(cold)))
+        };
+        stream(&mut world);
+        world.check_get(holder, &numbered(0));
+        // An idle cache's clock ticks only with each renewal of the lease.
+        world.run(10_000);
+        if used_twice {
+            world.check_get(holder, &numbered(0));
+        }
+        stream(&mut world);
+        assert_eq!(world.database(holder).get(&numbered(0)).is_ok(), used_twice);
+    }
+}
+
+#[test]
 fn hot_rows_stay_cached_through_compactions_and_a_takeover() {
     let mut world = World::new(1, Tuning { cache_bytes: 1 << 20, ..Tuning::tiny() });
     let first = world.cold_takeover();
