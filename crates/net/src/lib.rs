@@ -9,7 +9,7 @@ mod transport;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError};
-pub use driver::{Driver, Threads};
+pub use driver::{Driver, Threads, keep_vigil};
 pub use transport::{
     Refusal, frame,
     socket::{listen, raise_descriptor_limit},

@@ -1,21 +1,13 @@
 //! Takes in connections, so that neither a storm of clients nor a heap of half-open sockets keeps
 //! anyone else out.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rankfs_proto::machine::{Conn, Machine};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     select,
     sync::{Semaphore, oneshot},
     time::{sleep, timeout},
@@ -23,8 +15,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    connection,
-    lanes::{self, Threads},
+    connection::{self, Parting},
+    lanes,
     link::Link,
     shared::{Arrival, Shared},
 };
@@ -52,10 +44,6 @@ struct Door<M: Machine> {
     /// By order of arrival. Dropping the sender ends the handshake.
     handshakes: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     urgent_places: Semaphore,
-    /// Dealt apart from handshakes, so that connections spread evenly.
-    homes: Threads,
-    /// Connections that have a home among them.
-    open: AtomicUsize,
     warnings: Mutex<Warnings>,
 }
 
@@ -64,14 +52,8 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     // Leave descriptors for the store and for those who are already in.
     let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
     let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
-    let door = Arc::new(Door {
-        homes: shared.threads.clone(),
-        shared,
-        open: AtomicUsize::new(0),
-        handshakes: Mutex::default(),
-        urgent_places,
-        warnings: Mutex::default(),
-    });
+    let door =
+        Arc::new(Door { shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
     for arrival in 1.. {
         match listener.accept().await {
             Ok((socket, from)) => {
@@ -110,8 +92,9 @@ impl<M: Machine + Send + 'static> Door<M> {
             _ = dropped => Err(io::Error::other("too many handshakes are under way")),
         };
         self.handshakes.lock().remove(&arrival);
-        if let Err(error) = secured.and_then(|secured| self.clone().move_to_lane(arrival, secured, from)) {
-            self.report(from, &error);
+        match secured {
+            Ok(secured) => self.welcome(arrival, secured, from),
+            Err(error) => self.report(from, &error),
         }
     }
 
@@ -125,36 +108,28 @@ impl<M: Machine + Send + 'static> Door<M> {
         AbortOnDropHandle::new(self.shared.threads.next().spawn(work)).await?
     }
 
-    fn move_to_lane(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) -> io::Result<()> {
-        let urgent = self.shared.is_urgent(secured.peer.role);
-        let lane = if urgent {
-            lanes::urgent().clone()
-        } else {
-            self.homes.next_for(self.open.fetch_add(1, Relaxed) + 1).clone()
-        };
-        // A socket's events arrive through the runtime that it was registered in.
-        let _inside = lane.enter();
-        let socket = TcpStream::from_std(secured.socket.into_std()?)?;
-        lane.spawn(self.serve(arrival, Secured { socket, ..secured }, urgent, from));
-        Ok(())
+    fn welcome(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) {
+        let (conn, peer) = (Conn::Accepted(arrival), secured.peer.clone());
+        let (link, wire) = (Link::new(self.shared.is_urgent(peer.role)), Wire::new(secured));
+        let home = if link.urgent { lanes::urgent() } else { self.shared.threads.first_with_room() }.clone();
+        home.clone().spawn(async move {
+            link.open(wire);
+            self.shared.submit(Arrival::Accepted(conn, link.clone(), peer), link.urgent);
+            self.serve_on(&home, conn, link, from);
+        });
     }
 
-    async fn serve(
-        self: Arc<Self>,
-        arrival: u64,
-        Secured { socket, tls, peer }: Secured,
-        urgent: bool,
-        from: SocketAddr,
-    ) {
-        let link = Link::new(urgent);
-        let wire = link.open(Wire::new(socket, tls));
-        let conn = Conn::Accepted(arrival);
-        self.shared.submit(Arrival::Accepted(conn, link.clone(), peer), urgent);
-        if let Err(error) = connection::serve(&self.shared, conn, &link, wire).await {
-            self.report(from, &error);
-            self.shared.submit(Arrival::Lost(conn), urgent);
-        }
-        self.open.fetch_sub(usize::from(!urgent), Relaxed);
+    fn serve_on(self: Arc<Self>, home: &Handle, conn: Conn, link: Arc<Link>, from: SocketAddr) {
+        home.spawn(async move {
+            match connection::serve(&self.shared, conn, &link).await {
+                Ok(Parting::Closed) => {}
+                Ok(Parting::MoveTo(home)) => self.serve_on(&home, conn, link, from),
+                Err(error) => {
+                    self.report(from, &error);
+                    self.shared.submit(Arrival::Lost(conn), link.urgent);
+                }
+            }
+        });
     }
 
     fn report(&self, from: SocketAddr, error: &io::Error) {

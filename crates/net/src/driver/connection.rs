@@ -1,26 +1,26 @@
 //! The task behind each connection. It reads, and it writes what the socket had no room for.
 
 use std::{
-    future::poll_fn,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use rankfs_proto::{
-    Message, Role,
+    Role,
     machine::{Conn, Machine},
 };
 use tokio::{
+    runtime::Handle,
     select,
     task::yield_now,
     time::{sleep, timeout},
 };
 
 use super::{
+    lanes,
     link::Link,
-    shared::{Arrival, Shared},
-    vigil,
+    shared::{Arrival, Messages, Shared},
 };
 use crate::{
     Refusal,
@@ -51,7 +51,8 @@ pub async fn dial<M: Machine + Send + 'static>(
             error = link.abandoned() => Err(error),
             secured = Box::pin(handshake::dial(&address, &shared.credential, role)) => secured,
         }?;
-        serve(&shared, conn, &link, link.open(Wire::new(secured.socket, secured.tls))).await
+        link.open(Wire::new(secured));
+        serve(&shared, conn, &link).await
     };
     let Err(error) = talk.await else { return };
     if let Some(refusal) = Refusal::behind(&error) {
@@ -64,30 +65,44 @@ pub async fn dial<M: Machine + Send + 'static>(
     shared.submit(Arrival::Lost(conn), link.urgent);
 }
 
-/// Returns when the machine has closed the connection, or with the error that broke it.
+/// Why a thread has stopped serving a connection that did not break.
+pub enum Parting {
+    /// By the machine.
+    Closed,
+    /// Only an accepted connection moves.
+    MoveTo(Handle),
+}
+
 pub async fn serve<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
     link: &Arc<Link>,
-    wire: &Wire,
-) -> io::Result<()> {
+) -> io::Result<Parting> {
+    let wire = link.settle();
+    if matches!(conn, Conn::Accepted(_)) {
+        wire.move_here()?;
+    }
     select! {
         biased;
-        broken = read(shared, conn, link, wire) => broken,
-        closed = write(link, wire) => closed,
-    }?;
-    Box::pin(socket::linger(&wire.socket)).await;
-    Ok(())
+        home = read(shared, conn, link, wire) => return Ok(Parting::MoveTo(home?)),
+        closed = write(link, wire) => closed?,
+    };
+    if let Some(socket) = wire.take_socket() {
+        Box::pin(socket::linger(&socket)).await;
+    }
+    Ok(Parting::Closed)
 }
 
+/// Returns only between two messages, with a thread that had better go on.
 async fn read<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
     link: &Arc<Link>,
     wire: &Wire,
-) -> io::Result<()> {
+) -> io::Result<Handle> {
     let mut plain = Vec::new();
     wire.decrypt(&[], &mut plain)?;
+    let mut may_move = false;
     loop {
         let mut rest = &plain[..];
         while deliver(shared, conn, link, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
@@ -97,11 +112,15 @@ async fn read<M: Machine + Send + 'static>(
         plain.drain(..plain.len() - rest.len());
         if plain.is_empty() {
             plain.shrink_to(IDLE_BUFFER_BYTES);
+            if may_move && let Some(home) = shared.threads.better_home(conn) {
+                return Ok(home.clone());
+            }
         }
         hold_back(conn, link, wire).await;
-        poll_fn(|context| wire.socket.poll_read_ready(context)).await?;
-        vigil::note_arrival();
+        wire.readable().await?;
+        lanes::note_work();
         wire.receive(&mut plain)?;
+        may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
     }
 }
 
@@ -116,7 +135,7 @@ async fn hold_back(conn: Conn, link: &Link, wire: &Wire) {
     }
 }
 
-fn decode_some(bytes: &mut &[u8]) -> Result<Vec<Message>, Refusal> {
+fn decode_some(bytes: &mut &[u8]) -> Result<Messages, Refusal> {
     std::iter::from_fn(|| frame::decode(bytes).transpose()).take(MESSAGES_PER_TURN).collect()
 }
 
@@ -124,7 +143,7 @@ fn deliver<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
     link: &Arc<Link>,
-    messages: Vec<Message>,
+    messages: Messages,
 ) -> usize {
     let count = messages.len();
     if count > 0 {
@@ -156,7 +175,7 @@ async fn wait_for_room(link: &Link, wire: &Wire) -> io::Result<()> {
     let room = async {
         loop {
             select! {
-                room = wire.socket.writable() => return room,
+                room = wire.writable() => return room,
                 () = link.changed.notified() => link.is_closed()?,
             };
         }

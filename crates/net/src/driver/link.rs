@@ -10,8 +10,10 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::Message;
-use tokio::{runtime::Handle, sync::Notify};
+use smallvec::SmallVec;
+use tokio::sync::Notify;
 
+use super::lanes::Lane;
 use crate::transport::wire::Wire;
 
 /// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
@@ -25,7 +27,6 @@ pub struct Link {
     /// Messages that have been read from it, and have not reached the machine.
     pub undelivered: AtomicUsize,
     crowded: AtomicBool,
-    home: OnceLock<Handle>,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
 }
@@ -33,7 +34,8 @@ pub struct Link {
 #[derive(Default)]
 struct Queue {
     /// While there are any, some thread is on its way to flush them.
-    messages: Vec<Message>,
+    messages: SmallVec<[Message; 1]>,
+    home: Option<Arc<Lane>>,
     closed: bool,
     failure: Option<io::Error>,
     overflowed: bool,
@@ -45,7 +47,6 @@ impl Link {
             urgent,
             changed: Notify::new(),
             undelivered: AtomicUsize::new(0),
-            home: OnceLock::new(),
             crowded: AtomicBool::new(false),
             wire: OnceLock::new(),
             queue: Mutex::default(),
@@ -53,16 +54,24 @@ impl Link {
     }
 
     /// Sends what was waiting for the handshake.
-    pub fn open(&self, wire: Wire) -> &Wire {
-        self.home.get_or_init(Handle::current);
-        let wire = self.wire.get_or_init(|| wire);
+    pub fn open(&self, wire: Wire) {
+        self.wire.get_or_init(|| wire);
         self.flush();
-        wire
     }
 
-    /// The runtime that reads it, once it is open.
-    pub fn home(&self) -> Option<&Handle> {
-        self.home.get()
+    /// For its task, on the thread that will read it from now on.
+    pub fn settle(&self) -> &Wire {
+        self.queue.lock().home = Lane::current();
+        self.wire.get().expect("it is open")
+    }
+
+    /// Leaves the flush to the thread that reads it.
+    pub fn flush_at_home(self: Arc<Self>) {
+        let home = self.queue.lock().home.clone();
+        match home {
+            Some(home) => home.post(self),
+            None => self.flush(),
+        }
     }
 
     /// Whether more messages are likely to follow the next, so that they had better share a write.

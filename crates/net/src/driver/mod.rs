@@ -13,7 +13,6 @@ mod link;
 mod panics;
 mod shared;
 mod timer;
-mod vigil;
 
 use std::{net::TcpListener, sync::Arc};
 
@@ -22,7 +21,7 @@ use rankfs_proto::{
     machine::{Effect, Machine},
 };
 
-pub use self::lanes::Threads;
+pub use self::lanes::{Threads, keep_vigil};
 use self::shared::Shared;
 use crate::{Credential, Refusal, clock};
 

@@ -12,6 +12,7 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Job, Machine},
 };
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::{runtime::Handle, sync::Notify, task::yield_now};
 use tokio_util::sync::CancellationToken;
 
@@ -59,10 +60,14 @@ enum Chore<T> {
     Run(Job<T>),
 }
 
+type Chores<T> = SmallVec<[Chore<T>; 2]>;
+/// Most reads bring one.
+pub type Messages = SmallVec<[Message; 1]>;
+
 /// What connections and jobs bring to the machine.
 pub enum Arrival<T> {
     Accepted(Conn, Arc<Link>, Identity),
-    Messages(Conn, Arc<Link>, Vec<Message>),
+    Messages(Conn, Arc<Link>, Messages),
     Lost(Conn),
     Done(T),
 }
@@ -159,8 +164,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
         result
     }
 
-    fn queue_effects(&self, core: &mut Core<M>) -> Vec<Chore<M::Done>> {
-        let mut chores = Vec::new();
+    fn queue_effects(&self, core: &mut Core<M>) -> Chores<M::Done> {
+        let mut chores = Chores::new();
         for effect in core.effects.drain(..) {
             match effect {
                 Effect::Send { conn, message } => {
@@ -183,30 +188,25 @@ impl<M: Machine + Send + 'static> Shared<M> {
     }
 
     /// Jobs start first, since a commit takes far longer than a write.
-    fn do_chores(self: &Arc<Self>, chores: Vec<Chore<M::Done>>) {
-        let (mut links, engaged) = (Vec::new(), self.engine.as_ref().is_some_and(Engine::is_running));
+    fn do_chores(self: &Arc<Self>, chores: Chores<M::Done>) {
+        let engaged = self.engine.as_ref().is_some_and(Engine::is_running);
+        let mut own: SmallVec<[_; FLUSH_LOT]> = SmallVec::new();
         for chore in chores {
             match chore {
-                Chore::Flush(link) if engaged => links.push(link),
+                Chore::Flush(link) if engaged => link.flush_at_home(),
                 Chore::Flush(link) if link.urgent => link.flush(),
                 Chore::Flush(link) if link.is_crowded() => {
                     self.threads.next().spawn(yield_now().map(move |()| link.flush()));
                 }
-                Chore::Flush(link) => links.push(link),
+                Chore::Flush(link) if own.len() < FLUSH_LOT => own.push(link),
+                Chore::Flush(link) => link.flush_at_home(),
                 Chore::Dial { conn, link, address, role } => {
                     self.lane(link.urgent).spawn(connection::dial(self.clone(), conn, link, address, role));
                 }
                 Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
         }
-        if engaged && links.len() > FLUSH_LOT {
-            // Waking a thread costs as much as several requests, so the engine wakes only one.
-            self.threads.next().spawn(async move { flush_at_home(links) });
-            return;
-        }
-        let own = if engaged { 0 } else { links.len().min(FLUSH_LOT) };
-        flush_at_home(links.split_off(own));
-        links.iter().for_each(|link| link.flush());
+        own.iter().for_each(|link| link.flush());
     }
 
     /// A heavy job's result is delivered from here, so that no thread of low priority holds the lock.
@@ -248,19 +248,5 @@ impl<M: Machine + Send + 'static> Shared<M> {
 
     pub fn is_stopped(&self) -> bool {
         self.stopped.is_cancelled()
-    }
-}
-
-/// Each connection's own thread has its keys and its socket in cache.
-fn flush_at_home(mut links: Vec<Arc<Link>>) {
-    while let Some(link) = links.last() {
-        let Some(home) = link.home().cloned() else {
-            // Opening it flushes it.
-            links.pop();
-            continue;
-        };
-        let lot: Vec<_> =
-            links.extract_if(.., |link| link.home().is_some_and(|other| other.id() == home.id())).collect();
-        home.spawn(async move { lot.iter().for_each(|link| link.flush()) });
     }
 }

@@ -4,16 +4,17 @@
 use std::{
     cell::RefCell,
     collections::VecDeque,
+    future::poll_fn,
     io::{self, BufRead, Write},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rankfs_proto::Message;
 use rustls::Connection;
 use tokio::{io::Interest, net::TcpStream};
 
-use super::{Refusal, frame};
+use super::{Refusal, frame, handshake::Secured};
 
 /// The most that one system call reads, and about the most that is encrypted at once.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -32,7 +33,8 @@ thread_local! {
 }
 
 pub struct Wire {
-    pub socket: TcpStream,
+    /// None once it has been taken, or lost in a move.
+    socket: RwLock<Option<TcpStream>>,
     state: Mutex<State>,
     /// The length of `State::unsent`, readable without the lock.
     unsent_bytes: AtomicUsize,
@@ -47,10 +49,33 @@ struct State {
 }
 
 impl Wire {
-    pub fn new(socket: TcpStream, mut tls: Box<Connection>) -> Wire {
+    pub fn new(Secured { socket, mut tls, .. }: Secured) -> Wire {
         tls.set_buffer_limit(None);
         let state = Mutex::new(State { tls, unsent: VecDeque::new(), broken: false });
-        Wire { socket, state, unsent_bytes: AtomicUsize::new(0) }
+        Wire { socket: RwLock::new(Some(socket)), state, unsent_bytes: AtomicUsize::new(0) }
+    }
+
+    /// From now on the socket's events arrive through the caller's runtime.
+    pub fn move_here(&self) -> io::Result<()> {
+        let mut socket = self.socket.write();
+        *socket = socket.take().map(|socket| TcpStream::from_std(socket.into_std()?)).transpose()?;
+        Ok(())
+    }
+
+    pub fn take_socket(&self) -> Option<TcpStream> {
+        self.socket.write().take()
+    }
+
+    pub async fn readable(&self) -> io::Result<()> {
+        poll_fn(|context| self.with_socket(|socket| Ok(socket.poll_read_ready(context)))?).await
+    }
+
+    pub async fn writable(&self) -> io::Result<()> {
+        poll_fn(|context| self.with_socket(|socket| Ok(socket.poll_write_ready(context)))?).await
+    }
+
+    fn with_socket<T>(&self, act: impl FnOnce(&TcpStream) -> io::Result<T>) -> io::Result<T> {
+        act(self.socket.read().as_ref().ok_or(io::ErrorKind::NotConnected)?)
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -129,7 +154,7 @@ impl Wire {
         if bytes.is_empty() {
             return Ok(0);
         }
-        match self.socket.try_write(bytes) {
+        match self.with_socket(|socket| socket.try_write(bytes)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             other => other,
         }
@@ -146,13 +171,15 @@ impl Wire {
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut length = 0;
         // A short read has emptied the socket. Saying that it would block spares a second system call.
-        let outcome = self.socket.try_io(Interest::READABLE, || {
-            length = self.socket.try_read(buffer)?;
-            match length {
-                0 => Err(io::ErrorKind::UnexpectedEof.into()),
-                CHUNK_BYTES => Ok(()),
-                _ => Err(io::ErrorKind::WouldBlock.into()),
-            }
+        let outcome = self.with_socket(|socket| {
+            socket.try_io(Interest::READABLE, || {
+                length = socket.try_read(buffer)?;
+                match length {
+                    0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                    CHUNK_BYTES => Ok(()),
+                    _ => Err(io::ErrorKind::WouldBlock.into()),
+                }
+            })
         });
         match outcome {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),

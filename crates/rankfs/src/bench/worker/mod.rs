@@ -39,6 +39,7 @@ pub fn run() -> Result<()> {
 }
 
 async fn serve() -> Result<()> {
+    rankfs_net::keep_vigil();
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     let plan = lines.next_line().await?.context("a worker takes its plan from `rankfs bench`")?;
     let mut worker = Worker::connect(serde_json::from_str(&plan)?).await?;

@@ -1,6 +1,9 @@
 //! Where work runs. Clients' connections use a driver's [`Threads`]. Two more runtimes are shared by the
 //! whole process, and start on first use.
 
+mod lane;
+mod load;
+
 use std::{
     sync::{
         Arc, LazyLock,
@@ -9,25 +12,25 @@ use std::{
     thread::available_parallelism,
 };
 
+use rankfs_proto::machine::Conn;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use super::vigil;
+pub use self::lane::{Lane, keep_vigil, note_work};
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
 const HEAVY_NICENESS: i32 = 5;
-const CONNECTIONS_PER_THREAD: usize = 6;
 
-/// Runtimes among which connections are dealt out.
+/// Runtimes for connections.
 pub struct Threads {
-    runtimes: Arc<[Handle]>,
+    lanes: Arc<[Arc<Lane>]>,
     dealt: AtomicUsize,
 }
 
 /// A clone deals the same threads, from the first.
 impl Clone for Threads {
     fn clone(&self) -> Threads {
-        Threads::of(self.runtimes.clone())
+        Threads::of(self.lanes.clone())
     }
 }
 
@@ -40,35 +43,48 @@ impl Threads {
 
     /// The runtime that the caller is in.
     pub fn current() -> Threads {
-        Threads::of([Handle::current()].into())
+        Threads::of([Lane::new(Handle::current())].into())
     }
 
-    fn of(runtimes: Arc<[Handle]>) -> Threads {
-        Threads { runtimes, dealt: AtomicUsize::new(0) }
+    fn of(lanes: Arc<[Arc<Lane>]>) -> Threads {
+        Threads { lanes, dealt: AtomicUsize::new(0) }
     }
 
     pub fn are_several(&self) -> bool {
-        self.runtimes.len() > 1
-    }
-
-    /// For one more of this many connections. A few share a thread and keep it awake, which serves them
-    /// sooner than waking a thread each.
-    pub fn next_for(&self, connections: usize) -> &Handle {
-        let in_use = connections.div_ceil(CONNECTIONS_PER_THREAD).clamp(1, self.runtimes.len());
-        &self.runtimes[self.dealt.fetch_add(1, Relaxed) % in_use]
+        self.lanes.len() > 1
     }
 
     /// Each in turn.
     pub fn next(&self) -> &Handle {
-        &self.runtimes[self.dealt.fetch_add(1, Relaxed) % self.runtimes.len()]
+        &self.lanes[self.dealt.fetch_add(1, Relaxed) % self.lanes.len()].runtime
+    }
+
+    /// Where a new connection starts. Few busy threads serve sooner than many that sleep between requests.
+    pub(crate) fn first_with_room(&self) -> &Handle {
+        &self.lanes[load::first_with_room(&self.loads())].runtime
+    }
+
+    /// Where a connection that the calling thread has just served had better go on.
+    pub(crate) fn better_home(&self, conn: Conn) -> Option<&Handle> {
+        let own = Lane::offer_to_move(conn)?;
+        let index = self.lanes.iter().position(|lane| Arc::ptr_eq(lane, &own.lane))?;
+        let better = load::better_than(index, &self.loads(), own.is_shared);
+        if better.is_none() {
+            Lane::stop_moving();
+        }
+        Some(&self.lanes[better?].runtime)
+    }
+
+    fn loads(&self) -> Vec<load::Percent> {
+        self.lanes.iter().map(|lane| lane.load()).collect()
     }
 }
 
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static RUNTIME: LazyLock<Handle> = LazyLock::new(|| start_thread("urgent"));
-    &RUNTIME
+    static LANE: LazyLock<Arc<Lane>> = LazyLock::new(|| start_thread("urgent"));
+    &LANE.runtime
 }
 
 pub fn heavy() -> &'static Handle {
@@ -83,16 +99,14 @@ pub fn heavy() -> &'static Handle {
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
 /// 256, which under overload makes some connections wait ten times as long as the rest.
-fn start_thread(name: &str) -> Handle {
-    let mut builder = Builder::new_current_thread();
-    let vigil = vigil::keep(&mut builder);
-    // What other threads send, such as a finished commit's replies, gets every other turn.
-    let runtime = build(builder.global_queue_interval(2), name);
-    let handle = runtime.handle().clone();
-    handle.spawn(vigil);
+fn start_thread(name: &str) -> Arc<Lane> {
+    // What other threads send, such as a job to start, gets every other turn.
+    let runtime = build(Builder::new_current_thread().global_queue_interval(2), name);
+    let lane = Lane::new(runtime.handle().clone());
+    let attend = lane.clone().attend();
     let thread = std::thread::Builder::new().name(name.to_owned());
-    thread.spawn(move || runtime.block_on(std::future::pending::<()>())).expect("a thread can be started");
-    handle
+    thread.spawn(move || runtime.block_on(runtime.spawn(attend))).expect("a thread can be started");
+    lane
 }
 
 fn build(builder: &mut Builder, name: &str) -> Runtime {

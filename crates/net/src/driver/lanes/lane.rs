@@ -1,0 +1,185 @@
+//! One thread that serves connections.
+//!
+//! Sleeping and being woken costs as much CPU time as a short wait, and several times the latency. So a
+//! thread that runs out of work keeps a *vigil* for a moment, if more has lately come that soon. While it is
+//! awake, other threads can leave it connections to write to without a system call.
+
+use std::{
+    cell::RefCell,
+    mem,
+    sync::{
+        Arc,
+        atomic::{
+            AtomicBool, AtomicU32, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::{Instant, machine::Conn};
+use tokio::{runtime::Handle, sync::Notify, task::yield_now};
+
+use super::load::{Meter, Percent, WINDOW};
+use crate::{clock, driver::link::Link};
+
+const VIGIL: Duration = Duration::from_micros(60);
+/// Longer than the vigil, because a thread that slept sees its wait lengthened by the waking.
+const SHORT_WAIT: Duration = Duration::from_micros(120);
+/// A short wait earns one credit, and a long one costs this many. A thread watches with half the most.
+const LONG_WAIT_COST: u8 = 4;
+const MAX_CREDIT: u8 = 16;
+
+pub struct Lane {
+    pub runtime: Handle,
+    /// Connections that have something to send.
+    mail: Mutex<Vec<Arc<Link>>>,
+    has_mail: AtomicBool,
+    /// It will look at its mail before it sleeps.
+    awake: AtomicBool,
+    bell: Notify,
+    load: AtomicU32,
+    measured_at: AtomicU64,
+}
+
+/// What only the lane's own thread knows.
+struct Own {
+    lane: Arc<Lane>,
+    idle_since: Option<Instant>,
+    credit: u8,
+    meter: Meter,
+    last_served: Option<Conn>,
+}
+
+thread_local! {
+    static OWN: RefCell<Option<Own>> = const { RefCell::new(None) };
+}
+
+fn with_own<R>(act: impl FnOnce(&mut Own) -> R) -> Option<R> {
+    OWN.with_borrow_mut(|own| own.as_mut().map(act))
+}
+
+pub struct Offer {
+    pub lane: Arc<Lane>,
+    /// The thread serves other connections too.
+    pub is_shared: bool,
+}
+
+/// Has the caller's runtime, which must be of one thread, watch for replies briefly before it sleeps.
+pub fn keep_vigil() {
+    tokio::spawn(Lane::new(Handle::current()).attend());
+}
+
+/// Says that a socket has had something for this thread.
+pub fn note_work() {
+    with_own(|own| {
+        own.end_wait();
+        if !own.lane.awake.load(Relaxed) {
+            own.lane.ring();
+        }
+        own.lane.send_mail();
+    });
+}
+
+impl Own {
+    fn end_wait(&mut self) {
+        let now = clock::instant();
+        let waited = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
+        self.credit = match waited < SHORT_WAIT {
+            true => MAX_CREDIT.min(self.credit + 1),
+            false => self.credit.saturating_sub(LONG_WAIT_COST),
+        };
+        if let Some(load) = self.meter.count(now, waited) {
+            self.lane.load.store(load, Relaxed);
+            self.lane.measured_at.store(now.0, Relaxed);
+        }
+    }
+
+    /// Sends any mail, and says whether to stay awake.
+    fn watch(&mut self) -> bool {
+        if self.lane.has_mail.load(Relaxed) {
+            self.end_wait();
+            self.lane.send_mail();
+        }
+        let now = clock::instant();
+        now - *self.idle_since.get_or_insert(now) < VIGIL && self.credit >= MAX_CREDIT / 2
+    }
+}
+
+impl Lane {
+    pub fn new(runtime: Handle) -> Arc<Lane> {
+        Arc::new(Lane {
+            runtime,
+            mail: Mutex::default(),
+            has_mail: AtomicBool::new(false),
+            awake: AtomicBool::new(false),
+            bell: Notify::new(),
+            load: AtomicU32::new(0),
+            measured_at: AtomicU64::new(0),
+        })
+    }
+
+    /// The calling thread's, if it is one.
+    pub fn current() -> Option<Arc<Lane>> {
+        with_own(|own| own.lane.clone())
+    }
+
+    /// Runs for ever on the lane's thread.
+    pub async fn attend(self: Arc<Self>) {
+        let meter = Meter::default();
+        OWN.set(Some(Own { lane: self.clone(), idle_since: None, credit: 0, meter, last_served: None }));
+        loop {
+            // Each yield makes the runtime look at its sockets without blocking.
+            while with_own(Own::watch) == Some(true) {
+                yield_now().await;
+            }
+            self.awake.store(false, SeqCst);
+            if !self.has_mail.load(SeqCst) {
+                self.bell.notified().await;
+            }
+            self.awake.store(true, SeqCst);
+        }
+    }
+
+    /// Has the lane flush one of its connections, whose keys and socket it has in cache.
+    pub fn post(&self, link: Arc<Link>) {
+        self.mail.lock().push(link);
+        self.has_mail.store(true, SeqCst);
+        if !self.awake.load(SeqCst) {
+            self.ring();
+        }
+    }
+
+    fn ring(&self) {
+        if !self.awake.swap(true, SeqCst) {
+            self.bell.notify_one();
+        }
+    }
+
+    fn send_mail(&self) {
+        if self.has_mail.load(Relaxed) && self.has_mail.swap(false, SeqCst) {
+            let links = mem::take(&mut *self.mail.lock());
+            links.iter().for_each(|link| link.flush());
+        }
+    }
+
+    pub fn load(&self) -> Percent {
+        let is_old = clock::instant() - Instant(self.measured_at.load(Relaxed)) > 2 * WINDOW;
+        if is_old && !self.awake.load(Relaxed) { 0 } else { self.load.load(Relaxed) }
+    }
+
+    /// Now and then, the calling thread may let go of a connection that it has just served.
+    pub fn offer_to_move(conn: Conn) -> Option<Offer> {
+        with_own(|own| {
+            let is_shared = own.last_served.replace(conn).is_some_and(|last| last != conn);
+            own.meter.moves = own.meter.moves.checked_sub(1)?;
+            Some(Offer { lane: own.lane.clone(), is_shared })
+        })?
+    }
+
+    /// Makes no more offers until the load has been measured again.
+    pub fn stop_moving() {
+        with_own(|own| own.meter.moves = 0);
+    }
+}
