@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Kind,
+    name::first_component,
     ops::{NewNode, RenameMode, SetAttr},
 };
 
@@ -213,10 +214,9 @@ impl Paths {
         let mut rest = path;
         let mut followed = 0;
         while !rest.is_empty() {
-            let dir = directory(at)?;
-            rest = &rest[rest.iter().take_while(|&&byte| byte == b'/').count()..];
+            let (dir, uncached) = self.client.cached_walk(&self.caller, directory(at)?, rest);
             let name;
-            (name, rest) = rest.split_at(rest.iter().take_while(|&&byte| byte != b'/').count());
+            (name, rest) = first_component(uncached);
             let found = self.enter(dir, name).await?;
             if found.kind != Kind::Symlink || (rest.is_empty() && !follow) {
                 at = found;

@@ -59,12 +59,12 @@ impl Topic {
     pub fn name(dir: Ino, name: &[u8]) -> Topic {
         // XXH3 only xors its seed into a short input, so with a plain inode number as the seed, similar
         // names in neighbouring directories would collide.
-        Topic(xxh3_64_with_seed(name, xxh3_64(&dir.0.to_le_bytes())))
+        Topic(xxh3_64_with_seed(name, Topic::core(dir).0))
     }
 
     /// An inode's [`Core`](crate::Core), extended attributes, link target and extents.
     pub fn core(ino: Ino) -> Topic {
-        Topic::name(ino, b"/core")
+        Topic(xxh3_64(&ino.0.to_le_bytes()))
     }
 
     /// That a directory has no names but those which its maker has asked for through the same session.
@@ -74,7 +74,8 @@ impl Topic {
 
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
     pub fn counts(ino: Ino) -> Topic {
-        Topic::name(ino, b"/counts")
+        // With only the top bit to tell them apart, the two halves are neighbours in a hash table.
+        Topic(Topic::core(ino).0 ^ 1 << 63)
     }
 }
 

@@ -29,6 +29,12 @@ impl Name {
     }
 }
 
+/// A path's first name, which is empty if there is none, and all that follows it.
+pub fn first_component(path: &[u8]) -> (&[u8], &[u8]) {
+    let path = &path[path.iter().take_while(|&&byte| byte == b'/').count()..];
+    path.split_at(path.iter().take_while(|&&byte| byte != b'/').count())
+}
+
 impl Deref for Name {
     type Target = [u8];
     fn deref(&self) -> &[u8] {

@@ -45,6 +45,11 @@ impl Client {
         self.0.driver.read(|shell, now| shell.machine.cached(now.instant, caller, read))
     }
 
+    /// As much of a path walk as the cache can do: the directory that it reached, and the rest of the path.
+    pub(crate) fn cached_walk<'a>(&self, caller: &Caller, dir: Handle, path: &'a [u8]) -> (Handle, &'a [u8]) {
+        self.0.driver.read(|shell, now| shell.machine.cached_walk(now.instant, caller, dir, path))
+    }
+
     /// One step of a path walk. Above a healthy subtree it works while `dir`'s rank is down.
     pub async fn step(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Step> {
         read!(self, caller, Read::Step { dir, name: Name::new(name) }, Step)

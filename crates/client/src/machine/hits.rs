@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Errno, Handle, Instant, Kind, Name, RankId,
     access::{EXECUTE, READ},
+    name::first_component,
     ops::MAX_PAGE_ENTRIES,
 };
 
@@ -36,6 +37,30 @@ impl ClientMachine {
         };
         self.env.stats.cache_hits += 1;
         Some(hit)
+    }
+
+    /// Walks from `dir` through cached directories, and returns where it got to and the rest of the path.
+    pub fn cached_walk<'a>(
+        &mut self,
+        now: Instant,
+        caller: &Caller,
+        mut dir: Handle,
+        mut path: &'a [u8],
+    ) -> (Handle, &'a [u8]) {
+        self.env.now = now;
+        loop {
+            let (name, rest) = first_component(path);
+            if name.is_empty() {
+                return (dir, rest);
+            }
+            match self.cached_entry(caller, dir, &Name::new(name)) {
+                Some(Ok(Entry { handle, kind: Kind::Directory })) => {
+                    (dir, path) = (self.routes.update(handle), rest)
+                }
+                _ => return (dir, path),
+            }
+            self.env.stats.cache_hits += 1;
+        }
     }
 
     pub(super) fn cached_entry(&mut self, caller: &Caller, dir: Handle, name: &Name) -> Hit<Entry> {

@@ -178,14 +178,20 @@ impl Session {
 
     pub fn on_revoke(&mut self, serial: u64, topics: &[Topic], env: &mut Env) {
         let answers_due = !self.asked.is_empty() || !self.window.is_empty();
-        self.cache.revoke(topics, answers_due);
+        let released = self.cache.revoke(topics, answers_due);
         self.link.send(ToRank::Revoked { serial }, env);
+        self.give_back(&released, env);
     }
 
     /// Gives back capabilities of about this much weight.
     pub fn release(&mut self, weight: usize, env: &mut Env) {
-        for topics in self.cache.evict(weight).chunks(MAX_TOPICS) {
-            mark!("client: released capabilities to save memory");
+        mark!("client: released capabilities to save memory");
+        let evicted = self.cache.evict(weight);
+        self.give_back(&evicted, env);
+    }
+
+    fn give_back(&self, topics: &[Topic], env: &mut Env) {
+        for topics in topics.chunks(MAX_TOPICS) {
             self.link.send(ToRank::Release(topics.to_vec()), env);
         }
     }

@@ -211,3 +211,24 @@ fn link_targets_and_extended_attributes_live_under_the_core() {
     stage.tell(0, ToClient::Revoke { serial: 1, topics: vec![Topic::core(Ino(6))] });
     assert_eq!(reads.map(|(read, _)| stage.cached(read)), [None, None]);
 }
+
+#[test]
+fn a_client_gives_back_the_idle_names_of_a_directory_that_is_being_cleared() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    for n in 0..100 {
+        stage.fetch(0, lookup(&n.to_string()), found(file(100 + n, 0))).unwrap();
+    }
+    assert!(stage.cached(lookup("99")).is_some());
+    let mut released = Vec::new();
+    for serial in 0..10 {
+        stage.tell(0, ToClient::Revoke { serial, topics: vec![topic(&serial.to_string())] });
+        for sent in stage.sent(0) {
+            if let ToRank::Release(topics) = sent {
+                released.extend(topics);
+            }
+        }
+    }
+    assert!(released.contains(&topic("50")) && released.contains(&Topic::counts(Ino(150))));
+    assert_eq!(stage.cached(lookup("50")), None);
+    assert!(!released.contains(&topic("99")) && stage.cached(lookup("99")).is_some());
+}

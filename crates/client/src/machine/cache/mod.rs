@@ -2,6 +2,7 @@
 //! or a release concerns exactly one rank, even if two have leased the same topic.
 
 mod bars;
+mod clearance;
 mod learn;
 mod own_names;
 mod touched;
@@ -9,7 +10,7 @@ mod values;
 
 use indexmap::IndexMap;
 use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Topic, mark, time::CACHE_LEASE};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
 use self::{bars::Bars, values::Cached};
@@ -48,6 +49,8 @@ pub(super) struct Table {
     /// None: the lease has lapsed, or not begun.
     lease_end: Option<Instant>,
     bars: Bars,
+    /// By directory, since the last renewal.
+    idle_names_revoked: FxHashMap<Ino, usize>,
 }
 
 impl Table {
@@ -60,6 +63,7 @@ impl Table {
             hand: 0,
             lease_end: None,
             bars: Bars::default(),
+            idle_names_revoked: FxHashMap::default(),
         }
     }
 
@@ -92,22 +96,27 @@ impl Table {
         if !self.check_lease(now) {
             self.bars.bar_everything();
         }
+        self.idle_names_revoked.clear();
         self.lease_end = self.lease_end.max(Some(sent.min(now) + CACHE_LEASE));
     }
 
     /// No topics means all. With `answers_due`, one that was worked out before the revoke may yet come.
-    pub fn revoke(&mut self, topics: &[Topic], answers_due: bool) {
+    /// Returns other topics that it has chosen to drop too.
+    pub fn revoke(&mut self, topics: &[Topic], answers_due: bool) -> Vec<Topic> {
+        let mut released = Vec::new();
         if topics.is_empty() {
             self.slots.clear();
             self.weight = 0;
             self.bars.bar_everything();
         }
         for &topic in topics {
+            released.append(&mut self.make_way(topic));
             self.remove(topic);
             if answers_due {
                 self.bars.bar(topic);
             }
         }
+        released
     }
 
     /// The capabilities to claim on a new connection.

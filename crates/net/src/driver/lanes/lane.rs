@@ -96,6 +96,10 @@ impl Own {
         }
     }
 
+    fn has_waited(&self) -> bool {
+        self.idle_since.is_some_and(|since| clock::instant() - since > VIGIL / 8)
+    }
+
     /// Sends any mail, and says whether to stay awake.
     fn watch(&mut self) -> bool {
         if self.lane.has_mail.load(Relaxed) {
@@ -130,8 +134,12 @@ impl Lane {
         let meter = Meter::default();
         OWN.set(Some(Own { lane: self.clone(), idle_since: None, credit: 0, meter, last_served: None }));
         loop {
-            // Each yield makes the runtime look at its sockets without blocking.
             while with_own(Own::watch) == Some(true) {
+                // The thread that it waits for may have been put on this very core.
+                if with_own(|own| own.has_waited()) == Some(true) {
+                    std::thread::yield_now();
+                }
+                // This makes the runtime look at its sockets without blocking.
                 yield_now().await;
             }
             self.awake.store(false, SeqCst);
