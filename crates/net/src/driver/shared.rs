@@ -2,7 +2,13 @@
 
 use std::{
     panic::AssertUnwindSafe,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{
+            AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
 };
 
 use futures::FutureExt;
@@ -36,7 +42,9 @@ pub struct Shared<M: Machine> {
     pub credential: Credential,
     /// For all that is not urgent.
     pub threads: Threads,
-    /// Tells the timer that `Core::alarm` has moved closer.
+    /// When the timer will next poll. It may be earlier than the machine needs.
+    alarm: AtomicU64,
+    /// Tells the timer that it has moved closer.
     pub alarm_moved: Notify,
     pub last_refusal: Mutex<Option<(String, Refusal)>>,
     stopped: CancellationToken,
@@ -45,8 +53,6 @@ pub struct Shared<M: Machine> {
 pub struct Core<M: Machine> {
     pub machine: M,
     pub effects: Vec<Effect<M::Done>>,
-    /// When the timer will next poll. It may be earlier than the machine needs.
-    pub alarm: Instant,
     /// The connections that the machine believes to be open.
     links: FxHashMap<Conn, Arc<Link>>,
     gauge: Gauge,
@@ -70,6 +76,8 @@ pub enum Arrival<T> {
     Messages(Conn, Arc<Link>, Messages),
     Lost(Conn),
     Done(T),
+    /// The time that the machine asked for has come.
+    Alarm,
 }
 
 impl<T> Arrival<T> {
@@ -95,7 +103,7 @@ impl<M: Machine> Core<M> {
             }
             Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
             Arrival::Done(done) if !self.stopped => deliver(Event::Done(done)),
-            Arrival::Lost(_) | Arrival::Done(_) => {}
+            Arrival::Lost(_) | Arrival::Done(_) | Arrival::Alarm => {}
         }
     }
 }
@@ -103,19 +111,13 @@ impl<M: Machine> Core<M> {
 impl<M: Machine + Send + 'static> Shared<M> {
     pub fn new(machine: M, credential: Credential, threads: Threads) -> Shared<M> {
         let links = FxHashMap::default();
-        let core = Core {
-            machine,
-            effects: Vec::new(),
-            alarm: Instant::NEVER,
-            links,
-            gauge: Gauge::default(),
-            stopped: false,
-        };
+        let core = Core { machine, effects: Vec::new(), links, gauge: Gauge::default(), stopped: false };
         Shared {
             core: Mutex::new(core),
             engine: threads.are_several().then(Engine::new),
             credential,
             threads,
+            alarm: AtomicU64::new(Instant::NEVER.0),
             alarm_moved: Notify::new(),
             last_refusal: Mutex::new(None),
             stopped: CancellationToken::new(),
@@ -125,6 +127,13 @@ impl<M: Machine + Send + 'static> Shared<M> {
     pub fn lock(&self) -> MutexGuard<'_, Core<M>> {
         (0..LOCK_SPINS).take_while(|_| self.core.is_locked()).for_each(|_| std::hint::spin_loop());
         self.core.lock()
+    }
+
+    /// When the alarm is set for. If that has come, it is cleared, and the caller must bring about a turn.
+    pub fn take_alarm_due_by(&self, now: Instant) -> Instant {
+        let clear = |alarm| (alarm <= now.0).then_some(Instant::NEVER.0);
+        let (Ok(alarm) | Err(alarm)) = self.alarm.fetch_update(SeqCst, SeqCst, clear);
+        Instant(alarm)
     }
 
     /// One connection's arrivals keep their order, provided that all are equally urgent.
@@ -148,10 +157,9 @@ impl<M: Machine + Send + 'static> Shared<M> {
             core.effects.clear();
             return result;
         }
-        let Core { machine, effects, alarm, .. } = &mut *core;
+        let Core { machine, effects, .. } = &mut *core;
         let deadline = machine.poll(now, effects);
-        let alarm_moved = deadline < *alarm;
-        *alarm = deadline.min(*alarm);
+        let alarm_moved = deadline.0 < self.alarm.fetch_min(deadline.0, SeqCst);
         let chores = self.queue_effects(&mut core);
         let busy = self.engine.as_ref().filter(|_| core.gauge.is_busy_after(now.instant));
         drop((abort_on_panic, core));
