@@ -100,6 +100,8 @@ pub enum ToRank {
     },
     /// The client has dropped its cache and wants no more results. It also erases a tombstone.
     Goodbye,
+    /// Somebody waits for the early replies so far to be safe. Without this they take a few milliseconds longer.
+    Flush,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,7 +48,10 @@ impl Rank {
     pub(crate) fn record(&mut self, plan: Plan, rows: Rows, early_for: Option<SessionNo>) -> Seq {
         let Plan { local, claims, notes, .. } = plan;
         let inodes = (local.inodes_added != 0).then_some(Note::Inodes { added: local.inodes_added });
-        let seq = self.db.commit(rows, notes.into_iter().chain(inodes));
+        let seq = self.db.commit_unhurried(rows, notes.into_iter().chain(inodes));
+        if early_for.is_none() {
+            self.db.hurry(seq);
+        }
         self.wrote(claims.iter().map(|claim| (claim.topic, claim.mode)), seq, early_for);
         seq
     }

@@ -41,6 +41,9 @@ impl Rank {
     }
 
     pub(crate) fn hold(&mut self, seq: Seq, held: Held) {
+        if !matches!(held, Held::Safe(..)) {
+            self.db.hurry(seq);
+        }
         self.outbox.held.push((seq, held));
     }
 

@@ -1,6 +1,6 @@
 //! Changes, by handle. Each returns at its first reply, which may be early.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -28,7 +28,7 @@ impl Client {
         let finished = self.call(Call::Change { caller: caller.clone(), change, session }).await?;
         match finished.value {
             Value::Changed { outcome, early, session } => {
-                Ok(Reply { outcome, early, session, fate: finished.fate })
+                Ok(Reply { outcome, early, session, fate: finished.fate, client: Arc::downgrade(&self.0) })
             }
             other => unreachable!("a change gave {other:?}"),
         }

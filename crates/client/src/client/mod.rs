@@ -128,7 +128,7 @@ async fn refusal(driver: &Driver<Shell>) -> ConnectError {
 #[derive(Clone)]
 pub struct Client(Arc<Inner>);
 
-struct Inner {
+pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
     room: Arc<Semaphore>,

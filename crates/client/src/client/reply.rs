@@ -1,10 +1,11 @@
 //! The answer to a change, which may come before the change is safe.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rankfs_proto::{Attr, Errno, ops::Outcome};
 use tokio::sync::SetOnce;
 
+use super::Inner;
 use crate::{Lost, Result, SessionId};
 
 pub(super) type Fate = SetOnce<Result<(), Lost>>;
@@ -18,11 +19,15 @@ pub struct Reply<T = Outcome> {
     /// File locks and reserved blocks last as long as this session.
     pub session: SessionId,
     pub(super) fate: Option<Arc<Fate>>,
+    pub(super) client: Weak<Inner>,
 }
 
 impl<T> Reply<T> {
     /// Waits until the change is in the journal.
     pub async fn safe(&self) -> Result<(), Lost> {
+        if let (None, Some(client)) = (self.settled(), self.client.upgrade()) {
+            client.driver.with(|shell, _, _| shell.machine.flush(Some(self.session.rank)));
+        }
         match &self.fate {
             Some(fate) => *fate.wait().await,
             None => Ok(()),
@@ -41,7 +46,7 @@ impl<T> Reply<T> {
     }
 
     pub fn with<U>(self, outcome: U) -> Reply<U> {
-        Reply { outcome, early: self.early, session: self.session, fate: self.fate }
+        Reply { outcome, early: self.early, session: self.session, fate: self.fate, client: self.client }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_proto::{RankId, probe::Breach};
+use rankfs_proto::{RankId, probe::Breach, session::ToRank};
 
 use super::{ClientMachine, Ticket, Value};
 use crate::{Lost, Result};
@@ -51,8 +51,20 @@ impl Syncs {
 
 impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, rank: Option<RankId>) {
+        self.flush(rank);
         let lost = self.syncs.take_loss(rank);
         self.syncs.waiting.push(Sync { ticket, rank, serial: self.env.next_serial(), lost });
+    }
+
+    /// Tells one rank, or all, that somebody waits for its early replies to be safe. A poll must follow.
+    pub fn flush(&mut self, rank: Option<RankId>) {
+        for session in
+            self.sessions.values_mut().filter(|session| rank.is_none_or(|rank| rank == session.id.rank))
+        {
+            if session.window.take_unflushed() {
+                session.link.send(ToRank::Flush, &mut self.env);
+            }
+        }
     }
 
     pub(super) fn finish_syncs(&mut self) {

@@ -63,6 +63,8 @@ pub(super) struct Window {
     sent: VecDeque<Option<Sent>>,
     /// Those that were answered early, in the order in which the replies arrived.
     early: VecDeque<RequestId>,
+    /// One has arrived since the rank was last asked to hurry.
+    unflushed: bool,
 }
 
 impl Window {
@@ -93,7 +95,13 @@ impl Window {
         if let Some(sent) = self.get_mut(id) {
             sent.early = Some(early);
             self.early.push_back(id);
+            self.unflushed = true;
         }
+    }
+
+    /// Whether the rank should now be asked to hurry.
+    pub fn take_unflushed(&mut self) -> bool {
+        std::mem::take(&mut self.unflushed) && !self.early.is_empty()
     }
 
     /// Forgets a change that is safe.

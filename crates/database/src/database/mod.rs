@@ -159,6 +159,22 @@ impl<L: Ledger> Database<L> {
         rows: impl IntoIterator<Item = (Key, Option<Value>)>,
         notes: impl IntoIterator<Item = L::Note>,
     ) -> Seq {
+        let seq = self.commit_unhurried(rows, notes);
+        self.hurry(seq);
+        seq
+    }
+
+    /// Says that somebody waits for this record to be durable.
+    pub fn hurry(&mut self, seq: Seq) {
+        self.journal.awaited = self.journal.awaited.max(seq);
+    }
+
+    /// The same as [`commit`](Self::commit), for a record that may wait a few milliseconds for others to share its append.
+    pub fn commit_unhurried(
+        &mut self,
+        rows: impl IntoIterator<Item = (Key, Option<Value>)>,
+        notes: impl IntoIterator<Item = L::Note>,
+    ) -> Seq {
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
             frame::put_row(&mut self.journal.unsent, Row { key: &key, value });

@@ -1,4 +1,4 @@
-//! Group commit: one append is in flight, and the next leaves as soon as it is back.
+//! Group commit: one append is in flight, and the next leaves as soon as it is back, if anyone waits for it.
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use crate::{
 /// An idle holder appends this often, so that its lease outlasts a slow append or two.
 const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 
+/// Records that nobody waits for go when the first is this old, or when they are this many bytes.
+const LINGER: Duration = Duration::from_millis(10);
+const LINGERING_BYTES: usize = 64 << 10;
+
 pub struct Writer {
     objects: Objects,
     epoch: Epoch,
@@ -27,6 +31,8 @@ pub struct Writer {
     /// Encoded records that no frame holds yet.
     pub unsent: Vec<u8>,
     pub submitted: Seq,
+    /// The last record that somebody waits for.
+    pub awaited: Seq,
     /// After the last frame made, and after the last one known to be stored.
     pub framed: Position,
     pub durable: Position,
@@ -35,7 +41,7 @@ pub struct Writer {
     segments: Vec<Id>,
     torn_from: Option<u64>,
     append: Option<Append>,
-    renew_at: Instant,
+    due_at: Instant,
     /// The next segment is made ahead of need, so that rolling over costs no round trip.
     spare: Spare,
     last_named: Id,
@@ -74,13 +80,14 @@ impl Writer {
             segment_bytes: limit as u64,
             unsent: Vec::new(),
             submitted: at.seq,
+            awaited: at.seq,
             framed,
             durable: at,
             lease_end: Instant(0),
             segments,
             torn_from: (at.offset < end.offset).then_some(at.offset),
             append: None,
-            renew_at: Instant(0),
+            due_at: Instant(0),
             spare: Spare::Wanted,
             last_named: Id { number: claim.number.max(at.segment.number), ..claim },
         }
@@ -88,7 +95,12 @@ impl Writer {
 
     /// Puts all unsent records in a frame, if one is due. `framed` is then just after them.
     pub fn frame(&mut self, now: Instant, manifest: u64, handover: Option<Handover>) -> bool {
-        if self.append.is_some() || (self.unsent.is_empty() && now < self.renew_at && handover.is_none()) {
+        if !self.unsent.is_empty() {
+            self.due_at = self.due_at.min(now + LINGER);
+        }
+        let urgent =
+            self.awaited > self.framed.seq || self.unsent.len() >= LINGERING_BYTES || handover.is_some();
+        if self.append.is_some() || (now < self.due_at && !urgent) {
             return false;
         }
         let Position { offset, seq: after, .. } = self.framed;
@@ -120,7 +132,7 @@ impl Writer {
         let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
         let bytes = Bytes::from(frame::encode(place, &label, records));
         self.framed.advance(offset + bytes.len() as u64, label.next);
-        self.renew_at = now + RENEW_EVERY;
+        self.due_at = now + RENEW_EVERY;
         let (guard, handover) = (Guard { epoch: self.epoch, position: offset }, label.handover.is_some());
         self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
     }
@@ -168,7 +180,7 @@ impl Writer {
 
     /// When the next frame is due, unless a job comes back first.
     pub fn wake(&self) -> Instant {
-        if self.append.is_some() { Instant::NEVER } else { self.renew_at }
+        if self.append.is_some() { Instant::NEVER } else { self.due_at }
     }
 
     pub fn waiting_since(&self) -> Option<Instant> {

@@ -180,6 +180,7 @@ impl Rank {
                 self.counters.early_replies_total += 1;
                 self.send(conn, reply);
                 self.hold(seq, Held::Safe(conn, id));
+                self.sessions.entry(no).and_modify(|session| session.last_early = seq);
             }
             Some(conn) => self.send_after(seq, conn, reply),
             None => self.replay_next(no),

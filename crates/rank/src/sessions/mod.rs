@@ -43,6 +43,8 @@ pub struct Session {
     pub open_queries: u64,
     /// The record that gave it its newest range of inode numbers.
     pub range_journaled: Seq,
+    /// The record of its latest early reply.
+    pub last_early: Seq,
     /// It is to be evicted as soon as its lease has ended.
     pub expelled: bool,
 }
@@ -71,6 +73,7 @@ impl Session {
             running: FxHashMap::default(),
             open_queries: 0,
             range_journaled: 0,
+            last_early: 0,
             expelled: false,
         }
     }
@@ -101,6 +104,7 @@ impl Rank {
             (ToRank::Revoked { serial }, _) => self.revokes_answered(no, serial),
             (ToRank::Release(topics), _) => self.capabilities.release(session.cache, &topics),
             (ToRank::Holding { census, open }, _) => self.chores.purge.counted(no, census, open),
+            (ToRank::Flush, _) => self.db.hurry(session.last_early),
             (ToRank::Goodbye, _) => self.goodbye(no, conn),
             (ToRank::Hello(_), _) => return Err(Violation("a second hello")),
             (ToRank::Query { .. } | ToRank::Change(_), _) => {
@@ -126,7 +130,7 @@ impl Rank {
                 .and_then(|record| record.results.first_key_value())
                 .is_some_and(|(&first, _)| first < acked)
             {
-                self.note(Note::Ack { session: no, below: acked });
+                self.db.commit_unhurried([], [Note::Ack { session: no, below: acked }]);
             }
         }
         self.send(conn, ToClient::Renewed { sent, lease });
