@@ -178,8 +178,8 @@ impl<L: Ledger> Database<L> {
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
             frame::put_row(&mut self.journal.unsent, Row { key: &key, value });
+            self.memtable.insert(hashed, value, self.row_cache.knows_absent(hashed));
             self.row_cache.set(hashed, value);
-            self.memtable.insert(hashed, value);
         }
         for note in notes {
             frame::put_note(&mut self.journal.unsent, &note);

@@ -2,6 +2,8 @@
 //!
 //! Rows are appended to one buffer and found by hash. Their order is kept apart, as a few sorted stretches
 //! that are merged as they grow: sorting in bulk costs a fraction of finding each row's place in a tree.
+//!
+//! A row that is made and deleted here leaves no tombstone, so temporary files do not slow later listings.
 
 use hashbrown::{HashTable, hash_table::Entry};
 
@@ -22,10 +24,21 @@ pub struct Memtable {
     log: Vec<u8>,
     /// For each key, by its number: where its latest version starts.
     latest: Vec<usize>,
+    lives: Vec<Life>,
     by_hash: HashTable<u32>,
     order: Vec<Ordered>,
     /// Where each sorted stretch of `order` ends.
     sorted_ends: Vec<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    /// Older rows may have the key too.
+    Old,
+    New,
+    /// New, and deleted again. The next merge takes it out of `order`.
+    Ended,
+    Forgotten,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +59,7 @@ impl Memtable {
         Memtable {
             log: Vec::with_capacity(bytes + bytes / 8),
             latest: Vec::with_capacity(rows),
+            lives: Vec::with_capacity(rows),
             by_hash: HashTable::with_capacity(rows),
             order: Vec::with_capacity(rows),
             sorted_ends: Vec::new(),
@@ -56,21 +70,32 @@ impl Memtable {
         self.log.len()
     }
 
-    pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>) {
+    /// `was_absent` promises that the key had no live row, here or in anything older.
+    pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>, was_absent: bool) {
         let start = self.log.len();
         Row { key: key.key, value }.put(&mut self.log);
         let key_of = |number: &u32| Row::at(&self.log, self.latest[*number as usize]).key;
-        match self.by_hash.entry(
+        let number = match self.by_hash.entry(
             key.hash,
             |other| key_of(other) == key.key,
             |other| Hashed::new(key_of(other)).hash,
         ) {
-            Entry::Occupied(entry) => self.latest[*entry.get() as usize] = start,
+            Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => {
                 let number = *entry.insert(self.latest.len() as u32).get();
                 self.latest.push(start);
+                self.lives.push(if was_absent { Life::New } else { Life::Old });
                 self.order.push(Ordered { head: head_of(key.key), number });
+                number
             }
+        };
+        self.latest[number as usize] = start;
+        let life = &mut self.lives[number as usize];
+        if *life == Life::Forgotten {
+            self.order.push(Ordered { head: head_of(key.key), number });
+        }
+        if *life != Life::Old {
+            *life = if value.is_some() { Life::New } else { Life::Ended };
         }
         if self.order.len() - self.sorted() >= MAX_UNSORTED {
             self.sort();
@@ -95,10 +120,17 @@ impl Memtable {
             }
             start = self.sorted();
         }
+        self.forget_ended(start);
         let key = |entry: &Ordered| Row::at(&self.log, self.latest[entry.number as usize]).key;
         // The stable sort finds the stretches that are sorted already, and only merges them.
         self.order[start..].sort_by(|a, b| a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b))));
-        self.sorted_ends.push(end);
+        self.sorted_ends.push(self.order.len());
+    }
+
+    fn forget_ended(&mut self, from: usize) {
+        let has_ended = |entry: &mut Ordered| self.lives[entry.number as usize] == Life::Ended;
+        let ended: Vec<_> = self.order.extract_if(from.., has_ended).collect();
+        ended.iter().for_each(|entry| self.lives[entry.number as usize] = Life::Forgotten);
     }
 
     pub fn rows_from<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {

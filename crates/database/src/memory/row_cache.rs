@@ -45,6 +45,11 @@ impl RowCache {
     }
 
     #[inline]
+    pub fn knows_absent(&self, key: Hashed) -> bool {
+        self.find(key).is_some_and(|hit| self.value(hit).is_none())
+    }
+
+    #[inline]
     pub fn set(&mut self, key: Hashed, value: Option<&[u8]>) {
         let at = self.place(key.hash);
         let slot = &mut self.bytes[at..at + SLOT_BYTES];

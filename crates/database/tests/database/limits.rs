@@ -263,3 +263,15 @@ fn a_scan_over_deleted_rows_comes_back_in_bounded_steps() {
     assert_eq!(resume, Ok(Some(numbered(100))));
     world.check_scan(holder, &[1], &[2], 10);
 }
+
+#[test]
+fn rows_that_come_and_go_leave_nothing_for_a_scan_to_step_over() {
+    let mut world = World::new(1, Tuning { scan_rows: 100, ..Tuning::default() });
+    let holder = world.cold_takeover();
+    for number in 0..3000 {
+        world.toggle(holder, numbered(number));
+        world.check_scan(holder, &[1], &[2], 10);
+        world.toggle(holder, numbered(number));
+    }
+    assert_eq!(world.database(holder).scan(&[1], &[2], |_, _| panic!("these are all deleted")), Ok(None));
+}

@@ -88,4 +88,29 @@ proptest! {
             prop_assert!(!matches!(world.halted(node), Some(Halt::Damaged(_))), "{:?}", world.halted(node));
         }
     }
+
+    #[test]
+    fn short_lived_rows_stay_deleted_through_checkpoints_and_takeovers(
+        seed: u64,
+        steps in prop::collection::vec((0..6u32, 0..40u32), 1..600),
+    ) {
+        let mut world = World::new(seed, Tuning { cache_bytes: 1 << 20, ..Tuning::tiny() });
+        let (mut holder, mut follower) = (world.cold_takeover(), world.add_follower());
+        for (number, then) in steps {
+            world.run_until(|world| !world.database(holder).throttled());
+            world.toggle(holder, key(number));
+            match then {
+                0 => {
+                    world.sync(holder);
+                    (holder, follower) = (world.take_over(follower), world.add_follower());
+                }
+                1..10 => world.run(20),
+                10..25 => world.check_scan(holder, &[], &[0xff], 3),
+                _ => {}
+            }
+        }
+        world.sync(holder);
+        let last = world.cold_takeover();
+        world.check_everything(last);
+    }
 }

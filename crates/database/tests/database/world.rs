@@ -182,6 +182,13 @@ impl World {
         self.commit(node, record);
     }
 
+    /// Reads a row, and then deletes it if it is there or makes it if not.
+    pub fn toggle(&mut self, node: usize, key: Key) {
+        self.check_get(node, &key);
+        let absent = !self.nodes[node].model.contains_key(&key[..]);
+        self.commit(node, vec![(key, absent.then(|| Value::from_slice(b"row")))]);
+    }
+
     /// Commits while it is allowed to, and waits until all of it is durable.
     pub fn write(&mut self, node: usize, records: usize) {
         for _ in 0..records {
