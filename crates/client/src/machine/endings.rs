@@ -112,7 +112,6 @@ impl ClientMachine {
             Life::Closing { tickets, .. } => tickets.push(ticket),
             Life::Open => {
                 self.life = Life::Closing { tickets: vec![ticket], deadline: self.env.now + patience };
-                self.flush(None);
                 self.fail_reads(&Error::Closed);
                 self.review_unmapped();
             }

@@ -197,12 +197,12 @@ fn an_unknown_format_version_is_refused() {
         let mut world = abandoned(if kind == "journal" { journal_only() } else { Tuning::tiny() }, 80);
         let name = world.objects(kind).remove(0);
         let from_the_future = |bytes: &mut Vec<u8>| {
-            bytes[0] = 2;
+            bytes[0] = 200;
             let checksum = crc32c::crc32c(&[name.as_bytes(), &[0; 8], &bytes[..9]].concat());
             bytes[9..13].copy_from_slice(&checksum.to_le_bytes());
         };
         world.store.tamper(&name, from_the_future).unwrap();
         let message = damage_found(&mut world);
-        assert!(message.contains(&name) && message.contains("version 2"), "{message}");
+        assert!(message.contains(&name) && message.contains("version 200"), "{message}");
     }
 }
