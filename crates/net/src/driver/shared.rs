@@ -71,6 +71,7 @@ type Chores<T> = SmallVec<[Chore<T>; 2]>;
 pub type Messages = SmallVec<[Message; 1]>;
 
 /// What connections and jobs bring to the machine.
+#[allow(clippy::large_enum_variant, reason = "most are one message, and a box would cost each an allocation")]
 pub enum Arrival<T> {
     Accepted(Conn, Arc<Link>, Identity),
     Messages(Conn, Arc<Link>, Messages),

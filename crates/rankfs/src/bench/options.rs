@@ -65,7 +65,7 @@ pub struct Options {
     #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',')]
     pub only: Vec<Sharing>,
 
-    /// How many processes the clients are spread over [default: a quarter of the cores]
+    /// How many processes the clients are spread over [default: half the cores]
     #[arg(long, help_heading = "Generator", value_parser = clap::value_parser!(u16).range(1..))]
     pub workers: Option<u16>,
     /// How many mounts rankfs-mount and ceph-fuse get

@@ -77,7 +77,7 @@ impl Conductor<'_> {
     pub fn hire(&mut self, workload: Workload) -> Result<CrewId> {
         self.announce(format!("connecting {} clients", workload.teams() * workload.team_size()));
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = self.options.workers.map_or(cores.div_ceil(4), usize::from);
+        let workers = self.options.workers.map_or(cores.div_ceil(2), usize::from);
         self.crews.push(Crew::hire(&self.testbed.access(), self.layout, workload, self.part, workers)?);
         let connected = self.crews.iter().map(|crew| crew.clients).sum();
         self.record.clients = self.record.clients.max(connected);
