@@ -107,6 +107,26 @@ fn rot_in_the_last_frame_halts_until_it_is_abandoned() {
     }
 }
 
+/// All that the successor writes lies within the length that the torn frame claims.
+#[test]
+fn rot_just_after_a_torn_tail_does_not_pass_for_part_of_it() {
+    let mut world = one_segment();
+    let tail = written_segments(&world).pop().unwrap();
+    for (value_bytes, is_torn) in [(5000, true), (30, false)] {
+        let holder = world.cold_takeover();
+        world.commit(holder, vec![(key(1), Some(vec![9; value_bytes].into()))]);
+        world.sync(holder);
+        world.kill(holder);
+        world.run(20);
+        world.forgive_loss();
+        match is_torn {
+            true => tear(&world, &tail, length(&world, &tail) - 4000),
+            false => flip(&world, &tail, length(&world, &tail) - 5),
+        }
+    }
+    assert!(damage_found(&mut world).contains("abandon-tail"));
+}
+
 #[test]
 fn a_last_frame_that_is_restored_loses_nothing() {
     let mut world = one_segment();
