@@ -1,7 +1,7 @@
 //! Attributes, plain and extended.
 
 use rankfs_proto::{
-    Attr, Errno, Kind, Timestamp,
+    Attr, Errno, Timestamp,
     ops::{SetAttr, SetTime, XattrMode},
 };
 
@@ -17,21 +17,9 @@ pub fn permissions(mode: u32) -> u16 {
     mode as u16 & 0o7777
 }
 
-pub fn type_bits(kind: Kind) -> u32 {
-    match kind {
-        Kind::File => libc::S_IFREG,
-        Kind::Directory => libc::S_IFDIR,
-        Kind::Symlink => libc::S_IFLNK,
-        Kind::Fifo => libc::S_IFIFO,
-        Kind::Socket => libc::S_IFSOCK,
-        Kind::CharDevice => libc::S_IFCHR,
-        Kind::BlockDevice => libc::S_IFBLK,
-    }
-}
-
 pub fn fill_stat(out: Out<libc::stat>, Attr { handle, core, counts }: Attr) -> Result<()> {
     let out = given(out)?.write(empty_stat());
-    (out.st_ino, out.st_mode) = (handle.ino.0, type_bits(core.kind) | u32::from(core.mode));
+    (out.st_ino, out.st_mode) = (handle.ino.0, core.kind.type_bits() | u32::from(core.mode));
     (out.st_nlink, out.st_uid, out.st_gid, out.st_rdev) =
         (counts.links as _, core.uid, core.gid, core.rdev.into());
     (out.st_size, out.st_blocks, out.st_blksize) =

@@ -4,7 +4,6 @@ use rankfs_client::file::Directory;
 use rankfs_proto::name::MAX_NAME;
 
 use crate::{
-    attributes::type_bits,
     client::{Fs, paths},
     count,
     pointers::{Out, Text, given},
@@ -43,7 +42,7 @@ extern "C" fn rankfs_readdir(dir: Option<&mut Dir>, out: Out<Dirent>) -> i32 {
         let Some((next, name, entry)) = listing.entries().next() else { return Ok(0) };
         let out = out.write(Dirent {
             ino: entry.handle.ino.0,
-            type_bits: type_bits(entry.kind),
+            type_bits: entry.kind.type_bits(),
             name: [0; MAX_NAME + 1],
         });
         out.name[..MAX_NAME].iter_mut().zip(name.iter()).for_each(|(to, from)| *to = *from);

@@ -19,6 +19,21 @@ pub enum Kind {
     BlockDevice,
 }
 
+impl Kind {
+    /// Its `S_IF*` bits in a POSIX mode.
+    pub fn type_bits(self) -> u32 {
+        match self {
+            Kind::Fifo => 0o010000,
+            Kind::CharDevice => 0o020000,
+            Kind::Directory => 0o040000,
+            Kind::BlockDevice => 0o060000,
+            Kind::File => 0o100000,
+            Kind::Symlink => 0o120000,
+            Kind::Socket => 0o140000,
+        }
+    }
+}
+
 /// The half that a path walk or an open needs. Links and new entries leave it alone, so it stays
 /// cached however busy the inode is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -21,15 +21,15 @@ pub const FIND_FORMAT: &str = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0";
 /// So that a file that is no listing cannot fill the memory.
 const MAX_FIELD_BYTES: u64 = 1 << 20;
 
-/// The letter that `find` prints for each kind, and the bits in a mode.
-const KINDS: [(Kind, &[u8], u32); 7] = [
-    (Kind::File, b"f", libc::S_IFREG),
-    (Kind::Directory, b"d", libc::S_IFDIR),
-    (Kind::Symlink, b"l", libc::S_IFLNK),
-    (Kind::Fifo, b"p", libc::S_IFIFO),
-    (Kind::Socket, b"s", libc::S_IFSOCK),
-    (Kind::CharDevice, b"c", libc::S_IFCHR),
-    (Kind::BlockDevice, b"b", libc::S_IFBLK),
+/// The letter that `find` prints for each kind.
+const KINDS: [(Kind, &[u8]); 7] = [
+    (Kind::File, b"f"),
+    (Kind::Directory, b"d"),
+    (Kind::Symlink, b"l"),
+    (Kind::Fifo, b"p"),
+    (Kind::Socket, b"s"),
+    (Kind::CharDevice, b"c"),
+    (Kind::BlockDevice, b"b"),
 ];
 
 #[derive(Serialize, Deserialize)]
@@ -51,8 +51,8 @@ pub fn walk(top: &Path) -> impl Iterator<Item = Result<Found>> {
 fn examine(top: &Path, entry: &DirEntry) -> Result<Found> {
     let bytes = |path: &Path| Bytes::copy_from_slice(path.as_os_str().as_bytes());
     let stat = if entry.depth() == 0 { fs::metadata(top)? } else { fs::symlink_metadata(entry.path())? };
-    let known = KINDS.iter().find(|(.., bits)| *bits == stat.mode() & libc::S_IFMT);
-    let &(kind, ..) = known.context("it is of an unknown kind")?;
+    let known = KINDS.iter().find(|(kind, _)| kind.type_bits() == stat.mode() & libc::S_IFMT);
+    let &(kind, _) = known.context("it is of an unknown kind")?;
     let core = Core {
         uid: stat.uid(),
         gid: stat.gid(),
@@ -90,7 +90,7 @@ fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
     let &[kind, mode, uid, gid, size, time, links, device, inode, path] = &fields[..] else {
         bail!("it has {} fields of 10", fields.len());
     };
-    let &(kind, ..) = KINDS.iter().find(|(_, letter, _)| *letter == kind).context("its type is unknown")?;
+    let &(kind, _) = KINDS.iter().find(|(_, letter)| *letter == kind).context("its type is unknown")?;
     let mode = u16::from_str_radix(&String::from_utf8_lossy(mode), 8).ok().filter(|mode| *mode <= 0o7777);
     let core = Core {
         uid: number(uid, "owner")?,

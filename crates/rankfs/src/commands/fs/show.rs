@@ -55,7 +55,7 @@ pub async fn stat(fs: &Paths, path: &[u8], follow: bool) -> Result<()> {
     let Attr { handle, core, counts } = attr;
     let rank = locate(fs.client(), handle).await?.rank;
     say_bytes(&[b"path:  ".into(), printable(path), arrow(fs, &attr).await?].concat())?;
-    say(format_args!("type:  {}\ninode: {}\nrank:  {rank}", kind(core.kind).1, handle.ino.0))?;
+    say(format_args!("type:  {}\ninode: {}\nrank:  {rank}", name_of(core.kind), handle.ino.0))?;
     say(format_args!(
         "mode:  {:04o} ({})\nuid:   {}\ngid:   {}",
         core.mode,
@@ -88,20 +88,20 @@ fn printable(name: &[u8]) -> Vec<u8> {
     }
 }
 
-fn kind(kind: Kind) -> (u32, &'static str) {
+fn name_of(kind: Kind) -> &'static str {
     match kind {
-        Kind::File => (libc::S_IFREG, "file"),
-        Kind::Directory => (libc::S_IFDIR, "directory"),
-        Kind::Symlink => (libc::S_IFLNK, "symbolic link"),
-        Kind::Fifo => (libc::S_IFIFO, "fifo"),
-        Kind::Socket => (libc::S_IFSOCK, "socket"),
-        Kind::CharDevice => (libc::S_IFCHR, "character device"),
-        Kind::BlockDevice => (libc::S_IFBLK, "block device"),
+        Kind::File => "file",
+        Kind::Directory => "directory",
+        Kind::Symlink => "symbolic link",
+        Kind::Fifo => "fifo",
+        Kind::Socket => "socket",
+        Kind::CharDevice => "character device",
+        Kind::BlockDevice => "block device",
     }
 }
 
 fn mode(core: &Core) -> String {
-    unix_mode::to_string(kind(core.kind).0 | u32::from(core.mode))
+    unix_mode::to_string(core.kind.type_bits() | u32::from(core.mode))
 }
 
 /// One beyond the year 9999 shows as the last that can be.
