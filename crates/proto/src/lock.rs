@@ -27,3 +27,23 @@ pub struct FileLock {
     /// Inclusive. `u64::MAX` reaches past any end of file.
     pub last: u64,
 }
+
+impl FileLock {
+    /// Whether they cover a common byte and are of one family, whoever owns them.
+    pub fn overlaps(&self, other: &FileLock) -> bool {
+        self.family == other.family && self.first <= other.last && other.first <= self.last
+    }
+
+    /// What is left of it once its client has been granted `new`, which replaces the owner's locks in its range.
+    pub fn left_after(self, new: &FileLock) -> impl Iterator<Item = FileLock> + use<> {
+        let parts = if self.owner == new.owner && self.overlaps(new) {
+            [
+                (self.first < new.first).then(|| FileLock { last: new.first - 1, ..self }),
+                (new.last < self.last).then(|| FileLock { first: new.last + 1, ..self }),
+            ]
+        } else {
+            [Some(self), None]
+        };
+        parts.into_iter().flatten()
+    }
+}

@@ -17,7 +17,7 @@ impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
     pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId) {
         let before = self.0.remove(&file).into_iter().flatten();
-        let kept = before.flat_map(|(old, through)| remainder(old, lock).map(move |part| (part, through)));
+        let kept = before.flat_map(|(old, through)| old.left_after(lock).map(move |part| (part, through)));
         let held: Vec<_> = kept.chain((lock.mode != LockMode::Unlock).then_some((*lock, session))).collect();
         if !held.is_empty() {
             self.0.insert(file, held);
@@ -34,17 +34,4 @@ impl Locks {
             !held.is_empty()
         });
     }
-}
-
-fn remainder(old: FileLock, new: &FileLock) -> impl Iterator<Item = FileLock> + use<> {
-    let overlaps = old.first <= new.last && new.first <= old.last;
-    let parts = if overlaps && (old.owner, old.family) == (new.owner, new.family) {
-        [
-            (old.first < new.first).then(|| FileLock { last: new.first - 1, ..old }),
-            (new.last < old.last).then(|| FileLock { first: new.last + 1, ..old }),
-        ]
-    } else {
-        [Some(old), None]
-    };
-    parts.into_iter().flatten()
 }

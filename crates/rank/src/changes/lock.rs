@@ -52,29 +52,19 @@ pub fn obstacle(
     Ok(None)
 }
 
-fn overlaps(held: &HeldLock, wanted: &FileLock) -> bool {
-    held.lock.family == wanted.family && held.lock.first <= wanted.last && wanted.first <= held.lock.last
-}
-
-fn same_owner(held: &HeldLock, client: u64, wanted: &FileLock) -> bool {
-    held.client == client && held.lock.owner == wanted.owner
-}
-
 fn conflicts(held: &HeldLock, client: u64, wanted: &FileLock) -> bool {
     let exclusive = held.lock.mode == LockMode::Exclusive || wanted.mode == LockMode::Exclusive;
     wanted.mode != LockMode::Unlock
         && exclusive
         && !Breach::NoLocks.planted()
-        && overlaps(held, wanted)
-        && !same_owner(held, client, wanted)
+        && held.lock.overlaps(wanted)
+        && (held.client, held.lock.owner) != (client, wanted.owner)
 }
 
 /// What is left of `held` once its owner has replaced the range of `wanted`.
 fn remainder(held: HeldLock, client: u64, wanted: &FileLock) -> Vec<HeldLock> {
-    if !overlaps(&held, wanted) || !same_owner(&held, client, wanted) {
+    if held.client != client {
         return vec![held];
     }
-    let before = (held.lock.first < wanted.first).then(|| FileLock { last: wanted.first - 1, ..held.lock });
-    let after = (wanted.last < held.lock.last).then(|| FileLock { first: wanted.last + 1, ..held.lock });
-    before.into_iter().chain(after).map(|lock| HeldLock { lock, ..held }).collect()
+    held.lock.left_after(wanted).map(|lock| HeldLock { lock, ..held }).collect()
 }
