@@ -230,6 +230,14 @@ impl Change {
             Change::ReserveBlocks { rank, .. } => Handle { ino: Ino::ROOT, rank },
         }
     }
+
+    /// The other inode that it names, which may be at another rank.
+    pub fn other(&self) -> Option<Handle> {
+        match *self {
+            Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => Some(other),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::{Either, ready};
 use rankfs_proto::{
     Caller, Core, Errno,
     content::{CHUNK_BYTES, Data, Extent},
@@ -169,19 +170,17 @@ impl Inode {
         let mut fetches = Vec::new();
         for extent in extents {
             match &extent.data {
-                Data::Inline(bytes) => fetches.push((extent.offset, Err(bytes.clone()))),
+                Data::Inline(bytes) => fetches.push((extent.offset, Either::Left(ready(Ok(bytes.clone()))))),
                 _ => fetches.extend(
-                    pieces(extent, &range).map(|(at, piece)| (at, Ok(self.shared.blocks.fetch(piece)))),
+                    pieces(extent, &range)
+                        .map(|(at, piece)| (at, Either::Right(self.shared.blocks.fetch(piece)))),
                 ),
             }
         }
         let (length, alone) = ((range.end - range.start) as usize, fetches.len() == 1);
         let mut whole = Vec::new();
         for (offset, fetch) in fetches {
-            let bytes = match fetch {
-                Ok(fetch) => fetch.await?,
-                Err(inline) => inline,
-            };
+            let bytes = fetch.await?;
             let (from, to) = (offset.max(range.start), (offset + bytes.len() as u64).min(range.end));
             if from < to {
                 let part = bytes.slice((from - offset) as usize..(to - offset) as usize);

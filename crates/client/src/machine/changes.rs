@@ -23,8 +23,7 @@ impl ClientMachine {
             order.given = Some(Box::new(order.change.clone()));
         }
         update_handles(&mut order.change, &self.routes);
-        let file = if let Change::Link { file, .. } = order.change { file } else { order.change.home() };
-        self.vias.vouch(&mut order.caller, file.ino);
+        self.vias.vouch(&mut order.caller, file_of(&order.change).ino);
         let rank = match order.through {
             Some(session) if self.is_live(session) => session.rank,
             Some(_) => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
@@ -42,35 +41,12 @@ impl ClientMachine {
         early: Option<Timestamp>,
         cacheable: bool,
     ) {
+        self.learn_from_reply(rank, id, outcome, cacheable);
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
-        let first = sent.early.is_none();
-        if first {
-            session.served_at = env.now;
-            self.vias.learn_outcome(&sent.order.change, &outcome);
-            let released = mem::take(&mut sent.released);
-            session.cache.learn_reply(
-                env.now,
-                sent.stamp,
-                &sent.order.change,
-                &released,
-                cacheable.then_some(outcome),
-            );
-        }
-        if let Outcome::Node(attr) = outcome {
-            self.routes.note_sighting(attr.handle);
-            if cacheable && attr.core.kind == Kind::Directory {
-                // Another rank may have shown us the new directory first, and a change in it be on its way.
-                session
-                    .window
-                    .unanswered()
-                    .for_each(|(_, sent)| session.cache.note_new_name(&sent.order.change));
-            }
-        }
-        let Some(sent) = session.window.get_mut(id) else { return };
         match early {
-            Some(time) if first => {
+            Some(time) if sent.early.is_none() => {
                 if !matches!(outcome, Outcome::Moved(_)) {
                     env.stats.early_replies += 1;
                     env.finish(
@@ -85,6 +61,28 @@ impl ClientMachine {
                 let (sent, id) = (session.window.close(id).expect("it was just there"), session.id);
                 session.send_changes(env);
                 self.settle(id, sent, Ok(outcome));
+            }
+        }
+    }
+
+    /// Brings the cache and the routes up to date.
+    fn learn_from_reply(&mut self, rank: RankId, id: RequestId, outcome: Outcome, cacheable: bool) {
+        let Some(session) = self.sessions.get_mut(&rank) else { return };
+        let Some(sent) = session.window.get_mut(id) else { return };
+        if sent.early.is_none() {
+            let (now, change, released) = (self.env.now, &sent.order.change, mem::take(&mut sent.released));
+            session.served_at = now;
+            self.vias.learn_outcome(change, &outcome);
+            session.cache.learn_reply(now, sent.stamp, change, &released, cacheable.then_some(outcome));
+        }
+        if let Outcome::Node(attr) = outcome {
+            self.routes.note_sighting(attr.handle);
+            if cacheable && attr.core.kind == Kind::Directory {
+                // Another rank may have shown us the new directory first, and a change in it be on its way.
+                session
+                    .window
+                    .unanswered()
+                    .for_each(|(_, sent)| session.cache.note_new_name(&sent.order.change));
             }
         }
     }

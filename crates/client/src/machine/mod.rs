@@ -7,7 +7,7 @@
 //! | `session`, `window` | one rank's requests: joining, sending, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `unmapped` | calls that name a rank which the map lacks |
-//! | `routes`, `vias` | where an inode is now, and by which name a confined client found it |
+//! | `routes`, `vias`, `recent` | where an inode is now, and by which name a confined client found it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `endings`, `parting`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
@@ -23,6 +23,7 @@ mod locks;
 mod monitors;
 mod parting;
 mod reads;
+mod recent;
 mod routes;
 mod session;
 mod shadows;

@@ -1,22 +1,25 @@
 //! Where an inode is: the rank that its handle names, unless we have learnt better.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{Handle, Ino, RankId, control::RankMap, mark};
-use rustc_hash::FxHashMap;
 
-use super::env::backoff;
+use super::{env::backoff, recent::Recent};
 
 /// How many moves each generation remembers. Forgetting one costs one more request.
 const GENERATION: usize = 16 << 10;
 /// A request is sent on this often without a pause. More means that its inode is in transit.
 const FREE_DETOURS: u32 = 4;
 
-#[derive(Default)]
 pub(super) struct Routes {
     pub map: Arc<RankMap>,
-    moved: FxHashMap<Ino, RankId>,
-    moved_earlier: FxHashMap<Ino, RankId>,
+    moved: Recent<RankId>,
+}
+
+impl Default for Routes {
+    fn default() -> Routes {
+        Routes { map: Arc::default(), moved: Recent::new(GENERATION) }
+    }
 }
 
 impl Routes {
@@ -30,9 +33,6 @@ impl Routes {
 
     /// A rank has said that the inode went to `rank`.
     pub fn note_move(&mut self, ino: Ino, rank: RankId) {
-        if self.moved.len() >= GENERATION {
-            self.moved_earlier = mem::take(&mut self.moved);
-        }
         self.moved.insert(ino, rank);
     }
 
@@ -47,8 +47,7 @@ impl Routes {
     /// while only, so the handle itself may know better.
     pub fn forget(&mut self, ino: Ino) {
         mark!("client: an old forward led nowhere");
-        self.moved.remove(&ino);
-        self.moved_earlier.remove(&ino);
+        self.moved.remove(ino);
     }
 
     pub fn is_diverted(&self, handle: Handle) -> bool {
@@ -56,7 +55,7 @@ impl Routes {
     }
 
     fn moved_to(&self, ino: Ino) -> Option<RankId> {
-        self.moved.get(&ino).or_else(|| self.moved_earlier.get(&ino)).copied()
+        self.moved.get(ino).copied()
     }
 }
 

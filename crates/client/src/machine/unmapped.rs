@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use rankfs_proto::{Errno, RankId, ops::Change};
+use rankfs_proto::{Errno, RankId};
 
 use super::{Call, ClientMachine, Read, Ticket, endings::Life};
 
@@ -64,12 +64,7 @@ fn highest_rank(call: &Call) -> RankId {
             Read::Raw { rank, .. } => *rank,
             Read::Usage => 0,
         },
-        Call::Change { change, .. } => match change {
-            Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => {
-                other.rank.max(change.home().rank)
-            }
-            _ => change.home().rank,
-        },
+        Call::Change { change, .. } => change.home().rank.max(change.other().map_or(0, |other| other.rank)),
         Call::Sync { .. } | Call::Close { .. } => 0,
     }
 }

@@ -9,8 +9,10 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 
 use super::OpenFile;
-use crate::inodes::Version;
-use crate::serve::{Call, Result};
+use crate::{
+    inodes::Version,
+    serve::{Call, Result},
+};
 
 pub enum Locked {
     Yes,

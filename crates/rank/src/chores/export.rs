@@ -30,7 +30,7 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     if directory.removed || stays || export.to == here {
         return view.delete(here, key);
     }
-    let (entries, mut next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
+    let (entries, next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
     if next.is_none() {
         view.vacating.require(dir.ino, view.now)?;
         view.prefetch(view.map.resolve(dir.parent().rank), Key::Inode(dir.inode.parent));
@@ -41,20 +41,9 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
         return Ok(());
     }
 
-    for (_, entry) in &entries {
-        view.prefetch(here, Key::Inode(entry.handle.ino));
-    }
-    let mut names = Vec::new();
-    for (name, entry) in entries {
-        // Files that transactions keep linking might never be free all at once, so each begins a step.
-        let busy = view.locks.is_held(Topic::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
-        if !names.is_empty() && (busy || view.part(export.to).bytes > BYTES_PER_STEP) {
-            next = names.last().cloned();
-            break;
-        }
-        copy_entry(view, &dir, &name, entry, export.to)?;
-        names.push(name);
-    }
+    let fetched = entries.len();
+    let names = copy_entries(view, &dir, entries, export.to)?;
+    let next = if names.len() < fetched { names.last().cloned() } else { next };
     let Some(copied_through) = next else { return hand_over(view, dir, export.to, names) };
     mark!("rank: copies part of a large directory");
     if !leaving {
@@ -62,6 +51,24 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
         view.save_alone(&dir)?;
     }
     view.put(here, key, &Export { copied_through, ..export })
+}
+
+/// Copies as many as fit in one step, which is at least one, and returns their names.
+fn copy_entries(view: &mut View, dir: &Node, entries: Vec<(Name, Entry)>, to: RankId) -> Step<Vec<Name>> {
+    for (_, entry) in &entries {
+        view.prefetch(view.rank, Key::Inode(entry.handle.ino));
+    }
+    let mut names = Vec::new();
+    for (name, entry) in entries {
+        // Files that transactions keep linking might never be free all at once, so each begins a step.
+        let busy = view.locks.is_held(Topic::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
+        if !names.is_empty() && (busy || view.part(to).bytes > BYTES_PER_STEP) {
+            break;
+        }
+        copy_entry(view, dir, &name, entry, to)?;
+        names.push(name);
+    }
+    Ok(names)
 }
 
 /// The rank that takes new subtrees in place of `rank`.

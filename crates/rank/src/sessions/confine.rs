@@ -65,8 +65,7 @@ fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &
     let other = match *change {
         Change::ReserveBlocks { .. } => return Ok(false),
         Change::Write { file, .. } => return require_inside(view, path, caller, file),
-        Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => Some(other),
-        _ => None,
+        _ => change.other(),
     };
     let home = view.home(change.home().ino)?.handle();
     other.map(|other| require_inside(view, path, caller, other)).transpose()?;

@@ -177,11 +177,8 @@ fn explain(history: &History, steps: &[Step], stuck: &Stuck) -> String {
 fn subjects(claim: &Claim) -> Vec<Ino> {
     match claim {
         Claim::Saw(fact) => vec![fact.subject()],
-        Claim::Did(change, _) | Claim::Refused(change, _) => match change {
-            Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => {
-                vec![change.home().ino, other.ino]
-            }
-            _ => vec![change.home().ino],
-        },
+        Claim::Did(change, _) | Claim::Refused(change, _) => {
+            [change.home()].into_iter().chain(change.other()).map(|handle| handle.ino).collect()
+        }
     }
 }

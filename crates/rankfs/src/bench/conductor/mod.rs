@@ -83,7 +83,7 @@ impl Conductor<'_> {
         self.record.clients = self.record.clients.max(connected);
         let crew = CrewId(self.crews.len() - 1);
         self.announce("making their files");
-        self.run(crew, Stage::Found)?;
+        self.run(crew, Stage::PrepareShared)?;
         self.run(crew, Stage::Prepare)?;
         Ok(crew)
     }

@@ -58,7 +58,7 @@ impl Mounts {
 impl Drop for Mounts {
     fn drop(&mut self) {
         for point in &self.points {
-            _ = Command::new("fusermount3").arg("-uz").arg(point).status();
+            _ = rankfs_mount::unmount(point);
         }
         let (began, daemons) = (Instant::now(), || self.points.iter().filter_map(|point| daemon_of(point)));
         while daemons().next().is_some() && began.elapsed() < EXIT_PATIENCE {

@@ -38,7 +38,7 @@ impl Client {
         let Heap { clients, entries } = self.heap;
         let own = (self.number as u64..entries).step_by(clients).map(|entry| self.dir.join(name(entry)));
         match (stage, self.number) {
-            (Stage::Found, 0) => probe.mkdir(&self.dir).await?,
+            (Stage::PrepareShared, 0) => probe.mkdir(&self.dir).await?,
             (Stage::Stat, 0) => probe.expect_names(&self.dir, (0..entries).map(name)).await?,
             (Stage::Audit, 0) => probe.expect_names(&self.dir, []).await?,
             (Stage::Create, _) => {

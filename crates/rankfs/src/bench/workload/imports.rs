@@ -46,7 +46,7 @@ impl Client {
 
     pub async fn run(&mut self, stage: Stage, probe: &mut Probe) -> Result<()> {
         match (stage, self.upgrader) {
-            (Stage::Found, true) => self.install(probe).await,
+            (Stage::PrepareShared, true) => self.install(probe).await,
             (Stage::Load, true) => self.upgrade(probe).await,
             (Stage::Audit, true) => self.audit(probe).await,
             (Stage::Load | Stage::Stat, false) => self.start_interpreter(probe).await,

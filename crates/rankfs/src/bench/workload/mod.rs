@@ -29,7 +29,7 @@ use super::{layout::Layout, probe::Probe};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     /// Makes what all clients share.
-    Found,
+    PrepareShared,
     /// Makes what each client owns.
     Prepare,
     /// Fills the clients' caches.

@@ -56,7 +56,7 @@ impl Job {
 
     pub async fn run(&mut self, stage: Stage, probe: &mut Probe) -> Result<()> {
         match stage {
-            Stage::Found if self.keeps_references() => self.make_references(probe).await,
+            Stage::PrepareShared if self.keeps_references() => self.make_references(probe).await,
             Stage::Prepare => self.prepare(probe).await,
             Stage::Hoard => self.hoard(probe).await,
             Stage::Load => {
