@@ -128,11 +128,13 @@ impl Tree {
         shown
     }
 
-    /// The largest subtrees first, each to the rank with the most room, and one that fits nowhere in pieces.
+    /// The largest subtrees first, each to the rank with the most room, and in pieces one that could fit
+    /// nowhere. None is cut up just to fill the last of the room, since changes across a cut are slow.
     fn choose(&self, mut offers: Vec<(RankId, u64)>, rate: impl Fn(u64) -> u64) -> Vec<(Ino, RankId)> {
         let by_load = |dir: &Ino| (self.dirs[dir].samples, *dir);
         let mut open: BinaryHeap<_> = self.roots.iter().map(by_load).collect();
         let mut moves = Vec::new();
+        let most_room = offers.iter().map(|&(_, room)| room).max().unwrap_or(0);
         while let (Some((samples, dir)), Some((rank, room))) =
             (open.pop(), offers.iter_mut().max_by_key(|(_, room)| *room))
         {
@@ -143,7 +145,7 @@ impl Tree {
             if dir != Ino::ROOT && rate(samples) <= *room {
                 *room -= rate(samples);
                 moves.push((dir, *rank));
-            } else {
+            } else if dir == Ino::ROOT || rate(samples) > most_room {
                 open.extend(branch.children.iter().map(by_load));
             }
         }
@@ -168,14 +170,16 @@ mod tests {
             (2, branch(70, &[4, 5, 6], false)),
             (3, branch(30, &[7], true)),
             (4, branch(35, &[], false)),
-            (5, branch(25, &[], false)),
+            (5, branch(25, &[8], false)),
             (6, branch(10, &[], false)),
             (7, branch(5, &[], false)),
+            (8, branch(4, &[], false)),
         ];
         let tree = Tree {
             dirs: dirs.into_iter().map(|(ino, branch)| (Ino(ino), branch)).collect(),
             roots: vec![Ino::ROOT],
         };
         assert_eq!(tree.choose(vec![(1, 33), (2, 31)], |samples| samples), [(Ino(5), 1), (Ino(6), 2)]);
+        assert_eq!(tree.choose(vec![(1, 40)], |samples| samples), [(Ino(4), 1)]);
     }
 }
