@@ -53,6 +53,7 @@ pub struct RankCounters {
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,
+    pub throttled_total: u64,
     pub directories_exported_total: u64,
     pub inodes: u64,
     pub sessions: u64,

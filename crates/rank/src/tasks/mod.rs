@@ -187,6 +187,7 @@ impl Rank {
     pub(crate) fn suspend(&mut self, mut task: Task, stop: Stop) {
         match stop {
             Stop::Wait(wait) => {
+                self.counters.throttled_total += u64::from(wait == Wait::Throttle);
                 if let Wait::Block(block) = wait {
                     task.misses = task.misses.saturating_add(1);
                     if task.misses > USUAL_MISSES {

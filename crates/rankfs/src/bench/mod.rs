@@ -27,7 +27,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
-use self::{options::Options, report::Record, scenario::Scenario};
+use self::{
+    options::{Options, Target},
+    report::{Record, Summary},
+    scenario::Scenario,
+};
 use crate::output::say;
 
 #[derive(clap::Args)]
@@ -38,9 +42,15 @@ pub struct Args {
     scenario: Option<Scenario>,
     #[command(flatten)]
     options: Options,
-    /// Print the result as one JSON object
+    /// Then run the same work on this target, and compare the two
+    #[arg(long, value_name = "TARGET", conflicts_with = "part")]
+    against: Option<Target>,
+    /// Print each result as a JSON object, on one line
     #[arg(long, global = true)]
     json: bool,
+    /// Print only the main figures of each result, on one line
+    #[arg(long, global = true, conflicts_with = "json")]
+    brief: bool,
     #[command(subcommand)]
     tool: Option<Tool>,
 }
@@ -68,20 +78,44 @@ enum Tool {
 
 /// With no `cluster`, the scenario gets one of its own.
 pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
-    let load = |paths: &[PathBuf]| paths.iter().map(|path| Record::load(path)).collect::<Result<Vec<_>>>();
-    let record = match (args.tool, args.scenario) {
-        (Some(Tool::Worker), _) => return worker::run(),
-        (Some(Tool::Plot { results }), _) => return say(report::plot(&load(&results)?)?),
-        (Some(Tool::PlotScaling { results }), _) => return say(report::scaling::plot(&load(&results)?)?),
-        (Some(Tool::Merge { results }), _) => Record::merge(load(&results)?)?,
-        (None, Some(scenario)) => scenario.run(&args.options, cluster)?,
+    match (&args.tool, args.scenario) {
+        (Some(Tool::Worker), _) => worker::run(),
+        (Some(Tool::Plot { results }), _) => say(report::plot(&Record::load(results)?)?),
+        (Some(Tool::PlotScaling { results }), _) => say(report::scaling::plot(&Record::load(results)?)?),
+        (Some(Tool::Merge { results }), _) => args.show(&Record::merge(Record::load(results)?)?),
+        (None, Some(scenario)) => args.measure(scenario, cluster),
         (None, None) => unreachable!("clap requires one of the two"),
-    };
-    let summary = report::Summary::of(&record);
-    say(if args.json { serde_json::to_string(&summary)? } else { summary.to_string() }.trim_end())?;
-    ensure!(
-        summary.is_clean(),
-        "the run does not count: it had a wrong answer, an eviction or a false alarm"
-    );
-    Ok(())
+    }
+}
+
+impl Args {
+    fn measure(&self, scenario: Scenario, cluster: Option<&Path>) -> Result<()> {
+        let record = scenario.run(&self.options, cluster)?;
+        self.show(&record)?;
+        let Some(target) = self.against.clone() else { return Ok(()) };
+        let rival =
+            scenario.run(&Options { target, seed: Some(record.seed), ..self.options.clone() }, None)?;
+        self.show(&rival)?;
+        let verdict = Summary::of(&record).against(&Summary::of(&rival));
+        if self.json {
+            eprintln!("{verdict}");
+            return Ok(());
+        }
+        say(verdict)
+    }
+
+    fn show(&self, record: &Record) -> Result<()> {
+        let summary = Summary::of(record);
+        let text = match (self.json, self.brief) {
+            (true, _) => serde_json::to_string(&summary)?,
+            (_, true) => summary.brief(),
+            _ => summary.to_string(),
+        };
+        say(text.trim_end())?;
+        ensure!(
+            summary.is_clean(),
+            "the run does not count: it had a wrong answer, an eviction or a false alarm"
+        );
+        Ok(())
+    }
 }

@@ -93,6 +93,18 @@ fn a_peer_that_was_felled_is_not_counted_as_deposed() {
 }
 
 #[test]
+fn two_targets_are_compared_in_one_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let sizes = "--ranks 1 --clients 4 --rate 1000 --seconds 0.3 --workers 1";
+    let run =
+        rankfs(&format!("bench pipeline {sizes} --brief --against posix:{}", dir.path().display())).output();
+    let text = String::from_utf8(run.unwrap().stdout).unwrap();
+    let [ours, theirs, verdict] = text.lines().collect::<Vec<_>>()[..] else { panic!("{text}") };
+    assert!([ours, theirs].iter().all(|line| line.ends_with("0 wrong, 0 evicted, 0 deposed")), "{text}");
+    assert!(verdict.starts_with("rankfs") && verdict.ends_with("times the operations"), "{verdict}");
+}
+
+#[test]
 fn mdtest_has_every_stage() {
     let result = finish(start("mdtest --clients 2 --seconds 0.2"));
     let stages = result["stages"].as_object().unwrap();

@@ -33,7 +33,7 @@ pub use self::{outage::Outage, setup::conduct};
 use super::{
     clock::{self, Micros},
     layout::Layout,
-    options::{Options, Part},
+    options::{Options, Part, Target},
     report::{Record, Window},
     tally::Tally,
     testbed::{Process, Testbed},
@@ -90,9 +90,11 @@ impl Conductor<'_> {
 
     /// Stops the crew, checks what it has left, and ends its sessions.
     pub fn audit(&mut self, crew: CrewId) -> Result<()> {
-        self.finish(crew)?;
+        self.order(crew, Order::Stop)?;
+        self.join_unmeasured(crew)?;
         self.announce("auditing");
-        self.run(crew, Stage::Audit)?;
+        self.begin(crew, Stage::Audit, None)?;
+        self.join_unmeasured(crew)?;
         self.crews[crew.0].dismiss();
         self.crews[crew.0].clients = 0;
         Ok(())
@@ -124,6 +126,17 @@ impl Conductor<'_> {
             self.tick()?;
         }
         Ok(())
+    }
+
+    /// Once the load has stopped, CephFS flushes its journal only every 5 s, and each of the links that are
+    /// queued for a reference file waits for one flush. That would take minutes.
+    fn join_unmeasured(&mut self, crew: CrewId) -> Result<()> {
+        let is_ceph = matches!(self.options.target, Target::Cephfs | Target::CephFuse);
+        while is_ceph && self.crews[crew.0].levels.running > 0 {
+            (0..self.layout.ranks).try_for_each(|rank| self.steward.flush_journal(&self.anchor(rank)))?;
+            self.tick()?;
+        }
+        self.join(crew)
     }
 
     /// Measures a stage from its start to its last client's end. Clients are told to stop after `seconds`.

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use procfs::Current;
+use rankfs_proto::RankId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Conductor, crew::Crew, progress::Progress, steward::Steward};
@@ -132,13 +133,16 @@ impl Conductor<'_> {
     fn lay_out(&mut self) -> Result<()> {
         self.steward.mkdir(&self.layout.root())?;
         for rank in 0..self.layout.ranks {
-            let subtree = self.layout.subtree(rank);
-            self.steward.mkdir(&subtree)?;
-            // CephFS does not move an empty directory.
-            self.steward.mkdir(&subtree.join("anchor"))?;
+            self.steward.mkdir(&self.layout.subtree(rank))?;
+            self.steward.mkdir(&self.anchor(rank))?;
         }
         self.testbed.pin(self.layout)?;
         self.steward.mkdir(&self.meeting_place())
+    }
+
+    /// CephFS does not move an empty directory.
+    pub(super) fn anchor(&self, rank: RankId) -> Place {
+        self.layout.subtree(rank).join("anchor")
     }
 
     /// The parts share the work.

@@ -40,6 +40,17 @@ impl Steward {
         }
     }
 
+    /// Makes a change safe, and with it all that is before it in that rank's journal.
+    pub fn flush_journal(&self, dir: &Place) -> Result<()> {
+        let file = dir.join("flush");
+        let calls =
+            [Call::Create { path: &file.path, mode: 0o644 }, Call::Unlink(&file.path), Call::Sync(&dir.path)];
+        calls
+            .into_iter()
+            .try_for_each(|call| self.call(call).map(drop))
+            .with_context(|| format!("cannot change {dir}"))
+    }
+
     pub fn remove_tree(&self, dir: &Place) -> Result<()> {
         self.runtime.block_on(self.remove(dir.path.clone())).with_context(|| format!("cannot remove {dir}"))
     }

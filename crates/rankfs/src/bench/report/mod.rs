@@ -1,5 +1,6 @@
 //! The record of a run, and what is made from it: JSON, text and a plot.
 
+mod brief;
 mod plot;
 mod record;
 pub mod scaling;

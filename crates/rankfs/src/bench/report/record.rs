@@ -1,7 +1,7 @@
 //! All that a run measured, before any figure is derived. The JSON result carries it, so that results
 //! can be merged and plotted later.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rankfs_proto::RankId;
@@ -38,13 +38,26 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn load(path: &Path) -> Result<Record> {
+    /// A file may hold several.
+    pub fn load(paths: &[PathBuf]) -> Result<Vec<Record>> {
         #[derive(Deserialize)]
         struct Saved {
             record: Record,
         }
-        let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&fs::read(path)?)?.record);
-        read().with_context(|| format!("cannot read {} as a result of `rankfs bench --json`", path.display()))
+        let mut records = Vec::new();
+        for path in paths {
+            let mut read = || {
+                for saved in serde_json::Deserializer::from_slice(&fs::read(path)?).into_iter::<Saved>() {
+                    records.push(saved?.record);
+                }
+                anyhow::Ok(())
+            };
+            read().with_context(|| {
+                format!("cannot read {} as results of `rankfs bench --json`", path.display())
+            })?;
+        }
+        ensure!(records.len() >= paths.len(), "a file has no result in it");
+        Ok(records)
     }
 
     /// A window continues an earlier one of the same name.

@@ -62,17 +62,18 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 /// Returns the most bytes that it had.
 fn watch_journal(conductor: &mut Conductor, seconds: f64) -> Result<u64> {
     let (began, rank) = (clock::now(), usize::from(conductor.layout.busiest()));
-    let (mut longest, mut blocked, mut in_doubt) = (0, 0, 0);
+    let before = conductor.testbed.ranks()?[rank].counters;
+    let (mut longest, mut blocked, mut latest) = (0, 0, before);
     conductor.wait_until("the journal has been watched", |conductor| {
-        let counters = conductor.testbed.ranks()?[rank].counters;
-        longest = counters.journal_bytes.max(longest);
-        blocked = counters.blocked_requests.max(blocked);
-        in_doubt = counters.prepared_transactions;
+        latest = conductor.testbed.ranks()?[rank].counters;
+        longest = latest.journal_bytes.max(longest);
+        blocked = latest.blocked_requests.max(blocked);
         Ok(clock::seconds_since(began) > seconds)
     })?;
     conductor.note("longest_journal_mib", (longest >> 20) as f64);
     conductor.note("most_requests_held_back", blocked as f64);
-    conductor.note("transactions_in_doubt", in_doubt as f64);
+    conductor.note("transactions_in_doubt", latest.prepared_transactions as f64);
+    conductor.note("changes_throttled", latest.throttled_total.saturating_sub(before.throttled_total) as f64);
     Ok(longest)
 }
 

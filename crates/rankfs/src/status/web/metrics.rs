@@ -16,13 +16,16 @@ type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.
 type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
 
-const TOTALS: [Field; 7] = [
+const TOTALS: [Field; 8] = [
     ("queries", "Requests that read", |counters| counters.queries_total),
     ("changes", "Requests that change", |counters| counters.changes_total),
     ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
     ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
     ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
     ("evictions", "Sessions evicted", |counters| counters.evictions_total),
+    ("throttled", "Times that a change waited for the store to catch up", |counters| {
+        counters.throttled_total
+    }),
     ("directories_exported", "Directories moved to other ranks", |counters| {
         counters.directories_exported_total
     }),
