@@ -20,6 +20,10 @@ pub const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// A session is evicted after this much of its own silence.
 pub const EVICT_AFTER: Duration = Duration::from_secs(45);
 
+/// A client's connection breaks once the far machine has acknowledged nothing for this long. Its kernel does
+/// that however busy the daemon is, so a connection that stands leads to a daemon that is merely slow.
+pub const PATH_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// How long to wait, to be sure that `lease` has run out on another machine's clock.
 pub fn outwait(lease: Duration) -> Duration {
     lease * (100 + DRIFT_PERCENT) / 100

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use rankfs_proto::{
@@ -59,6 +60,8 @@ pub(crate) struct SessionRecord {
     pub read_grants: Arc<FxHashSet<Ino>>,
     /// Reserved, and not yet part of a file.
     pub blocks: BTreeSet<BlockId>,
+    /// For how long holders have listened for it in vain, at least.
+    pub absent_for: Duration,
 }
 
 /// An evicted session's record, on its way to another rank.
@@ -142,6 +145,11 @@ pub enum Note {
         dir: Ino,
         prefixes: Vec<Name>,
     },
+    /// Zero once it is back.
+    Absent {
+        session: SessionNo,
+        time: Duration,
+    },
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -186,6 +194,7 @@ impl Ledger {
             ranges: BTreeMap::from([(0, self.last_range)]),
             read_grants: Arc::default(),
             blocks: BTreeSet::new(),
+            absent_for: Duration::ZERO,
         };
         self.tokens.insert(token, self.last_range);
         self.sessions.insert(self.last_range, Arc::new(record));
@@ -266,6 +275,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));
             }
             Note::Ack { session, below } => self.edit(session, |record| record.ack(below)),
+            Note::Absent { session, time } => self.edit(session, |record| record.absent_for = time),
             Note::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
             }

@@ -9,20 +9,17 @@ use rankfs_proto::{
     machine::Conn,
     mark,
     session::{Hello, SessionToken, ToRank},
-    time::{EVICT_AFTER, RENEW_EVERY},
+    time::RENEW_EVERY,
 };
 
 use super::env::{Env, Peer, backoff};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(800);
-/// How long a hello or a renewal may go unanswered. It grows, because a holder that is merely swamped
-/// is not helped by more handshakes.
-const FIRST_PATIENCE: Duration = Duration::from_secs(5);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
-/// This near to eviction, a path that has just healed must be found before TCP's own backoff would.
-const LAST_CHANCE: Duration = Duration::from_secs(9);
-const LAST_CHANCE_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long a hello or a renewal may go unanswered. A dead path breaks the connection much sooner, and a
+/// swamped holder is not helped by more handshakes. So this is only for a relay that swallows what it is sent.
+const FIRST_PATIENCE: Duration = Duration::from_secs(30);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(120);
 /// How long each kind of trouble may last before the monitor that we listen to is doubted. A new epoch
 /// has just shown that it is current, and a reconnect storm needs no further handshakes.
 const BROKEN_GRACE: Duration = Duration::from_millis(100);
@@ -133,7 +130,7 @@ impl Link {
         self.dialed_at = env.now;
         self.unanswered_since = Some(env.now);
         self.next_at = env.now + env.jitter(RENEW_EVERY);
-        env.wake_by(self.next_at.min(env.now + LAST_CHANCE_PATIENCE));
+        env.wake_by(self.next_at);
         env.stats.dials += 1;
         true
     }
@@ -143,7 +140,8 @@ impl Link {
         if self.is_down() {
             return false;
         }
-        if self.unanswered_since.is_some_and(|since| env.is_due(since + self.patience(env.now))) {
+        let patience = backoff(FIRST_PATIENCE, self.failures, LONGEST_PATIENCE);
+        if self.unanswered_since.is_some_and(|since| env.is_due(since + patience)) {
             mark!("client: redialed a silent holder");
             self.close(env);
             self.failures += 1;
@@ -157,14 +155,6 @@ impl Link {
         self.next_at = env.now + RENEW_EVERY;
         env.wake_by(self.next_at);
         true
-    }
-
-    fn patience(&self, now: Instant) -> Duration {
-        if (now - self.heard_at).abs_diff(EVICT_AFTER) <= LAST_CHANCE {
-            LAST_CHANCE_PATIENCE
-        } else {
-            backoff(FIRST_PATIENCE, self.failures, LONGEST_PATIENCE)
-        }
     }
 
     pub fn close(&mut self, env: &mut Env) {

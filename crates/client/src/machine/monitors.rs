@@ -10,20 +10,22 @@ use super::env::{Env, Peer, backoff};
 
 /// A monitor repeats the map more often than this.
 const SILENCE: Duration = Duration::from_secs(5);
-/// How long a dial may go unanswered, before jitter.
-const DIAL_PATIENCE: Duration = Duration::from_secs(5);
-/// How long the first map may take before the other monitors are asked.
+/// With every monitor dialed there is no other to turn to, and a dead path breaks its connection by itself.
+const SILENCE_OF_ALL: Duration = Duration::from_secs(120);
+/// How long a subscription's first map may take before the other monitors are asked.
 const FIRST_MAP: Duration = Duration::from_secs(1);
-/// How long the extra subscriptions outlast the worry, so that they do not come and go.
-const LINGER: Duration = Duration::from_secs(10);
+/// How long the extra subscriptions outlast the worry. It doubles each time that they are needed again, or
+/// a slow cluster would keep its monitors busy with handshakes.
+const FIRST_LINGER: Duration = Duration::from_secs(10);
+const LONGEST_LINGER: Duration = Duration::from_secs(600);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 struct Subscription {
     conn: Option<Conn>,
-    /// With a connection, when to give it up. Without, when it may be dialed.
-    deadline: Instant,
+    /// With a connection, when it was dialed or last brought a map. Without, when it may be dialed.
+    at: Instant,
     failures: u32,
     /// The client's serial number when it was dialed.
     serial: u64,
@@ -35,7 +37,7 @@ impl Subscription {
     fn end(&mut self, env: &mut Env) {
         if let Some(conn) = self.conn.take() {
             env.close(conn);
-            self.deadline = env.now;
+            self.at = env.now;
         }
         self.version = None;
     }
@@ -46,14 +48,10 @@ pub(super) struct Monitors {
     subscriptions: Vec<Subscription>,
     /// The one that is kept when all is well.
     chosen: usize,
-    all_until: Instant,
-    first_map: FirstMap,
-}
-
-enum FirstMap {
-    NotAsked,
-    DueAt(Instant),
-    Seen,
+    /// Until when all are kept, if they ever have been.
+    all_until: Option<Instant>,
+    /// How often they have been needed again soon after they were dropped.
+    relapses: u32,
 }
 
 impl Monitors {
@@ -62,22 +60,19 @@ impl Monitors {
         Monitors {
             subscriptions: vec![Subscription::default(); count],
             chosen: env.rng.random_range(0..count.max(1)),
-            all_until: Instant(0),
-            first_map: FirstMap::NotAsked,
+            all_until: None,
+            relapses: 0,
         }
     }
 
     pub fn on_map(&mut self, conn: Conn, version: u64, env: &mut Env) {
-        self.first_map = FirstMap::Seen;
         if let Some(index) = self.index_of(conn) {
-            let deadline = env.now + SILENCE;
             let subscription = &mut self.subscriptions[index];
-            (subscription.deadline, subscription.failures, subscription.version) =
-                (deadline, 0, Some(version));
+            (subscription.at, subscription.failures, subscription.version) = (env.now, 0, Some(version));
             if Some(version) > self.subscriptions[self.chosen].version {
                 self.chosen = index;
             }
-            env.wake_by(deadline);
+            env.wake_by(env.now + SILENCE);
         }
     }
 
@@ -91,26 +86,26 @@ impl Monitors {
 
     pub fn tick(&mut self, worried: bool, env: &mut Env) {
         if worried || self.first_map_is_late(env) {
-            self.all_until = env.now + LINGER;
+            self.worry(env.now);
         }
+        let all = self.all_until.is_some_and(|until| !env.is_due(until));
+        let patience = if all { SILENCE_OF_ALL } else { SILENCE };
         for index in 0..self.subscriptions.len() {
             let subscription = &self.subscriptions[index];
-            if subscription.conn.is_some() && env.is_due(subscription.deadline) {
+            if subscription.conn.is_some() && env.is_due(subscription.at + patience) {
                 mark!("client: gave up on a silent monitor");
                 self.fail(index, env);
             }
         }
-        let all = !env.is_due(self.all_until);
         for (index, subscription) in self.subscriptions.iter_mut().enumerate() {
             if !all && index != self.chosen {
                 subscription.end(env);
-            } else if subscription.conn.is_none() && env.is_due(subscription.deadline) {
+            } else if subscription.conn.is_none() && env.is_due(subscription.at) {
                 let conn = env.dial(Peer::Monitor, env.config.monitors[index].clone());
                 env.send(conn, Control::Subscribe);
-                subscription.conn = Some(conn);
+                (subscription.conn, subscription.at) = (Some(conn), env.now);
                 subscription.serial = env.next_serial();
-                subscription.deadline = env.now + env.jitter(DIAL_PATIENCE);
-                env.wake_by(subscription.deadline);
+                env.wake_by(env.now + FIRST_MAP);
             }
         }
     }
@@ -129,18 +124,23 @@ impl Monitors {
         self.subscriptions.iter_mut().for_each(|subscription| subscription.end(env));
     }
 
-    fn first_map_is_late(&mut self, env: &mut Env) -> bool {
-        if matches!(self.first_map, FirstMap::NotAsked) {
-            self.first_map = FirstMap::DueAt(env.now + FIRST_MAP);
+    fn first_map_is_late(&self, env: &mut Env) -> bool {
+        self.subscriptions.get(self.chosen).is_some_and(|chosen| {
+            chosen.conn.is_some() && chosen.version.is_none() && env.is_due(chosen.at + FIRST_MAP)
+        })
+    }
+
+    fn worry(&mut self, now: Instant) {
+        if let Some(dropped_at) = self.all_until.filter(|until| *until <= now) {
+            self.relapses = if now - dropped_at < LONGEST_LINGER { self.relapses + 1 } else { 0 };
         }
-        matches!(self.first_map, FirstMap::DueAt(time) if env.is_due(time))
+        self.all_until = Some(now + backoff(FIRST_LINGER, self.relapses, LONGEST_LINGER));
     }
 
     fn fail(&mut self, index: usize, env: &mut Env) {
         let subscription = &mut self.subscriptions[index];
         subscription.end(env);
-        subscription.deadline =
-            env.now + env.jitter(backoff(FIRST_REDIAL, subscription.failures, SLOWEST_REDIAL));
+        subscription.at = env.now + env.jitter(backoff(FIRST_REDIAL, subscription.failures, SLOWEST_REDIAL));
         subscription.failures += 1;
         if index == self.chosen {
             let answering = self.subscriptions.iter().position(|other| other.version.is_some());

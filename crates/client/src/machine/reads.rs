@@ -126,7 +126,7 @@ impl ClientMachine {
             Purpose::Tally => self.tallies.on_answer(rank, asked.ticket, &answer, &mut self.env),
             Purpose::Read { .. } => {
                 if let Some(open) = self.take_read(&asked) {
-                    self.note_needless_hedge(&open);
+                    self.note_slowness(&open);
                     self.advance(asked.ticket, open, answer);
                 }
             }

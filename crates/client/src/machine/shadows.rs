@@ -29,6 +29,10 @@ const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
 /// are over by then. A client that never reached the owner has no cache to live on, and starts sooner.
 const STRANGERS_AFTER: Duration = Duration::from_secs(4);
 const STRANGERS_AFTER_IF_UNREACHED: Duration = Duration::from_millis(200);
+/// An owner whose connection stands also gets this many times the longest that it has lately kept a read
+/// waiting. Likewise, a stranger that is slow to answer puts off the next.
+const TIMES_ITS_SLOWEST: u32 = 4;
+const SLOWEST_REMEMBERED: Duration = Duration::from_secs(60);
 const BETWEEN_STRANGERS: Duration = Duration::from_millis(200);
 /// If the owner has a holder and the last stranger is silent too, the likely cause is overload, which
 /// every further handshake makes worse.
@@ -39,8 +43,11 @@ const AFTER_SILENT_STRANGER: Duration = Duration::from_secs(8);
 pub(super) struct Patience {
     false_alarms: u32,
     last_false_alarm: Instant,
+    /// The longest that it took to answer, and when that was.
+    slowest: (Duration, Instant),
     /// When a read that waits for this rank may next open a session with another.
     next_stranger_at: Instant,
+    last_stranger_at: Instant,
 }
 
 impl Patience {
@@ -49,6 +56,22 @@ impl Patience {
             self.false_alarms = 0;
         }
         backoff(FIRST_PATIENCE, self.false_alarms, LONGEST_PATIENCE)
+    }
+
+    fn slowest(&self, now: Instant) -> Duration {
+        let (wait, at) = self.slowest;
+        if now - at < SLOWEST_REMEMBERED { wait } else { Duration::ZERO }
+    }
+}
+
+impl Session {
+    /// How long this owner may serve nothing before sessions are opened with other ranks.
+    fn strangers_after(&self, now: Instant) -> Duration {
+        match (self.link.is_failing(), self.new) {
+            (true, true) => STRANGERS_AFTER_IF_UNREACHED,
+            (true, false) => STRANGERS_AFTER,
+            (false, _) => STRANGERS_AFTER.max(self.patience.slowest(now) * TIMES_ITS_SLOWEST),
+        }
     }
 }
 
@@ -104,8 +127,7 @@ impl ClientMachine {
             return;
         }
         let Some(query) = open.shadow_query() else { return };
-        let wait =
-            if owner.new && owner.link.is_failing() { STRANGERS_AFTER_IF_UNREACHED } else { STRANGERS_AFTER };
+        let wait = owner.strangers_after(self.env.now);
         let stranger_at = owner.patience.next_stranger_at.max(open.hedge.since.max(owner.served_at) + wait);
 
         let map = &self.routes.map;
@@ -121,7 +143,9 @@ impl ClientMachine {
             let has_holder = map.ranks.get(usize::from(open.rank)).is_some_and(|slot| slot.holder.is_some());
             let gap = if has_holder { AFTER_SILENT_STRANGER } else { BETWEEN_STRANGERS };
             let next_at = self.env.now + self.env.jitter(gap);
-            self.sessions.entry(open.rank).and_modify(|owner| owner.patience.next_stranger_at = next_at);
+            if let Some(Session { patience, .. }) = self.sessions.get_mut(&open.rank).map(Box::as_mut) {
+                (patience.last_stranger_at, patience.next_stranger_at) = (self.env.now, next_at);
+            }
             self.env.wake_by(next_at);
         }
         open.hedge.asked.extend_from_slice(&ranks);
@@ -144,7 +168,8 @@ impl ClientMachine {
         if open.hedge.asked.last() == Some(&rank)
             && let Some(owner) = self.sessions.get_mut(&open.rank)
         {
-            let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS);
+            let took = self.env.now - owner.patience.last_stranger_at.max(open.hedge.since);
+            let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS.max(took * TIMES_ITS_SLOWEST));
             owner.patience.next_stranger_at = owner.patience.next_stranger_at.min(next_at);
             self.env.wake_by(next_at);
         }
@@ -182,14 +207,18 @@ impl ClientMachine {
     }
 
     /// The owner has answered. If that was on the connection that it was asked on, it was only slow.
-    pub(super) fn note_needless_hedge(&mut self, open: &OpenRead) {
-        if !open.hedge.asked.is_empty()
-            && let Some(owner) = self.sessions.get_mut(&open.rank)
-            && owner.link.dialed_at <= open.hedge.since
-            && owner.patience.last_false_alarm <= open.hedge.since
-        {
+    pub(super) fn note_slowness(&mut self, open: &OpenRead) {
+        let Some(owner) = self.sessions.get_mut(&open.rank) else { return };
+        if owner.link.dialed_at > open.hedge.since {
+            return;
+        }
+        let now = self.env.now;
+        if now - open.hedge.since >= owner.patience.slowest(now) {
+            owner.patience.slowest = (now - open.hedge.since, now);
+        }
+        if !open.hedge.asked.is_empty() && owner.patience.last_false_alarm <= open.hedge.since {
             owner.patience.false_alarms += 1;
-            owner.patience.last_false_alarm = self.env.now;
+            owner.patience.last_false_alarm = now;
         }
     }
 }

@@ -65,23 +65,54 @@ fn a_deposed_holder_and_an_older_map_are_ignored() {
 }
 
 #[test]
-fn a_silent_holder_is_redialed_for_ever_under_the_same_session() {
+fn extra_subscriptions_do_not_come_and_go_with_every_slow_request() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    for id in 0..40 {
+        stage.change(unlink("a"));
+        stage.pass(400);
+        stage.reply(0, id, Outcome::Done);
+        stage.pass(12_000);
+    }
+    assert!(stage.wires.len() <= 10, "{} dials", stage.wires.len());
+}
+
+#[test]
+fn swamped_monitors_are_not_dialed_again_and_again() {
+    let mut stage = Stage::new(1);
+    stage.repeating = false;
+    stage.pass(100_000);
+    assert_eq!((stage.monitors().len(), stage.wires.len()), (3, 4));
+}
+
+#[test]
+fn an_unreachable_holder_is_redialed_every_second_for_ever_under_the_same_session() {
     let mut stage = Stage::new(1);
     let ticket = stage.read(Read::Raw { rank: 0, query: Query::Usage });
     let ToRank::Hello(first) = stage.welcome(0).remove(0) else { panic!() };
     assert!(first.new);
-    stage.renewing.clear();
 
-    stage.pass(40_000);
-    let at_forty = stage.connection(0);
-    stage.pass(1600);
-    assert_ne!(stage.connection(0), at_forty, "just before eviction it tries often");
-
-    stage.pass(300_000);
+    for _ in 0..340 {
+        stage.cut(stage.connection(0).expect("it has dialed again"));
+        stage.pass(1000);
+    }
     let ToRank::Hello(last) = stage.sent(0).remove(0) else { panic!() };
     assert_eq!((last.token, last.client, last.new), (first.token, first.client, false));
     assert!(last.attempt > first.attempt);
-    assert!(stage.machine.stats().dials < 60);
+    assert_eq!(stage.result(ticket), None);
+}
+
+#[test]
+fn a_silent_holder_whose_connection_stands_is_redialed_for_ever_but_seldom() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let (ticket, first) = (stage.read(Read::Raw { rank: 0, query: Query::Usage }), stage.connection(0));
+    stage.renewing.clear();
+
+    stage.pass(29_000);
+    assert_eq!(stage.connection(0), first);
+    stage.pass(6000);
+    assert_ne!(stage.connection(0), first, "it tries once before it can be evicted");
+    stage.pass(310_000);
+    assert_eq!(stage.machine.stats().dials, 5);
     assert_eq!(stage.result(ticket), None);
 }
 

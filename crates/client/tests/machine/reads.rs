@@ -116,6 +116,17 @@ fn a_rank_that_is_merely_slow_sets_off_few_shadow_queries_and_no_sessions() {
 }
 
 #[test]
+fn a_rank_that_gets_slower_and_slower_sets_off_no_sessions() {
+    let mut stage = Stage::new(8).joined(&[0]);
+    for seconds in [2, 5, 12, 20] {
+        stage.read(step(&seconds.to_string()));
+        stage.pass(seconds * 1000);
+        stage.answer(0, absent());
+    }
+    assert_eq!(stage.machine.stats().dials, 1);
+}
+
+#[test]
 fn a_swamped_cluster_is_not_dialed_all_over_in_search_of_a_shadow() {
     let mut stage = Stage::new(16);
     let strangers =
@@ -126,8 +137,16 @@ fn a_swamped_cluster_is_not_dialed_all_over_in_search_of_a_shadow() {
 
     stage.welcome(first);
     stage.answer(first, Answer::NoShadow);
+    stage.pass(50);
+    assert_eq!(strangers(&stage).len(), 1, "a slow answer is a sign of overload too");
+    while strangers(&stage).len() < 2 {
+        stage.pass(10);
+    }
+    let second = strangers(&stage).into_iter().find(|&rank| rank != first).unwrap();
+    stage.welcome(second);
+    stage.answer(second, Answer::NoShadow);
     stage.pass(210);
-    assert_eq!(strangers(&stage).len(), 2, "an answer shows that there is room to ask the next");
+    assert_eq!(strangers(&stage).len(), 3, "a prompt answer shows that there is room to ask the next");
 }
 
 #[test]

@@ -17,8 +17,10 @@ use crate::{
     credential::{HOST_NAME, identity_in},
 };
 
-/// Long enough for the last of a storm of clients on a small, busy server.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that gave up would go to the back of the same queue, and what was done for it would be wasted.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A daemon's handshake goes ahead of that queue.
+const DAEMON_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAGIC: &[u8; 6] = b"rankfs";
 
 /// A connection whose ends have proved who they are. Boxed, because it passes through futures that
@@ -35,6 +37,12 @@ pub fn is_daemon(role: Role) -> bool {
 
 pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::Result<Secured> {
     let mut socket = socket::connect(address).await?;
+    let patience = if is_daemon(credential.identity().role) {
+        DAEMON_HANDSHAKE_TIMEOUT
+    } else {
+        socket::watch_path(&socket)?;
+        HANDSHAKE_TIMEOUT
+    };
     let name = HOST_NAME.try_into().expect("a valid host name");
     let tls = ClientConnection::new(credential.dialing.clone(), name).map_err(Refusal::from)?;
     let mut tls = Box::new(Connection::from(tls));
@@ -43,7 +51,7 @@ pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::R
         read_preamble(&mut socket).await?;
         secure(socket, tls, Vec::new()).await
     };
-    let secured = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let secured = timeout(patience, handshake).await??;
     match secured.peer.role {
         found if found == wanted => Ok(secured),
         found => Err(Refusal::Role { wanted, found }.into()),

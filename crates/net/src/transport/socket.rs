@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rankfs_proto::time::PATH_TIMEOUT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{net::TcpStream, time::timeout};
@@ -19,6 +20,9 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(10))
     .with_retries(3);
+/// A client that only listens, for a handshake or a map, must learn of a dead path too.
+const PATH_PROBES: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(4)).with_interval(Duration::from_secs(1));
 
 /// Binds `host:port`, for [`Driver::start`](crate::Driver::start).
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -42,6 +46,13 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
     }
     set_options(&SockRef::from(&socket))?;
     Ok(socket)
+}
+
+/// Has the kernel break the connection after [`PATH_TIMEOUT`] without an acknowledgement.
+pub fn watch_path(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_keepalive(&PATH_PROBES)?;
+    socket.set_tcp_user_timeout(Some(PATH_TIMEOUT))
 }
 
 fn set_options(socket: &Socket) -> io::Result<()> {

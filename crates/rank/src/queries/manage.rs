@@ -44,7 +44,7 @@ impl Rank {
                 credential: record.credential.clone(),
                 connected: session.conn.is_some(),
                 absent: self.inherited.contains(*no),
-                silent_ms: (self.now.instant - session.heard).as_millis() as u64,
+                silent_ms: session.silence(self.now.instant).as_millis() as u64,
                 capabilities: self.capabilities.held_by(session.cache) as u64,
                 read_grants: record.read_grants.len() as u64,
                 write_grants: write_grants.get(no).copied().unwrap_or(0),

@@ -62,6 +62,8 @@ pub struct Rank {
 
     pub(crate) links: FxHashMap<Conn, Link>,
     pub(crate) sessions: FxHashMap<SessionNo, Session>,
+    /// When a client was last heard that may have been kept waiting.
+    pub(crate) last_straggler: Instant,
     pub(crate) tasks: Tasks,
     pub(crate) chores: Chores,
     pub(crate) outbox: Outbox,
@@ -97,7 +99,10 @@ enum Handover {
 impl Rank {
     pub fn new(now: Now, Setup { rank, epoch, database, data, map, replay_took, first_dial }: Setup) -> Rank {
         let inherited = || database.ledger().sessions.keys().copied();
-        let (mut capabilities, caches_lapse) = (Capabilities::default(), Takeover::caches_lapse(now.instant));
+        let mut capabilities = Capabilities::default();
+        let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
+            (no, Session::inherit(capabilities.open_cache(no), now.instant, record.absent_for))
+        });
         let mut rank = Rank {
             id: rank,
             epoch,
@@ -107,9 +112,8 @@ impl Rank {
             takeover: Takeover::new(now.instant, replay_took, database.sealed_at(), inherited()),
             counters: RankCounters::default(),
             links: FxHashMap::default(),
-            sessions: inherited()
-                .map(|no| (no, Session::new(capabilities.open_cache(no), now.instant, caches_lapse)))
-                .collect(),
+            sessions: sessions.collect(),
+            last_straggler: now.instant,
             tasks: Tasks::default(),
             chores: Chores::new(now.instant, epoch),
             outbox: Outbox::default(),
@@ -210,7 +214,7 @@ impl Rank {
         self.vacating.sweep(self.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.remind(None);
-            self.evict_silent();
+            self.judge_silence();
             self.drop_idle_write_grants();
         }
     }

@@ -76,13 +76,16 @@ impl Rank {
         }
         // The welcome will grant a lease that counts from before now.
         self.extend_lease(no);
+        self.end_absence(no);
         self.takeover.reconnected(no);
         self.links.insert(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
         session.conn = Some(conn);
         session.stage = Stage::Rejoining(VecDeque::new());
-        (session.attempt, session.identity, session.heard) =
-            (hello.attempt, Arc::new(identity), self.now.instant);
+        (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
+        if session.hear(self.now.instant) {
+            self.last_straggler = self.now.instant;
+        }
         let unanswered: Vec<_> = session.revokes.messages().collect();
         unanswered.into_iter().for_each(|revoke| self.send(conn, revoke));
     }

@@ -1,11 +1,7 @@
 //! How a session ends: by its own goodbye, or by eviction.
 
-use std::time::Duration;
-
 use rankfs_database::Seq;
-use rankfs_proto::{
-    control::RankMap, machine::Conn, mark, probe::Breach, session::ToClient, time::EVICT_AFTER,
-};
+use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient};
 
 use crate::{
     Rank,
@@ -41,13 +37,6 @@ impl Rank {
         self.send_after(self.db.submitted(), conn, ToClient::Evicted { committed });
     }
 
-    /// Time in which this process did not run is not the clients' silence.
-    pub(crate) fn excuse_silence(&mut self, pause: Duration) {
-        self.sessions
-            .values_mut()
-            .for_each(|session| session.heard = (session.heard + pause).min(self.now.instant));
-    }
-
     /// Cuts sessions off, to be evicted once their cache leases have ended.
     pub(crate) fn expel_where(&mut self, unwanted: impl Fn(&RankMap, SessionNo, &SessionRecord) -> bool) {
         let mut conns = Vec::new();
@@ -62,20 +51,12 @@ impl Rank {
         conns.into_iter().for_each(|conn| self.close(conn));
     }
 
-    pub(crate) fn evict_silent(&mut self) {
-        let now = self.now.instant;
-        let overdue = self.sessions.iter().filter(|(_, session)| {
-            session.lease_end <= now && (session.expelled || session.heard + EVICT_AFTER <= now)
-                || Breach::HastyEviction.planted() && (now - session.heard).as_secs() > 0
-        });
-        for (no, conn) in overdue.map(|(&no, session)| (no, session.conn)).collect::<Vec<_>>() {
-            tracing::info!(session = no, "evicting a client");
-            self.counters.evictions_total += 1;
-            self.end_session(no, true);
-            if let Some(conn) = conn {
-                self.close(conn);
-            }
-        }
+    pub(super) fn evict(&mut self, no: SessionNo) {
+        tracing::info!(session = no, "evicting a client");
+        self.counters.evictions_total += 1;
+        let conn = self.sessions.get(&no).and_then(|session| session.conn);
+        self.end_session(no, true);
+        conn.into_iter().for_each(|conn| self.close(conn));
     }
 
     /// Its cache is gone by now: it said so, or its lease has ended.

@@ -5,8 +5,9 @@ pub mod authority;
 pub mod confine;
 mod join;
 mod leave;
+mod silence;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use rankfs_database::Seq;
 use rankfs_proto::{
@@ -22,6 +23,7 @@ use crate::{
     coherence::{CacheId, Revokes},
     ledger::Note,
     rows::SessionNo,
+    takeover::Takeover,
 };
 
 /// A message that no correct client sends. Its connection is closed, and nothing else happens.
@@ -33,7 +35,9 @@ pub struct Session {
     pub stage: Stage,
     attempt: u64,
     pub identity: Arc<Identity>,
-    pub heard: Instant,
+    heard: Instant,
+    /// How long it was silent to predecessors, until this holder first hears it.
+    inherited_silence: Option<Duration>,
     /// By now its cache lease has surely ended.
     pub lease_end: Instant,
     pub cache: CacheId,
@@ -67,6 +71,7 @@ impl Session {
             attempt: 0,
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
             heard: now,
+            inherited_silence: None,
             lease_end,
             cache,
             revokes: Revokes::default(),
@@ -76,6 +81,12 @@ impl Session {
             last_early: 0,
             expelled: false,
         }
+    }
+
+    /// Whatever lease it had has been running out for as long as it has been absent.
+    pub fn inherit(cache: CacheId, now: Instant, absent_for: Duration) -> Session {
+        let lease = (Takeover::caches_lapse(now) - now).saturating_sub(absent_for);
+        Session { inherited_silence: Some(absent_for), ..Session::new(cache, now, now + lease) }
     }
 
     pub fn is_welcomed_on(&self, conn: Conn) -> bool {
@@ -91,7 +102,9 @@ impl Rank {
         message: ToRank,
     ) -> Result<(), Violation> {
         let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
-        session.heard = self.now.instant;
+        if session.hear(self.now.instant) {
+            self.last_straggler = self.now.instant;
+        }
         match (message, &session.stage) {
             (ToRank::Query { id, caller, query }, Stage::Welcomed) => {
                 self.accept_query((no, conn), id, caller, query)?

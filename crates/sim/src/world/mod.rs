@@ -73,6 +73,7 @@ enum Due {
     Resume(Sender),
     Packet(End),
     DialTimeout(End),
+    PathTimeout(End),
     StoreOperation(Sender, Box<Operation>),
     StoreAnswer(Sender, Wakeup),
     Wakeup(Sender, Wakeup),
@@ -220,6 +221,7 @@ impl<W: Watcher> World<W> {
             Due::Resume(_) => {}
             Due::Packet(end) => self.receive(end),
             Due::DialTimeout(end) => self.time_out_dial(end),
+            Due::PathTimeout(end) => self.time_out_path(end),
             Due::StoreOperation(sender, operation) => self.apply_operation(sender, operation),
             Due::StoreAnswer(sender, wakeup) => self.answer_operation(sender, wakeup),
             Due::Wakeup(sender, wakeup) => self.deliver(sender, Input::Store(wakeup)),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use rankfs_proto::{Instant, Message, Role, machine::Conn};
+use rankfs_proto::{Instant, Message, Role, machine::Conn, time::PATH_TIMEOUT};
 
 use super::{Due, NodeId, Watcher, World, process::Input, store::Sender};
 use crate::dice::{micros, millis, seconds};
@@ -67,6 +67,24 @@ impl<W: Watcher> World<W> {
         }
         self.watcher.sent(self.now, (from, to, end.link), &message);
         self.transmit(end.other(), Packet::Message(message));
+        if self.nodes[from].identity.role == Role::Client && !self.has_path(end) {
+            self.after(PATH_TIMEOUT, Due::PathTimeout(end));
+        }
+    }
+
+    /// Whether what is sent would be acknowledged.
+    fn has_path(&mut self, end: End) -> bool {
+        let (near, far) = (self.socket(end).owner.node, self.socket(end.other()).owner.node);
+        !self.is_cut(near, far) && !self.is_cut(far, near)
+    }
+
+    /// A client's kernel gives the connection up. The far end finds out when it next sends.
+    pub(super) fn time_out_path(&mut self, end: End) {
+        if self.socket(end).conn.is_some() && !self.has_path(end) {
+            self.sever(end.other());
+            self.sever(end);
+            self.hang_up(end);
+        }
     }
 
     pub(super) fn close(&mut self, node: NodeId, conn: Conn) {

@@ -93,6 +93,47 @@ fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at
     scene.end();
 }
 
+#[test]
+fn frequent_takeovers_do_not_keep_a_dead_client_alive() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(A, 0);
+    let locked = scene.by(A).make(own, "locked", Kind::File);
+    scene.by(A).change(lock(locked));
+    let (node, died) = (scene.clients[A], scene.now());
+    scene.inflict(Fault::Death(node));
+    let mut wanted = None;
+    while wanted.is_none_or(|call| !scene.is_answered(call)) {
+        assert!(scene.now() - died < seconds(80), "it still has its grant");
+        let holder = scene.server(0);
+        let down = scene.kill(0);
+        scene.await_successor(0, holder);
+        scene.lift(down);
+        wanted.get_or_insert_with(|| scene.begin_lookup(B, own, "f"));
+        scene.run_for(seconds(7));
+    }
+    assert!(scene.now() - died > seconds(45));
+    scene.promptly(B, lock(locked), seconds(1));
+    scene.end();
+}
+
+/// As a starved successor would, it gets to one client's hello every two seconds, and to the last after 80.
+#[test]
+fn a_client_at_the_back_of_a_long_queue_is_not_evicted() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let crowd: Vec<_> = (0..40).map(|_| scene.add_client(0)).collect();
+    crowd.iter().for_each(|&client| _ = scene.exists(client, dir, "f"));
+    let queue: Vec<_> = crowd.iter().map(|&client| scene.cut_off(client)).collect();
+    scene.fail_over(0);
+    for place in queue {
+        scene.run_for(seconds(2));
+        scene.lift(place);
+    }
+    assert!(!crowd.into_iter().any(|client| scene.exists(client, dir, "f")));
+    assert_eq!(scene.history.evictions, []);
+    scene.end();
+}
+
 /// The file's link count keeps coming back to one, as a reference's does between jobs.
 #[test]
 fn a_dead_reader_does_not_hold_up_links_to_a_popular_file() {

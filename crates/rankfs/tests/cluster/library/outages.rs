@@ -14,6 +14,7 @@ async fn long_waits() {
         jobs_run_while_rank_0_is_down_for_a_minute(),
         a_client_that_dies_with_the_server_blocks_only_its_own_until_it_is_evicted(),
         a_client_that_returns_after_40_seconds_loses_nothing(),
+        a_holder_that_gets_no_time_to_run_is_not_dialed_again(),
         async {
             coherence::a_client_that_is_cut_off_stops_using_its_cache().await;
             coherence::a_client_that_reaches_only_a_deposed_server_reads_nothing_old().await;
@@ -62,6 +63,21 @@ async fn jobs_run_while_rank_0_is_down_for_a_minute() {
     rig.start_node(&holder).unwrap();
     soon(jobs[0].0.create("/data/back", 0o644)).await.unwrap();
     assert!(jobs.iter().all(|(paths, _)| paths.client().stats().evictions == 0));
+}
+
+/// More handshakes would only lengthen its queue.
+async fn a_holder_that_gets_no_time_to_run_is_not_dialed_again() {
+    let rig = Rig::start(1, 0).await;
+    let paths = rig.client().await;
+    paths.create("/before", 0o644).await.unwrap();
+    let (holder, dials) = (rig.holder(0).await.unwrap(), paths.client().stats().dials);
+    rig.pause(&holder);
+    let resume = async {
+        pause(20_000).await;
+        rig.resume(&holder);
+    };
+    tokio::join!(paths.create("/meanwhile", 0o644), resume).0.unwrap();
+    assert_eq!(paths.client().stats().dials, dials);
 }
 
 /// A client that has read in `/read`, locked `/locked`, and is busy creating in `/own` when it freezes and
