@@ -83,7 +83,8 @@ impl Scenario {
             Scenario::Storm => (warm(2), storm::run),
             Scenario::DeadClients => (warm(4), dead_clients::run),
             Scenario::LongJournal => (cold(2), long_journal::run),
-            Scenario::SlowStore => (Shape { standbys: 0, ..warm(2) }, slow_store::run),
+            // With no third server left the monitors would doubt their own hearing, while the standbys warm up.
+            Scenario::SlowStore => (Shape { standbys: 0, ..warm(3) }, slow_store::run),
             Scenario::DoubleFailure => (warm(4), double_failure::run),
             Scenario::Handover => (warm(4), handover::run),
             Scenario::WorstDay => (cold(4), worst_day::run),
