@@ -19,8 +19,8 @@ use rankfs_proto::{
 
 use crate::{Rank, rows::SessionNo, sessions::Stage, tasks::Wait};
 
-/// How long a phase waits for stragglers before it leaves them behind.
-const GRACE: Duration = Duration::from_millis(50);
+/// How long a phase waits for stragglers before it leaves them behind. Everyone else waits meanwhile.
+const GRACE: Duration = Duration::from_millis(10);
 
 /// What keeps a phase from ending, and until when at the latest.
 pub struct Waiting {
