@@ -10,8 +10,8 @@ use super::env::{Env, Peer, backoff};
 
 /// A monitor repeats the map more often than this.
 const SILENCE: Duration = Duration::from_secs(5);
-/// With every monitor dialed there is no other to turn to, and a dead path breaks its connection by itself.
-const SILENCE_OF_ALL: Duration = Duration::from_secs(120);
+/// With every monitor dialed there is no other to turn to, so each that is dialed in vain gets twice as long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 /// How long a subscription's first map may take before the other monitors are asked.
 const FIRST_MAP: Duration = Duration::from_secs(1);
 /// How long the extra subscriptions outlast the worry. It doubles each time that they are needed again, or
@@ -27,6 +27,8 @@ struct Subscription {
     /// With a connection, when it was dialed or last brought a map. Without, when it may be dialed.
     at: Instant,
     failures: u32,
+    /// How many of those were silences.
+    silences: u32,
     /// The client's serial number when it was dialed.
     serial: u64,
     /// Of the last map on this connection.
@@ -68,7 +70,8 @@ impl Monitors {
     pub fn on_map(&mut self, conn: Conn, version: u64, env: &mut Env) {
         if let Some(index) = self.index_of(conn) {
             let subscription = &mut self.subscriptions[index];
-            (subscription.at, subscription.failures, subscription.version) = (env.now, 0, Some(version));
+            (subscription.at, subscription.version) = (env.now, Some(version));
+            (subscription.failures, subscription.silences) = (0, 0);
             if Some(version) > self.subscriptions[self.chosen].version {
                 self.chosen = index;
             }
@@ -89,11 +92,12 @@ impl Monitors {
             self.worry(env.now);
         }
         let all = self.all_until.is_some_and(|until| !env.is_due(until));
-        let patience = if all { SILENCE_OF_ALL } else { SILENCE };
         for index in 0..self.subscriptions.len() {
-            let subscription = &self.subscriptions[index];
+            let subscription = &mut self.subscriptions[index];
+            let patience = backoff(SILENCE, if all { subscription.silences + 1 } else { 0 }, LONGEST_SILENCE);
             if subscription.conn.is_some() && env.is_due(subscription.at + patience) {
                 mark!("client: gave up on a silent monitor");
+                subscription.silences += 1;
                 self.fail(index, env);
             }
         }
