@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File},
     io::Write,
-    net::TcpListener,
+    net::{TcpListener, UdpSocket},
     os::unix::fs::DirBuilderExt,
     path::Path,
 };
@@ -62,6 +62,9 @@ pub fn random_uuid() -> String {
 /// The monitor keeps its port for good, so the port is below those that outgoing connections are given.
 fn free_port() -> Result<u16> {
     let mut candidates = (0..1000).map(|_| rand::random_range(10_000..30_000));
-    let free = candidates.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    // A launcher claims the UDP port of a node that is not listening yet.
+    let free = candidates.find(|&port| {
+        TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok()
+    });
     free.ok_or_else(|| SetupError::Wrong("cannot listen on 127.0.0.1: is the loopback interface up?".into()))
 }
