@@ -1,32 +1,36 @@
 //! Who may have what in cache. A capability is a hash and a number: no inode is loaded to hold one.
 
-use std::{collections::hash_map::Entry, hint::black_box, time::Duration};
+use std::{collections::hash_map::Entry, time::Duration};
 
 use rankfs_proto::{Instant, Topic, session::MAX_CAPABILITIES, time::CACHE_LEASE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::reclaimed::Reclaimed;
 use crate::{namespace::Mode, rows::SessionNo};
 
 /// Many small tables, so that growing or sweeping one never stalls the rank.
 const SHARDS: usize = 256;
-const RECLAIM_BATCH: usize = 64;
+/// A few milliseconds' work.
+const ENTER_PER_SWEEP: usize = 128 << 10;
 /// Counts that changed under a cache are likely to change again.
 const COOLING: Duration = Duration::from_secs(1);
 
 /// One life of a session's cache. Emptying the cache retires its number, which costs nothing per capability.
 pub type CacheId = u32;
 
-/// Sorted. After a takeover millions are added at once, and that time goes to the processor's cache misses.
+/// Sorted.
 type Holders = SmallVec<[CacheId; 4]>;
 
 struct Cache {
     session: SessionNo,
+    /// One that is both in the table and among the reclaimed counts twice.
     held: usize,
 }
 
 pub struct Capabilities {
     shards: Vec<FxHashMap<Topic, Holders>>,
+    reclaimed: Reclaimed,
     caches: FxHashMap<CacheId, Cache>,
     last_cache: CacheId,
     /// Topics that a change is waiting for. They are not leased, so readers cannot starve it.
@@ -41,6 +45,7 @@ impl Default for Capabilities {
     fn default() -> Capabilities {
         Capabilities {
             shards: (0..SHARDS).map(|_| FxHashMap::default()).collect(),
+            reclaimed: Reclaimed::default(),
             caches: FxHashMap::default(),
             last_cache: 0,
             contended: FxHashMap::default(),
@@ -96,25 +101,23 @@ impl Capabilities {
         true
     }
 
-    /// Like `add`, for a session that is back. A first pass, in which no step waits for the one before,
-    /// lets the processor fetch many topics' holders at once.
+    /// Like `add`, for a session that is back.
     pub fn reclaim(&mut self, id: CacheId, topics: &[Topic]) -> bool {
-        topics.chunks(RECLAIM_BATCH).all(|batch| {
-            let found: SmallVec<[_; RECLAIM_BATCH]> =
-                batch.iter().filter_map(|topic| self.shards[shard_of(*topic)].get(topic)).collect();
-            black_box(
-                found
-                    .into_iter()
-                    .filter_map(|holders| holders.first().zip(holders.last()))
-                    .fold(0, |sum, (first, last)| sum ^ first ^ last),
-            );
-            self.add(id, batch)
-        })
+        match self.caches.get_mut(&id) {
+            Some(cache) if cache.held + topics.len() <= MAX_CAPABILITIES => {
+                cache.held += topics.len();
+                self.reclaimed.add(id, topics);
+                true
+            }
+            // Those that it holds already may leave room after all.
+            _ => self.add(id, topics),
+        }
     }
 
     pub fn release(&mut self, id: CacheId, topics: &[Topic]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
         for &topic in topics {
+            cache.held -= self.reclaimed.extract(topic, |holder| holder == id).count();
             let Entry::Occupied(mut slot) = self.shards[shard_of(topic)].entry(topic) else { continue };
             if let Ok(at) = slot.get().binary_search(&id) {
                 slot.get_mut().remove(at);
@@ -128,13 +131,17 @@ impl Capabilities {
 
     /// Takes a topic away from all who hold it, and names them.
     pub fn take(&mut self, topic: Topic) -> SmallVec<[SessionNo; 4]> {
-        let holders = self.shards[shard_of(topic)].remove(&topic).unwrap_or_default();
+        let mut holders = self.shards[shard_of(topic)].remove(&topic).unwrap_or_default();
+        holders.extend(self.reclaimed.extract(topic, |_| true));
+        holders.sort_unstable();
         let sessions = holders.into_iter().filter_map(|id| {
             let cache = self.caches.get_mut(&id)?;
             cache.held -= 1;
             Some(cache.session)
         });
-        sessions.collect()
+        let mut sessions: SmallVec<_> = sessions.collect();
+        sessions.dedup();
+        sessions
     }
 
     pub fn is_contended(&self, topic: Topic, now: Instant) -> bool {
@@ -169,9 +176,23 @@ impl Capabilities {
         *waiting.get() == 0 && waiting.remove() == 0
     }
 
-    /// Forgets old contention, and clears the next shard of closed caches.
+    fn enter_some_reclaimed(&mut self) {
+        let mut entered = 0;
+        while entered < ENTER_PER_SWEEP
+            && let Some(bucket) = self.reclaimed.pop_bucket()
+        {
+            entered += bucket.len();
+            for (topic, id) in bucket {
+                self.caches.entry(id).and_modify(|cache| cache.held -= 1);
+                self.add(id, &[topic]);
+            }
+        }
+    }
+
+    /// Forgets old contention, enters some of what was reclaimed, and clears the next shard of closed caches.
     pub fn sweep(&mut self, now: Instant) {
         self.contended.retain(|_, until| now < *until);
+        self.enter_some_reclaimed();
         if self.sweeps_due == 0 {
             return;
         }
@@ -182,5 +203,31 @@ impl Capabilities {
             !holders.is_empty()
         });
         shard.shrink_to(2 * shard.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_reclaimed_counts_before_and_after_it_is_entered_in_the_table() {
+        for swept in [false, true] {
+            let mut table = Capabilities::default();
+            let [a, b, gone] = [1, 2, 3].map(|session| table.open_cache(session));
+            let [shared, released, kept] = [Topic(1), Topic(2), Topic(u64::MAX)];
+            table.add(a, &[shared, released]);
+            for cache in [a, b, gone] {
+                assert!(table.reclaim(cache, &[shared, released, kept]));
+            }
+            table.close_cache(gone);
+            if swept {
+                table.sweep(Instant(0));
+            }
+            table.release(a, &[released]);
+            assert_eq!(table.take(shared)[..], [1, 2]);
+            assert_eq!(table.take(released)[..], [2]);
+            assert_eq!((table.take(shared).len(), table.total()), (0, 2));
+        }
     }
 }

@@ -9,6 +9,7 @@ mod grants;
 mod inherited;
 mod lessor;
 mod prefixes;
+mod reclaimed;
 mod revokes;
 mod undurable;
 mod vacating;
