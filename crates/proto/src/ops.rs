@@ -20,7 +20,7 @@ pub const MAX_RESERVED_BLOCKS: usize = 4096;
 /// A query is answered by one rank, as of one instant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// Needs search permission. Without `counts` it is one step of a path walk.
+    /// Needs search permission. Without `counts` it is one step of a path walk, and only a file's may come.
     Lookup {
         dir: Ino,
         name: Name,

@@ -1,7 +1,7 @@
 //! getattr and extended attributes.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Name, Topic,
+    Caller, Entry, Errno, Ino, Kind, Name, Topic,
     access::READ,
     ops::{self, Answer, Leased},
 };
@@ -9,8 +9,9 @@ use rankfs_proto::{
 use crate::{
     changes::{Xattrs, check_namespace},
     coherence::Lessor,
-    namespace::{Node, Step, View},
+    namespace::{Node, Step, Stop, View},
     rows::{Key, StoredCounts},
+    tasks::Wait,
 };
 
 /// An inode's attributes, read and not yet leased.
@@ -30,6 +31,18 @@ impl Stat {
             return Ok(None);
         }
         view.local(entry.handle.ino)?.map(|node| Stat::of(view, node, counts)).transpose()
+    }
+
+    /// For a step along a path. A file is about to be opened or looked at, so its counts come too if they
+    /// can be had at once and kept.
+    pub fn for_step(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
+        match Stat::if_local(view, entry, entry.kind != Kind::Directory) {
+            Ok(Some(Stat { node, counts })) => {
+                Ok(Some(Stat { node, counts: counts.filter(|counts| counts.are_steady(false)) }))
+            }
+            Err(Stop::Wait(Wait::Unlock(_) | Wait::Session(_))) => Stat::if_local(view, entry, false),
+            other => other,
+        }
     }
 
     pub fn lease(self, view: &mut View, lessor: &mut Lessor) -> ops::Node {

@@ -25,7 +25,11 @@ pub fn lookup(
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     let entry = view.entry(&dir, name)?;
-    let stat = entry.map(|entry| Stat::if_local(view, entry, counts)).transpose()?.flatten();
+    let stat = match entry {
+        Some(entry) if counts => Stat::if_local(view, entry, true)?,
+        Some(entry) => Stat::for_step(view, entry)?,
+        None => None,
+    };
     Ok(Answer::Lookup {
         dir: lessor.lease(view, Topic::core(dir.ino), dir.ino, *dir.core()),
         entry: lessor.lease(view, Topic::name(dir.ino, name), dir.ino, entry),
