@@ -17,6 +17,7 @@ use crate::{
     files::Descriptors,
     pointers::{Out, Text, empty_statvfs, given},
     status,
+    threads::on_next_reader,
 };
 
 /// `struct rankfs`.
@@ -50,7 +51,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         if let Ok(name) = credential.bytes() {
             options.credential = String::from_utf8_lossy(name).into_owned();
         }
-        let client = Client::connect(dir, options).await.map_err(|error| {
+        let client = on_next_reader(Client::connect(dir, options)).await.map_err(|error| {
             CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;

@@ -8,10 +8,7 @@ mod directories;
 mod files;
 mod names;
 mod pointers;
-
-use std::sync::LazyLock;
-
-use tokio::runtime::{Builder, Runtime};
+mod threads;
 
 /// A positive error number.
 struct Failure(i32);
@@ -30,15 +27,9 @@ impl From<rankfs_client::Error> for Failure {
     }
 }
 
-/// Shared by all of a process's clients. It serves their sockets; calls run on their callers' threads.
-static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    Builder::new_multi_thread().worker_threads(threads).thread_name("rankfs").enable_all().build()
-});
-
 /// Runs a call, and returns its count or its negated error.
 fn count(call: impl Future<Output = Result<u64>>) -> i64 {
-    match RUNTIME.as_ref().map_or(Err(Failure(libc::ENOMEM)), |runtime| runtime.block_on(call)) {
+    match threads::run(call) {
         Ok(count) => count as i64,
         Err(Failure(errno)) => -i64::from(errno),
     }

@@ -9,6 +9,7 @@ mod error;
 pub mod file;
 pub mod machine;
 mod paths;
+mod vigil;
 
 pub use client::{Client, Connector, Held, Options, Reply, StatFs};
 pub use error::{ConnectError, Error, Lost, Result};
@@ -17,3 +18,4 @@ pub use machine::{
     Value,
 };
 pub use paths::Paths;
+pub use vigil::Vigil;

@@ -1,19 +1,28 @@
 //! A file system that only keeps names in memory, and that the kernel may not cache. No mount that
-//! answers for every name is faster, so it is the limit to measure against.
+//! answers for every name is faster, so it is the limit to measure against. It reads requests as rankfs does.
 //!
 //! `cargo run --release --example nothing PATH`, and `fusermount3 -u PATH` to end it.
 
 use std::{
     ffi::{OsStr, OsString},
+    sync::OnceLock,
     time::{Duration, UNIX_EPOCH},
 };
 
 use fuser::*;
 use parking_lot::RwLock;
+use rankfs_mount::Readers;
 use rustc_hash::FxHashMap;
 
 const SHARDS: usize = 256;
+const THREADS: usize = 8;
 const NEVER: Duration = Duration::ZERO;
+
+static READERS: OnceLock<Readers> = OnceLock::new();
+
+fn pause() {
+    READERS.get().inspect(|readers| readers.pause());
+}
 
 /// Odd inode numbers are directories.
 struct Nothing {
@@ -70,29 +79,49 @@ impl Filesystem for Nothing {
             Some(ino) => reply.entry(&NEVER, &attr(ino), Generation(0)),
             None => reply.error(Errno::ENOENT),
         }
+        pause();
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(&NEVER, &attr(ino));
+        pause();
     }
 
     fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: Owner, _: &[SecurityContext],
              reply: ReplyEntry) {
         reply.entry(&NEVER, &self.make(dir, name, true), Generation(0));
+        pause();
     }
 
     fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
               _: &[SecurityContext], reply: ReplyCreate) {
         reply.created(&NEVER, &self.make(dir, name, false), Generation(0), FileHandle(0), FopenFlags::empty());
+        pause();
     }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
         reply.ok();
+        pause();
+    }
+
+    fn release(&self, _: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+               reply: ReplyEmpty) {
+        reply.ok();
+        pause();
+    }
+
+    fn batch_forget(&self, _: &Request, _: &[Forget]) {
+        pause();
+    }
+
+    fn forget(&self, _: &Request, _: INodeNo, _: u64) {
+        pause();
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.shard(dir).write().remove(&(dir, name.to_owned()));
         reply.ok();
+        pause();
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -103,6 +132,12 @@ impl Filesystem for Nothing {
 fn main() -> std::io::Result<()> {
     let path = std::env::args_os().nth(1).ok_or_else(|| std::io::Error::other("usage: nothing PATH"))?;
     let mut config = Config::default();
-    (config.n_threads, config.clone_fd) = (Some(8), true);
-    mount(Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() }, path, &config)
+    (config.n_threads, config.clone_fd) = (Some(THREADS), true);
+    let session = Session::new(
+        Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() },
+        path,
+        &config,
+    )?;
+    _ = READERS.set(Readers::new(&session, THREADS)?);
+    session.run()
 }

@@ -4,10 +4,10 @@ use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, FallocateFlags, FileHandle, FileType, INodeNo, InitFlags, KernelConfig, LockOwner, LockType,
-    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
-    Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
+    AccessFlags, FallocateFlags, FileHandle, FileType, Forget, INodeNo, InitFlags, IoctlFlags, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
 use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
 
@@ -59,6 +59,19 @@ impl fuser::Filesystem for Filesystem {
 
     fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
         self.0.inodes.forget(id, lookups);
+        self.0.pause();
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+        nodes.iter().for_each(|node| self.0.inodes.forget(node.ino(), node.nlookup()));
+        self.0.pause();
+    }
+
+    /// Many programs ask whether each file that they open is a terminal.
+    fn ioctl(&self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
+             reply: ReplyIoctl) {
+        reply.error(fuser::Errno::ENOTTY);
+        self.0.pause();
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -215,8 +228,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.fsyncdir(id));
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        _ = self.0.open_directories.remove(dir);
-        reply.ok();
+    fn releasedir(&self, req: &Request, _: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.0.serve(req, reply, |call| async move { call.mount.open_directories.remove(dir).map(drop) });
     }
 }

@@ -1,7 +1,7 @@
 //! The FUSE mount.
 //!
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
-//! does the work through the client library, and [`answer`] replies.
+//! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads stay awake.
 
 mod answer;
 mod convert;
@@ -12,6 +12,7 @@ mod inodes;
 mod ops;
 mod options;
 mod process;
+mod readers;
 mod serve;
 mod table;
 mod unlinks;
@@ -25,6 +26,7 @@ use std::{
 pub use options::Options;
 use rankfs_client::Client;
 use rankfs_proto::{Caller, Errno, Kind};
+pub use readers::Readers;
 pub use table::{Mounted, mounted, unmount};
 
 use crate::{filesystem::Filesystem, serve::Shared};
@@ -56,9 +58,12 @@ impl Mount {
         };
         let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
         let shared = Arc::new(Shared::new(client, root));
-        let session = fuser::Session::new(Filesystem(shared.clone()), path, &options.config())
+        let config = options.config();
+        let session = fuser::Session::new(Filesystem(shared.clone()), path, &config)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.notifier.get_or_init(|| session.notifier());
+        let readers = Readers::new(&session, config.n_threads.unwrap_or(1)).map_err(Error::Session)?;
+        shared.readers.get_or_init(|| readers);
         Ok(Mount { session, shared })
     }
 

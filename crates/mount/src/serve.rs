@@ -1,16 +1,17 @@
 //! Running requests. One that the cache can answer is finished on the thread that read it. Any other
-//! becomes a task, so a takeover can hold up any number of calls and no thread.
+//! becomes a task, so a takeover can hold up any number of calls and no thread. The runtime should have one
+//! thread: that reads the rank's answer and replies to the kernel, and starting the task has already woken it.
 
 use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
-    task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
 use fuser::{INodeNo, Notifier, Request};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rankfs_client::{Client, file::Files};
+use rankfs_client::{Client, Vigil, file::Files};
 use rankfs_proto::{Caller, Errno, Handle};
 use rustc_hash::FxHashMap;
 
@@ -21,11 +22,14 @@ use crate::{
     inodes::Inodes,
     ops::{LockWaits, OpenDirectory, OpenFile},
     process::{self, Callers},
+    readers::Readers,
     unlinks::LastLookups,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
 
+/// Enough for a rank nearby to answer.
+const REPLY_VIGIL: Duration = Duration::from_micros(200);
 /// How often a waiting call looks whether its process has been killed.
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The kernel repeats a path walk after ESTALE well within this.
@@ -42,6 +46,8 @@ pub struct Shared {
     pub lock_waits: LockWaits,
     pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
+    pub readers: OnceLock<Readers>,
+    replies: Vigil,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -72,6 +78,8 @@ impl Shared {
             lock_waits: LockWaits::default(),
             last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
+            readers: OnceLock::new(),
+            replies: Vigil::new(REPLY_VIGIL),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
@@ -94,10 +102,16 @@ impl Shared {
         let caller =
             self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
-        match work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(result) => self.finish(pid, reply, result),
-            Poll::Pending => drop(tokio::spawn(self.clone().wait(pid, reply, work))),
+        match (&mut work).now_or_never() {
+            Some(result) => self.finish(pid, reply, result),
+            None => drop(tokio::spawn(self.clone().wait(pid, reply, work))),
         }
+        self.pause();
+    }
+
+    /// Ends every request's time on the thread that read it.
+    pub fn pause(&self) {
+        self.readers.get().inspect(|readers| readers.pause());
     }
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make
@@ -108,6 +122,9 @@ impl Shared {
         reply: impl Answer<T>,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
+        if let Some(result) = self.replies.watch_in_task(|| (&mut work).now_or_never()).await {
+            return self.finish(pid, reply, result);
+        }
         loop {
             if let Ok(result) = tokio::time::timeout(WATCH_EVERY, &mut work).await {
                 return self.finish(pid, reply, result);

@@ -15,7 +15,7 @@ use rankfs_mount::{Mount, Options};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
-use super::daemon::{DaemonArgs, usual_threads};
+use super::daemon::DaemonArgs;
 use crate::runtime::StopRequests;
 
 /// What the background process tells the one that started it. Anything else is an error.
@@ -108,7 +108,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     }
     others.into_iter().try_for_each(|option| options.set(option)).map_err(|error| anyhow!(error))?;
     args.daemon.prepare_process();
-    let runtime = Builder::new_multi_thread().worker_threads(usual_threads()).enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
         let stop = StopRequests::new()?;
         let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;

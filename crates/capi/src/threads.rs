@@ -1,0 +1,35 @@
+//! Calls run on their callers' threads, which also write to the sockets. A few threads read the sockets of all
+//! of a process's clients, so a call that reaches a rank has one hand-off, for its reply.
+
+use std::{pin::pin, sync::LazyLock, thread::available_parallelism, time::Duration};
+
+use futures::FutureExt;
+use rankfs_client::Vigil;
+use rankfs_net::Threads;
+use tokio::runtime::Handle;
+
+const CORES_PER_READER: usize = 4;
+const MAX_READERS: usize = 8;
+/// Enough for a rank nearby to answer.
+const VIGIL: Duration = Duration::from_micros(150);
+
+static READERS: LazyLock<Threads> = LazyLock::new(|| {
+    Threads::start(available_parallelism().map_or(1, |cores| cores.get() / CORES_PER_READER).min(MAX_READERS))
+});
+/// For timers and for transfers of contents.
+static CHORES: LazyLock<Handle> = LazyLock::new(|| READERS.next().clone());
+
+thread_local! {
+    static REPLIES: Vigil = const { Vigil::new(VIGIL) };
+}
+
+pub fn run<T>(call: impl Future<Output = T>) -> T {
+    let (_context, mut call) = (CHORES.enter(), pin!(call));
+    let mut look = || (&mut call).now_or_never();
+    look().or_else(|| REPLIES.with(|replies| replies.watch(look))).unwrap_or_else(|| CHORES.block_on(call))
+}
+
+/// A client's sockets are read by the thread that connected it.
+pub async fn on_next_reader<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    READERS.next().spawn(work).await.expect("the readers never stop")
+}

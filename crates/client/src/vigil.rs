@@ -1,0 +1,94 @@
+//! Staying awake for what is about to come.
+//!
+//! Waking a thread can take several times as long as a request does, above all on a virtual machine. So a thread
+//! that waits watches for a moment before it sleeps, for as long as that mostly works. It does not work when
+//! cores are short, or when answers take a journal write.
+
+use std::{
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use tokio::task::yield_now;
+
+/// A watch that works earns one credit, and one that does not costs one.
+const MAX_CREDIT: i32 = 16;
+/// With no credit left, at least this many waits go unwatched before the next try.
+const REST: i32 = 32;
+/// A try may lose its core for a whole time slice. Then the rest is long enough to spread that this thinly.
+const LOSS_PER_WAIT: Duration = Duration::from_micros(4);
+const LONGEST_REST: i32 = 10_000;
+
+pub struct Vigil {
+    longest: Duration,
+    /// Below zero it counts the rest. Threads may overwrite each other's updates, which does no harm.
+    credit: AtomicI32,
+}
+
+impl Vigil {
+    pub const fn new(longest: Duration) -> Vigil {
+        Vigil { longest, credit: AtomicI32::new(0) }
+    }
+
+    /// Asks again and again until it gets something, or until the caller had better sleep.
+    pub fn watch<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+        let end = self.begin()?;
+        loop {
+            if let Some(outcome) = self.judge(look(), end) {
+                return outcome;
+            }
+            thread::yield_now();
+        }
+    }
+
+    /// The same in a task. Between looks the runtime serves its sockets and its other tasks.
+    pub async fn watch_in_task<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+        let end = self.begin()?;
+        loop {
+            if let Some(outcome) = self.judge(look(), end) {
+                return outcome;
+            }
+            yield_now().await;
+        }
+    }
+
+    fn begin(&self) -> Option<Instant> {
+        let credit = self.credit.load(Relaxed);
+        if credit < 0 {
+            self.credit.store(credit + 1, Relaxed);
+        }
+        (credit >= 0).then(|| Instant::now() + self.longest)
+    }
+
+    /// None if the watch goes on. What is found too late earns nothing, since the thread may have lost its core.
+    fn judge<T>(&self, found: Option<T>, end: Instant) -> Option<Option<T>> {
+        let in_time = Instant::now() < end;
+        if found.is_none() && in_time {
+            return None;
+        }
+        let credit = match self.credit.load(Relaxed) {
+            credit if in_time => MAX_CREDIT.min(credit + 1),
+            credit @ 1.. => credit - 1,
+            _ => -(end.elapsed().div_duration_f32(LOSS_PER_WAIT) as i32).clamp(REST, LONGEST_REST),
+        };
+        self.credit.store(credit, Relaxed);
+        Some(found)
+    }
+}
+
+#[test]
+fn watching_stops_when_nothing_comes_and_is_tried_again() {
+    let (vigil, mut looks) = (Vigil::new(Duration::ZERO), 0);
+    let mut looks_after = |waits| {
+        for _ in 0..waits {
+            vigil.watch(|| {
+                looks += 1;
+                None::<()>
+            });
+        }
+        looks
+    };
+    assert_eq!(looks_after(1 + REST), 1);
+    assert!(looks_after(LONGEST_REST) > 1);
+}
