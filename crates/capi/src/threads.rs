@@ -1,7 +1,12 @@
 //! Calls run on their callers' threads, which also write to the sockets. A few threads read the sockets of all
 //! of a process's clients, so a call that reaches a rank has one hand-off, for its reply.
 
-use std::{pin::pin, sync::LazyLock, thread::available_parallelism, time::Duration};
+use std::{
+    pin::pin,
+    sync::LazyLock,
+    thread::{self, available_parallelism},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use rankfs_client::Vigil;
@@ -23,7 +28,27 @@ thread_local! {
     static REPLIES: Vigil = const { Vigil::new(VIGIL) };
 }
 
-pub fn run<T>(call: impl Future<Output = T>) -> T {
+pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
+    // Exit handlers and static destructors run when the thread's own variables are gone.
+    if Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
+        let call = Lent(call);
+        return thread::scope(|scope| scope.spawn(|| call.run()).join()).expect("a call does not panic");
+    }
+    run_here(call)
+}
+
+struct Lent<F>(F);
+
+// SAFETY: a call is tied to its thread only by the caller's pointers, and the caller waits for it.
+unsafe impl<F> Send for Lent<F> {}
+
+impl<F: Future> Lent<F> {
+    fn run(self) -> F::Output {
+        run_here(self.0)
+    }
+}
+
+fn run_here<T>(call: impl Future<Output = T>) -> T {
     let (_context, mut call) = (CHORES.enter(), pin!(call));
     let mut look = || (&mut call).now_or_never();
     look().or_else(|| REPLIES.with(|replies| replies.watch(look))).unwrap_or_else(|| CHORES.block_on(call))
