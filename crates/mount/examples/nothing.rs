@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 const SHARDS: usize = 256;
 const THREADS: usize = 8;
+const ATTR_BITS: u32 = 13;
 const NEVER: Duration = Duration::ZERO;
 
 static READERS: OnceLock<Readers> = OnceLock::new();
@@ -24,7 +25,7 @@ fn pause() {
     READERS.get().inspect(|readers| readers.pause());
 }
 
-/// Odd inode numbers are directories.
+/// An inode number ends in the mode, and then a bit that is set for a directory.
 struct Nothing {
     names: [RwLock<FxHashMap<(INodeNo, OsString), INodeNo>>; SHARDS],
     made: std::sync::atomic::AtomicU64,
@@ -32,12 +33,12 @@ struct Nothing {
 
 impl Nothing {
     fn shard(&self, dir: INodeNo) -> &RwLock<FxHashMap<(INodeNo, OsString), INodeNo>> {
-        &self.names[dir.0 as usize / 2 % SHARDS]
+        &self.names[(dir.0 >> ATTR_BITS) as usize % SHARDS]
     }
 
-    fn make(&self, dir: INodeNo, name: &OsStr, is_directory: bool) -> FileAttr {
+    fn make(&self, dir: INodeNo, name: &OsStr, mode: Mode, is_directory: bool) -> FileAttr {
         let number = self.made.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        let ino = INodeNo(2 * number + u64::from(is_directory));
+        let ino = INodeNo(number << ATTR_BITS | u64::from(mode.bits()) << 1 | u64::from(is_directory));
         self.shard(dir).write().insert((dir, name.to_owned()), ino);
         attr(ino)
     }
@@ -56,7 +57,7 @@ fn attr(ino: INodeNo) -> FileAttr {
         ctime,
         crtime,
         kind,
-        perm: 0o777,
+        perm: (ino.0 >> 1) as u16 & 0o7777,
         nlink: 1,
         uid,
         gid,
@@ -87,21 +88,26 @@ impl Filesystem for Nothing {
         pause();
     }
 
-    fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: Owner, _: &[SecurityContext],
+    fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &[SecurityContext],
              reply: ReplyEntry) {
-        reply.entry(&NEVER, &self.make(dir, name, true), Generation(0));
+        reply.entry(&NEVER, &self.make(dir, name, mode, true), Generation(0));
         pause();
     }
 
-    fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, _: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
+    fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
               _: &[SecurityContext], reply: ReplyCreate) {
-        reply.created(&NEVER, &self.make(dir, name, false), Generation(0), FileHandle(0), FopenFlags::empty());
+        reply.created(&NEVER, &self.make(dir, name, mode, false), Generation(0), FileHandle(0), FopenFlags::empty());
         pause();
     }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
         reply.ok();
         pause();
+    }
+
+    /// Every directory looks empty.
+    fn readdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: u64, reply: ReplyDirectory) {
+        reply.ok();
     }
 
     fn release(&self, _: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
