@@ -1,3 +1,5 @@
+//! What is cached, and for how long.
+
 use bytes::Bytes;
 use rankfs_client::{Read, Value};
 use rankfs_proto::{

@@ -1,3 +1,5 @@
+//! Early and safe replies, replays, the window, and following a directory that has moved.
+
 use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
     Errno,

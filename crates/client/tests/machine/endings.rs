@@ -1,3 +1,5 @@
+//! Eviction, refusal, a rank's retirement, and closing.
+
 use std::time::Duration;
 
 use rankfs_client::{

@@ -7,8 +7,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rankfs_database::Loader;
-use rankfs_database::{Cold, Tuning};
+use rankfs_database::{Cold, Loader, Tuning};
 
 use crate::{
     driver::{Holder, Site, memory, thread_time},

@@ -169,7 +169,7 @@ impl<L: Ledger> Database<L> {
         self.journal.awaited = self.journal.awaited.max(seq);
     }
 
-    /// The same as [`commit`](Self::commit), for a record that may wait a few milliseconds for others to share its append.
+    /// Like [`commit`](Self::commit), but the record may wait a few milliseconds to share an append.
     pub fn commit_unhurried(
         &mut self,
         rows: impl IntoIterator<Item = (Key, Option<Value>)>,

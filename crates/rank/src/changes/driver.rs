@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use rankfs_database::Seq;
 use rankfs_proto::{
-    Attr, Errno, Identity, Ino, Kind, Timestamp, Topic,
+    Attr, Errno, Identity, Ino, Kind, RankId, Timestamp, Topic,
     access::WRITE,
     machine::Conn,
     mark,
     ops::{Change, Outcome, SetAttr},
     probe::Breach,
-    session::{Request, ToClient, WINDOW},
+    session::{Request, RequestId, ToClient, WINDOW},
 };
 
 use super::Author;
@@ -18,7 +18,7 @@ use crate::{
     Rank,
     commit::Proposal,
     ledger::Note,
-    namespace::{RemoteRows, Rows, Step, Stop, View},
+    namespace::{Plan, RemoteRows, Rows, Step, Stop, View},
     outbox::Held,
     rows::SessionNo,
     sessions::{Violation, authority, confine},
@@ -102,16 +102,7 @@ impl Rank {
         view.time = task.replay.unwrap_or(view.time);
         let ran = permit(&mut view, task).and_then(|()| super::run(&mut view, &author, &request.change));
         let mut plan = view.plan;
-        let outcome = match ran {
-            Ok(outcome) => outcome,
-            Err(Stop::Fail(errno)) => Outcome::Error(errno),
-            Err(Stop::Moved(rank)) => Outcome::Moved(rank),
-            Err(stop) => return Err(stop),
-        };
-        if matches!(outcome, Outcome::Error(_) | Outcome::Moved(_)) {
-            plan.keep_only_reads();
-            plan.safe_only |= matches!(outcome, Outcome::Moved(_) | Outcome::Error(Errno::Stale));
-        }
+        let outcome = ran.or_else(|stop| refusal(stop, &mut plan))?;
         if task.replay.is_some() && !self.within_write_grants(no, &plan) {
             tracing::warn!(
                 session = no,
@@ -136,56 +127,61 @@ impl Rank {
         let early = conn.is_some() && journaled && self.may_reply_early(no, &plan);
 
         self.update_write_grants(Some(no), &mut plan);
-        let made_directory = match (&request.change, outcome) {
-            (Change::Make { node, .. }, Outcome::Node(made))
-                if node.kind == Kind::Directory && made.handle.rank == self.id =>
-            {
-                self.grant_new_directory(no, made.handle.ino, &mut plan);
-                true
-            }
-            _ => false,
-        };
+        let made_directory = directory_made_at(self.id, &request.change, outcome);
+        if let Some(dir) = made_directory {
+            self.grant_new_directory(no, dir, &mut plan);
+        }
         if matches!(request.change, Change::Move { .. }) {
             self.chores.move_ordered(self.now.instant);
         }
-        plan.notes.push(Note::Result { session: no, request: id, outcome });
-        if self.db.ledger().sessions.get(&no).is_some_and(|record| record.acked < request.acked) {
-            plan.notes.push(Note::Ack { session: no, below: request.acked });
-        }
+        self.note_result(no, &request, outcome, &mut plan);
         let scope = plan.claims.first().and_then(|claim| claim.scope);
         self.chores.balancer.count(scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(plan, rows, early.then_some(no));
         if crosses_ranks {
             self.txns.withhold((no, id), conn);
-            if conn.is_none() {
-                self.replay_next(no);
-            }
+        }
+        let Some(conn) = conn else {
+            self.replay_next(no);
+            return seq;
+        };
+        if crosses_ranks {
             return seq;
         }
 
         // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
         let cacheable = match (outcome, scope) {
-            (Outcome::Node(attr), Some(scope)) if early || (made_directory && conn.is_some()) => {
+            (Outcome::Node(attr), Some(scope)) if early || made_directory.is_some() => {
                 self.lease_outcome(no, &request.change, &attr, scope)
             }
             _ => false,
         };
         let reply = ToClient::Reply { id, outcome, early: early.then_some(self.now.wall), cacheable };
-        match conn {
-            Some(conn) if Breach::EagerSafe.planted() => {
-                self.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
-            }
-            Some(conn) if early => {
-                self.counters.early_replies_total += 1;
-                self.send(conn, reply);
-                self.hold(seq, Held::Safe(conn, id));
-                self.sessions.entry(no).and_modify(|session| session.last_early = seq);
-            }
-            Some(conn) => self.send_after(seq, conn, reply),
-            None => self.replay_next(no),
+        if Breach::EagerSafe.planted() {
+            self.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+        } else if early {
+            self.reply_early((no, conn), id, seq, reply);
+        } else {
+            self.send_after(seq, conn, reply);
         }
         seq
+    }
+
+    /// The result goes in the change's own record, with the client's word on which results it no longer needs.
+    fn note_result(&self, session: SessionNo, request: &Request, outcome: Outcome, plan: &mut Plan) {
+        plan.notes.push(Note::Result { session, request: request.id, outcome });
+        if self.db.ledger().sessions.get(&session).is_some_and(|record| record.acked < request.acked) {
+            plan.notes.push(Note::Ack { session, below: request.acked });
+        }
+    }
+
+    /// Replies now, and says that the request is safe once record `seq` is durable.
+    fn reply_early(&mut self, (no, conn): (SessionNo, Conn), id: RequestId, seq: Seq, reply: ToClient) {
+        self.counters.early_replies_total += 1;
+        self.send(conn, reply);
+        self.hold(seq, Held::Safe(conn, id));
+        self.sessions.entry(no).and_modify(|session| session.last_early = seq);
     }
 
     /// Lets the author of a change cache what it made. `home` is the scope of the change's home inode.
@@ -208,6 +204,29 @@ impl Rank {
         self.grant_reads(lessor);
         leased
     }
+}
+
+fn directory_made_at(rank: RankId, change: &Change, outcome: Outcome) -> Option<Ino> {
+    match (change, outcome) {
+        (Change::Make { node, .. }, Outcome::Node(made))
+            if node.kind == Kind::Directory && made.handle.rank == rank =>
+        {
+            Some(made.handle.ino)
+        }
+        _ => None,
+    }
+}
+
+/// The outcome of a change that stopped for good, whose plan then keeps only what the refusal rests on.
+fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
+    let outcome = match stop {
+        Stop::Fail(errno) => Outcome::Error(errno),
+        Stop::Moved(rank) => Outcome::Moved(rank),
+        stop => return Err(stop),
+    };
+    plan.keep_only_reads();
+    plan.safe_only |= matches!(outcome, Outcome::Moved(_) | Outcome::Error(Errno::Stale));
+    Ok(outcome)
 }
 
 /// Whether the credential allows the change.

@@ -14,6 +14,11 @@ pub enum Lane {
     Migration,
 }
 
+/// Places in `Lanes::spent`. The first wins a tie.
+const PEERS: usize = 0;
+const SESSIONS: usize = 1;
+const MIGRATION: usize = 2;
+
 #[derive(Default)]
 pub struct Lanes {
     peers: VecDeque<Task>,
@@ -44,12 +49,17 @@ impl Lanes {
 
     pub fn pop(&mut self, rows_touched: usize) -> Option<Task> {
         self.spent[self.last.0] += rows_touched - self.last.1;
-        let empty = [self.peers.is_empty(), self.sessions.is_empty(), self.migration.is_empty()];
-        let lane = (0..3).filter(|&lane| !empty[lane]).min_by_key(|&lane| self.spent[lane]);
+        let lanes = [
+            (PEERS, self.peers.is_empty()),
+            (SESSIONS, self.sessions.is_empty()),
+            (MIGRATION, self.migration.is_empty()),
+        ];
+        let waiting = lanes.into_iter().filter_map(|(lane, is_empty)| (!is_empty).then_some(lane));
+        let lane = waiting.min_by_key(|&lane| self.spent[lane]);
         self.last = (lane.unwrap_or_default(), rows_touched);
         match lane? {
-            0 => self.peers.pop_front(),
-            1 => self.sessions.pop(),
+            PEERS => self.peers.pop_front(),
+            SESSIONS => self.sessions.pop(),
             _ => self.migration.pop_front(),
         }
     }

@@ -1,3 +1,5 @@
+//! The store in a local directory: racing processes, leftovers, a full disk and a loss of power.
+
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
 use bytes::Bytes;
