@@ -8,6 +8,7 @@ mod capabilities;
 mod grants;
 mod inherited;
 mod lessor;
+mod popular;
 mod prefixes;
 mod reclaimed;
 mod revokes;

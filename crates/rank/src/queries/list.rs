@@ -49,7 +49,7 @@ pub fn list(
 
 /// One busy inode does not hold up the page.
 fn stat(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
-    match Stat::if_local(view, entry, true) {
+    match Stat::newest(view, entry) {
         Err(Stop::Wait(Wait::Unlock(_) | Wait::Session(_))) => Ok(None),
         other => other,
     }
