@@ -48,9 +48,6 @@ impl Rank {
     pub(crate) fn record(&mut self, plan: Plan, rows: Rows, early_for: Option<SessionNo>) -> Seq {
         let Plan { local, claims, notes, .. } = plan;
         let inodes = (local.inodes_added != 0).then_some(Note::Inodes { added: local.inodes_added });
-        if early_for.is_none() {
-            self.keep_popular_counts(&local);
-        }
         let seq = self.db.commit_unhurried(rows, notes.into_iter().chain(inodes));
         if early_for.is_none() {
             self.db.hurry(seq);

@@ -8,7 +8,6 @@ mod capabilities;
 mod grants;
 mod inherited;
 mod lessor;
-mod popular;
 mod prefixes;
 mod reclaimed;
 mod revokes;

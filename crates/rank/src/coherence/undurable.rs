@@ -4,7 +4,6 @@ use rankfs_database::Seq;
 use rankfs_proto::{Ino, Topic, probe::Breach};
 use rustc_hash::FxHashMap;
 
-use super::popular::PopularCounts;
 use crate::rows::SessionNo;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -18,7 +17,6 @@ pub enum Grant {
 pub struct Undurable {
     topics: FxHashMap<Topic, Hidden>,
     grants: FxHashMap<Grant, Seq>,
-    pub(super) popular: PopularCounts,
 }
 
 #[derive(Default)]
@@ -62,7 +60,6 @@ impl Undurable {
         self.topics.retain(|_, hidden| hidden.seq > durable);
         // `retain` visits the whole table, so one burst must not leave it large.
         self.topics.shrink_to(4 * batch + 1024);
-        self.popular.advance(durable);
         self.grants.retain(|_, seq| *seq > durable);
     }
 }

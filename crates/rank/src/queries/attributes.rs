@@ -3,7 +3,6 @@
 use rankfs_proto::{
     Caller, Entry, Errno, Ino, Kind, Name, Topic,
     access::READ,
-    mark,
     ops::{self, Answer, Leased},
 };
 
@@ -23,14 +22,8 @@ pub struct Stat {
 
 impl Stat {
     fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
-        let counts = counts.then(|| counts_at_once(view, &node)).transpose()?;
+        let counts = counts.then(|| view.stored_counts(node.handle())).transpose()?;
         Ok(Stat { counts, node })
-    }
-
-    /// For a listing, whose later entries may make it wait anyway.
-    pub fn newest(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
-        let Some(Stat { node, .. }) = Stat::if_local(view, entry, false)? else { return Ok(None) };
-        Ok(Some(Stat { counts: Some(view.stored_counts(node.handle())?), node }))
     }
 
     pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {
@@ -63,17 +56,6 @@ impl Stat {
         });
         ops::Node { core: lessor.lease(view, Topic::core(ino), scope, core), counts }
     }
-}
-
-/// As the last row that a query reads. If nothing else would make it wait, neither does a popular file.
-fn counts_at_once(view: &mut View, node: &Node) -> Step<StoredCounts> {
-    let depended_on = view.plan.depends_on;
-    let newest = view.stored_counts(node.handle())?;
-    let may_skip = depended_on <= view.db.durable() && !node.is_directory();
-    let Some(durable) = view.durable_counts(node.ino).filter(|_| may_skip) else { return Ok(newest) };
-    mark!("rank: a read comes before a popular file's newest links");
-    view.plan.depends_on = depended_on;
-    Ok(durable)
 }
 
 pub fn getattr(view: &mut View, lessor: &mut Lessor, ino: Ino, counts: bool) -> Step<Answer> {

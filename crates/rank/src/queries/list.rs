@@ -49,7 +49,7 @@ pub fn list(
 
 /// One busy inode does not hold up the page.
 fn stat(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
-    match Stat::newest(view, entry) {
+    match Stat::if_local(view, entry, true) {
         Err(Stop::Wait(Wait::Unlock(_) | Wait::Session(_))) => Ok(None),
         other => other,
     }

@@ -140,15 +140,8 @@ impl Rank {
         Ok(())
     }
 
-    fn apply(
-        &mut self,
-        txn: TxnId,
-        Prepared { part, locks, acknowledged_durably, .. }: &Prepared,
-    ) -> Step<()> {
+    fn apply(&mut self, txn: TxnId, Prepared { part, locks, .. }: &Prepared) -> Step<()> {
         let rows = part.rows(&mut self.db)?;
-        if *acknowledged_durably {
-            self.keep_popular_counts(part);
-        }
         let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
         let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
         self.wrote(locks.iter().copied(), seq, None);
