@@ -29,7 +29,9 @@ impl Table {
         let Some((dir, _)) = self.slots.get(&topic).and_then(Slot::idle_name) else { return Vec::new() };
         let revokes = self.idle_names_revoked.entry(dir).or_default();
         *revokes += 1;
-        if *revokes < REVOKES_BEFORE_LEAVING + self.slots.len() / SLOTS_PER_REVOKE {
+        // A tiny cache has little to lose.
+        let usual = REVOKES_BEFORE_LEAVING.min(self.capacity / REVOKES_BEFORE_LEAVING);
+        if *revokes < usual + self.slots.len() / SLOTS_PER_REVOKE {
             return Vec::new();
         }
         mark!("client: left a directory that is being cleared");
