@@ -31,10 +31,6 @@ pub struct Options {
     /// How many ranks
     #[arg(long, help_heading = "Sizes", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_RANKS)))]
     pub ranks: Option<RankId>,
-    /// Serve the one rank's subtree by this many shards, each a single thread with its own connections,
-    /// journal and tables. Directories are dealt to them by hash
-    #[arg(long, help_heading = "Sizes")]
-    pub shards: Option<RankId>,
     /// How long each measured stage lasts
     #[arg(long, help_heading = "Sizes", value_parser = positive)]
     pub seconds: Option<f64>,

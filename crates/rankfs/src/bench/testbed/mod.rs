@@ -133,7 +133,7 @@ pub fn start(
         }
         (_, Some(cluster)) => Box::new(Rankfs::join(cluster, scratch, shape, mounts)?),
         (_, None) => {
-            Box::new(Rankfs::start(scratch, shape, options.store.choice()?.unwrap_or_default(), mounts, options.shards)?)
+            Box::new(Rankfs::start(scratch, shape, options.store.choice()?.unwrap_or_default(), mounts)?)
         }
     })
 }

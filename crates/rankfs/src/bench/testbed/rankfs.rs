@@ -42,7 +42,7 @@ pub struct Rankfs {
 }
 
 impl Rankfs {
-    pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16, shards: Option<RankId>) -> Result<Rankfs> {
+    pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16) -> Result<Rankfs> {
         let dir = scratch.join("cluster");
         let held = Tuning {
             hold_checkpoints: Some(true),
@@ -50,8 +50,7 @@ impl Rankfs {
             ..Tuning::default()
         };
         let tuning = if shape.hold_checkpoints { held } else { Tuning::default() };
-        let tuning = Tuning { threads: shards.and(Some(1)), ..tuning };
-let plan = Plan { ranks: shards.unwrap_or(shape.ranks), standbys: shape.standbys, store, tuning };
+        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
         let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
         Rankfs::new(dir, Some(local), scratch, mounts)
     }
@@ -122,9 +121,6 @@ impl Testbed for Rankfs {
     }
 
     fn pin(&mut self, layout: Layout) -> Result<()> {
-        if layout.ranks == 1 && self.status()?.ranks.len() > 1 {
-            return self.as_admin(async |paths| subtree::spread(paths, &layout.subtree(0).path, true).await);
-        }
         (0..layout.ranks).try_for_each(|rank| self.move_to(&layout.subtree(rank), rank))
     }
 
