@@ -36,9 +36,9 @@ that it asks. The client assumed that any rank would do, and the rank that a hol
 The two migrations that never ended need a cache of a few blocks. Their seeds passed on the same commit with the fix
 added. Several of these bugs came up once in 100,000 seeds, so there are probably rarer ones.
 
-Four of the tests came later, and two of those prove less than the rest. The link's script fails only if 821c2ee is taken out as
-well, since that later lock also keeps the count still. And no script brought the mutual eviction back: 480 migrations with
-small caches all ended without the fix. Its test shows only that a reader who insists keeps a block that it otherwise loses.
+Four of the tests came later, and one of those proves less than the rest. No script brought the mutual eviction back: 480
+migrations with small caches all ended without the fix. Its test shows only that a reader who insists keeps a block that it
+otherwise loses.
 
 ## Running the same seeds again
 Seeds 0 to 99,999 had passed at `68a746c`. A few commits later, at `5a28a77`, three failed. Both bugs were as old as the rank; the commits

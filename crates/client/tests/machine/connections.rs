@@ -1,3 +1,5 @@
+//! When the client dials monitors and holders, and how often.
+
 use rankfs_client::Read;
 use rankfs_proto::{
     Ino,

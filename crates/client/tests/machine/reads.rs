@@ -1,3 +1,5 @@
+//! Reads that take several ranks: entries that lead elsewhere, shadows, and usage.
+
 use rankfs_client::{Read, Usage, Value};
 use rankfs_proto::{
     Attr, Errno, Ino, Kind, Name, Topic,

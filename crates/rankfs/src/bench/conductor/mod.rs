@@ -6,6 +6,7 @@
 mod crew;
 mod meter;
 mod outage;
+mod parts;
 mod progress;
 mod setup;
 mod steward;
@@ -67,7 +68,7 @@ pub struct Conductor<'a> {
     last_report: Micros,
     meetings: usize,
     /// Ranks whose holders were killed outside any [`Outage`].
-    felled: Vec<RankId>,
+    killed_beforehand: Vec<RankId>,
     /// For each report in the open window: when it came, and the p99 of its reads in milliseconds.
     read_p99s: Vec<(Micros, f64)>,
 }
@@ -274,7 +275,7 @@ impl Conductor<'_> {
 
     fn read_meter(&mut self) -> Result<()> {
         // Only one part counts the servers, so that parts add up.
-        let mut processes = if self.part.index == 0 { self.testbed.processes()? } else { Vec::new() };
+        let mut processes = if self.leads() { self.testbed.processes()? } else { Vec::new() };
         processes.extend(self.crews.iter().flat_map(Crew::pids).map(|pid| Process::local("generator", pid)));
         self.meter.read(&processes);
         Ok(())

@@ -36,8 +36,8 @@ struct Holder {
 
 impl Conductor<'_> {
     /// Kills a holder as the background to a later outage. Calls that need its rank count in no stall.
-    pub fn fell(&mut self, rank: RankId) -> Result<()> {
-        self.felled.push(rank);
+    pub fn kill_beforehand(&mut self, rank: RankId) -> Result<()> {
+        self.killed_beforehand.push(rank);
         Outage::begin(self, "killing", &[rank])?.kill(rank)
     }
 }
@@ -143,7 +143,7 @@ impl Outage {
             phases: successor.phases,
             successor_peak_memory_mib: peak,
             successor_added_memory_mib: peak.zip(memory_before).map(|(peak, before)| peak - before),
-            ..self.stalls(&conductor.keep_window(TAKEOVERS, None)?, &conductor.felled)
+            ..self.stalls(&conductor.keep_window(TAKEOVERS, None)?, &conductor.killed_beforehand)
         };
         conductor.progress.print(&takeover.to_string());
         conductor.record.takeovers.push(takeover);
@@ -168,10 +168,10 @@ impl Outage {
     }
 
     /// A job that waits for a read cannot ask for its next safe reply, so every call's wait counts.
-    fn stalls(&self, seen: &Tally, felled: &[RankId]) -> Takeover {
+    fn stalls(&self, seen: &Tally, killed_beforehand: &[RankId]) -> Takeover {
         let ranks: Vec<_> = self.holders.iter().map(|holder| holder.rank).collect();
         let and_rank = |needs: Needs, &rank: &RankId| needs.and(Needs::rank(rank));
-        let excused = felled.iter().fold(Needs::DEAD_CLIENT, and_rank);
+        let excused = killed_beforehand.iter().fold(Needs::DEAD_CLIENT, and_rank);
         let failed = ranks.iter().fold(excused, and_rank);
         let first_safe = ranks.iter().filter_map(|&rank| self.first_safe(seen, rank)).max();
         let outside = seen.longest_where(|needs| !needs.any_of(excused));

@@ -17,7 +17,7 @@ use crate::bench::{
     layout::{Layout, Place},
     options::{Options, Part, Target},
     report::Record,
-    testbed::{self, Shape},
+    testbed::{self, Shape, Testbed},
 };
 
 /// Runs `scenario` on `cluster`, or on a new one of this shape.
@@ -40,21 +40,8 @@ pub fn conduct(
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _context = runtime.enter();
     let mut testbed = testbed::start(options, shape, cluster, scratch.path())?;
-    let layout = Layout {
-        files: options.files.unwrap_or(0),
-        files_everywhere: options.everywhere,
-        ..Layout::new(options.seed.unwrap_or_else(|| rand::random::<u32>().into()), shape.ranks)
-    };
-    let record = Record {
-        scenario: name.to_owned(),
-        target: testbed.describe(),
-        seed: layout.seed,
-        ranks: layout.ranks,
-        cores: thread::available_parallelism()?.get(),
-        load_before,
-        counts_hits: testbed.access().is_library(),
-        ..Record::default()
-    };
+    let layout = layout_for(options, shape);
+    let record = Record { load_before, ..blank_record(name, &*testbed, layout)? };
     let mut conductor = Conductor {
         steward: Steward::connect(runtime.handle().clone(), &testbed.access())?,
         testbed: &mut *testbed,
@@ -70,17 +57,32 @@ pub fn conduct(
         window_began: clock::now(),
         last_report: 0,
         meetings: 0,
-        felled: Vec::new(),
+        killed_beforehand: Vec::new(),
         read_p99s: Vec::new(),
     };
-    if part.index == 0 {
-        let root = layout.root();
-        ensure!(!conductor.steward.exists(&root)?, "{root} exists already: remove it, or use another seed");
+    conductor.perform_and_clean_up(scenario, borrowed)?;
+    Ok(conductor.record)
+}
+
+fn layout_for(options: &Options, shape: Shape) -> Layout {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    Layout {
+        files: options.files.unwrap_or(0),
+        files_everywhere: options.everywhere,
+        ..Layout::new(seed, shape.ranks)
     }
-    let outcome = conductor.perform(scenario);
-    conductor.announce("cleaning up");
-    let cleaned = if borrowed { conductor.leave_as_found() } else { Ok(()) };
-    outcome.and(cleaned).map(|()| conductor.record)
+}
+
+fn blank_record(scenario: &str, testbed: &dyn Testbed, layout: Layout) -> Result<Record> {
+    Ok(Record {
+        scenario: scenario.to_owned(),
+        target: testbed.describe(),
+        seed: layout.seed,
+        ranks: layout.ranks,
+        cores: thread::available_parallelism()?.get(),
+        counts_hits: testbed.access().is_library(),
+        ..Record::default()
+    })
 }
 
 /// The first signal asks for an orderly end. The second ends the process at once.
@@ -105,8 +107,24 @@ fn make_scratch(options: &Options, progress: &Progress) -> Result<tempfile::Temp
 }
 
 impl Conductor<'_> {
+    /// A `borrowed` file system outlives the run, and so is left as it was found.
+    fn perform_and_clean_up(
+        &mut self,
+        scenario: impl FnOnce(&mut Conductor) -> Result<()>,
+        borrowed: bool,
+    ) -> Result<()> {
+        if self.leads() {
+            let root = self.layout.root();
+            ensure!(!self.steward.exists(&root)?, "{root} exists already: remove it, or use another seed");
+        }
+        let outcome = self.perform(scenario);
+        self.announce("cleaning up");
+        let cleaned = if borrowed { self.leave_as_found() } else { Ok(()) };
+        outcome.and(cleaned)
+    }
+
     fn perform(&mut self, scenario: impl FnOnce(&mut Conductor) -> Result<()>) -> Result<()> {
-        if self.part.index == 0 {
+        if self.leads() {
             self.lay_out()?;
         }
         let meetings = self.meeting_place();
@@ -116,10 +134,10 @@ impl Conductor<'_> {
 
         scenario(self)?;
 
-        if self.part.index == 0 {
+        if self.leads() {
             let faults =
                 self.record.takeovers.iter().map(|takeover| takeover.ranks.len() as u64).sum::<u64>()
-                    + self.felled.len() as u64;
+                    + self.killed_beforehand.len() as u64;
             self.record.healthy_servers_deposed = self.holders_so_far()?.saturating_sub(holders + faults);
             if !self.record.counts_hits {
                 let expected = evictions + self.record.dead_clients as u64;
@@ -127,7 +145,7 @@ impl Conductor<'_> {
             }
         }
         // Part 0 will remove the tree, so it is the only one that waits.
-        if self.part.index == 0 { self.meet() } else { self.arrive() }
+        if self.leads() { self.meet() } else { self.arrive() }
     }
 
     fn lay_out(&mut self) -> Result<()> {
@@ -160,19 +178,6 @@ impl Conductor<'_> {
         self.meet()
     }
 
-    pub fn leads(&self) -> bool {
-        self.part.index == 0
-    }
-
-    /// Has one part of the run do this, while the others wait.
-    pub fn lead(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        self.meet()?;
-        if self.leads() {
-            work(self)?;
-        }
-        self.meet()
-    }
-
     pub fn mkdir(&self, dir: &Place) -> Result<()> {
         self.steward.mkdir(dir)
     }
@@ -181,37 +186,12 @@ impl Conductor<'_> {
         Ok(self.testbed.ranks()?.iter().map(|rank| rank.epoch).sum())
     }
 
-    fn meeting_place(&self) -> Place {
-        self.layout.root().join("meetings")
-    }
-
-    fn mark_of(&self, part: usize) -> Place {
-        self.meeting_place().join(format_args!("{}.{part}", self.meetings))
-    }
-
-    fn arrive(&mut self) -> Result<()> {
-        self.meetings += 1;
-        self.steward.mkdir(&self.mark_of(self.part.index))
-    }
-
-    /// Returns once every part of the run has come this far.
-    pub(super) fn meet(&mut self) -> Result<()> {
-        if self.part.of > 1 {
-            self.arrive()?;
-            for part in 0..self.part.of {
-                let mark = self.mark_of(part);
-                self.wait_until(&format!("part {part} has caught up"), |this| this.steward.exists(&mark))?;
-            }
-        }
-        Ok(())
-    }
-
     fn leave_as_found(&mut self) -> Result<()> {
         self.crews.iter_mut().for_each(Crew::dismiss);
         if !self.record.takeovers.is_empty() {
             self.testbed.restart_missing()?;
         }
-        if self.part.index == 0 && !self.options.keep {
+        if self.leads() && !self.options.keep {
             self.steward.remove_tree(&self.layout.root())?;
         }
         self.steward.close();

@@ -39,7 +39,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     conductor.begin(renamers, Stage::Load, None)?;
     conductor.measure("steady", options.seconds(5.0))?;
 
-    conductor.fell(peer)?;
+    conductor.kill_beforehand(peer)?;
     let mut outage = with_store_at(CRAWL, conductor, |conductor| {
         conductor.measure("slowed", options.seconds(5.0))?;
         let longest = watch_journal(conductor, options.seconds(30.0))?;
