@@ -154,3 +154,9 @@ fn a_file_that_loses_one_of_two_names_during_a_stat_can_still_be_linked_to() {
         });
     }
 }
+
+#[test]
+fn a_file_that_has_just_lost_a_name_is_read_to_its_new_end() {
+    let script = "echo one > a/f; exec 3< a/f; ln a/f a/g; rm a/g; echo two >> b/f; flock 3; read x <&3; read y <&3; echo $x $y";
+    assert_eq!(Mounts::start().sh(script), "one two\n");
+}
