@@ -1,4 +1,4 @@
-//! Staying awake for what is about to come.
+//! Keeping a thread that has no runtime awake for what is about to come.
 //!
 //! Waking a thread can take several times as long as a request does, above all on a virtual machine. So a thread
 //! that waits watches for a moment before it sleeps, for as long as that mostly works. It does not work when
@@ -9,8 +9,6 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-
-use tokio::task::yield_now;
 
 /// A watch that works earns one credit, and one that does not costs one.
 const MAX_CREDIT: i32 = 16;
@@ -33,47 +31,29 @@ impl Vigil {
 
     /// Asks again and again until it gets something, or until the caller had better sleep.
     pub fn watch<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
-        let end = self.begin()?;
+        let credit = self.credit.load(Relaxed);
+        if credit < 0 {
+            self.credit.store(credit + 1, Relaxed);
+            return None;
+        }
+        let end = Instant::now() + self.longest;
         loop {
-            if let Some(outcome) = self.judge(look(), end) {
-                return outcome;
+            // What is found too late earns nothing, since the thread may have lost its core.
+            let (found, in_time) = (look(), Instant::now() < end);
+            if found.is_some() || !in_time {
+                self.credit
+                    .store(if in_time { MAX_CREDIT.min(credit + 1) } else { fined(credit, end) }, Relaxed);
+                return found;
             }
             thread::yield_now();
         }
     }
+}
 
-    /// The same in a task. Between looks the runtime serves its sockets and its other tasks.
-    pub async fn watch_in_task<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
-        let end = self.begin()?;
-        loop {
-            if let Some(outcome) = self.judge(look(), end) {
-                return outcome;
-            }
-            yield_now().await;
-        }
-    }
-
-    fn begin(&self) -> Option<Instant> {
-        let credit = self.credit.load(Relaxed);
-        if credit < 0 {
-            self.credit.store(credit + 1, Relaxed);
-        }
-        (credit >= 0).then(|| Instant::now() + self.longest)
-    }
-
-    /// None if the watch goes on. What is found too late earns nothing, since the thread may have lost its core.
-    fn judge<T>(&self, found: Option<T>, end: Instant) -> Option<Option<T>> {
-        let in_time = Instant::now() < end;
-        if found.is_none() && in_time {
-            return None;
-        }
-        let credit = match self.credit.load(Relaxed) {
-            credit if in_time => MAX_CREDIT.min(credit + 1),
-            credit @ 1.. => credit - 1,
-            _ => -(end.elapsed().div_duration_f32(LOSS_PER_WAIT) as i32).clamp(REST, LONGEST_REST),
-        };
-        self.credit.store(credit, Relaxed);
-        Some(found)
+fn fined(credit: i32, end: Instant) -> i32 {
+    match credit {
+        0 => -(end.elapsed().div_duration_f32(LOSS_PER_WAIT) as i32).clamp(REST, LONGEST_REST),
+        _ => credit - 1,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Running requests. One that the cache can answer is finished on the thread that read it. Any other
 //! becomes a task, so a takeover can hold up any number of calls and no thread. The runtime should have one
-//! thread: that reads the rank's answer and replies to the kernel, and starting the task has already woken it.
+//! thread: that reads the rank's answer and replies to the kernel.
 
 use std::{
     pin::Pin,
@@ -11,7 +11,7 @@ use std::{
 use fuser::{INodeNo, Notifier, Request};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rankfs_client::{Client, Vigil, file::Files};
+use rankfs_client::{Client, file::Files};
 use rankfs_proto::{Caller, Errno, Handle};
 use rustc_hash::FxHashMap;
 
@@ -28,8 +28,6 @@ use crate::{
 
 pub type Result<T> = std::result::Result<T, Errno>;
 
-/// Enough for a rank nearby to answer.
-const REPLY_VIGIL: Duration = Duration::from_micros(200);
 /// How often a waiting call looks whether its process has been killed.
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The kernel repeats a path walk after ESTALE well within this.
@@ -47,7 +45,6 @@ pub struct Shared {
     pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
     pub readers: OnceLock<Readers>,
-    replies: Vigil,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -79,7 +76,6 @@ impl Shared {
             last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
-            replies: Vigil::new(REPLY_VIGIL),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
@@ -122,9 +118,6 @@ impl Shared {
         reply: impl Answer<T>,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
-        if let Some(result) = self.replies.watch_in_task(|| (&mut work).now_or_never()).await {
-            return self.finish(pid, reply, result);
-        }
         loop {
             if let Ok(result) = tokio::time::timeout(WATCH_EVERY, &mut work).await {
                 return self.finish(pid, reply, result);

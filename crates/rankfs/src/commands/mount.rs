@@ -110,6 +110,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     args.daemon.prepare_process();
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
+        rankfs_net::keep_vigil();
         let stop = StopRequests::new()?;
         let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;
         tokio::spawn(unmount_when_asked(stop, path.to_owned()));
