@@ -28,13 +28,14 @@ outgrow the processor's caches. So 32 MiB of one-line slots sit in front, and co
 
 The aim of 200 to 300 ns is met up to about 100,000 hot files and missed beyond. Keeping each block's shared prefix beside
 its slots, to save a cache miss, changed nothing that could be measured (492, 508, 564 before; 499, 492, 579 after).
-Listing a cached directory of 500 takes 20 to 25 µs. A wholly cached file costs 138 bytes, beside the row cache.
+Listing a cached directory of 500 takes 20 to 25 µs. A wholly cached file cost 138 bytes, beside the row cache; `56` made it 100.
 
 ## The block cache
 - It has the tree's shape, not a hash table's. So a compaction builds its output already warm, keeping the blocks whose
   rows were cached before, and the swap costs the thread nothing.
 - An operation that misses starts again, so it needs all its blocks at once. Pinning would need every caller's help.
   Instead the cache's clock ticks only when earlier fetches are back, and the last three ticks are never evicted.
+- Indexes, and blocks that were used twice, are kept longer than blocks that were used once (`56`).
 - The manifest lists up to 2,048 hot partitions, which followers fetch two at a time.
 
 **The weak case** is popular files scattered evenly over a huge rank, since each drags in two indexes of about 25 KiB.
