@@ -18,7 +18,6 @@ use rankfs_proto::{
 use crate::{
     convert::{self, LAST_OFFSET},
     ops::{Found, Locked, OpenDirectory, OpenFile, Unlinked, Xattr},
-    process::Progress,
     serve::Shared,
     unlinks::{Unlink, with_spare_link},
 };
@@ -59,7 +58,7 @@ impl Answer<Unlinked> for ReplyEmpty {
     fn answer(self, mount: &Shared, Unlinked { victim, pid }: Unlinked) {
         let Some(victim) = victim else { return self.ok() };
         // Until the reply is sent, the thread's sleep would be taken for a later one.
-        mount.inodes.note_unlink(victim, Unlink::Answered(Progress::of(pid)), || self.ok());
+        mount.inodes.note_unlink(victim, Unlink::answered_to(pid), || self.ok());
     }
 }
 

@@ -125,12 +125,16 @@ impl Inodes {
     }
 
     /// Whether the kernel may be about to take a link off the count that it has.
-    pub fn has_uncounted_unlink(&self, id: INodeNo, asker: u32) -> bool {
-        let review = |known: &mut Known| {
-            known.unlink = known.unlink.reviewed(asker);
+    pub async fn has_uncounted_unlink(&self, id: INodeNo, asker: u32) -> bool {
+        let Some(before) = self.with(id, |known| known.unlink) else { return false };
+        let after = before.reviewed(asker).await;
+        let update = |known: &mut Known| {
+            if known.unlink == before {
+                known.unlink = after;
+            }
             known.unlink != Unlink::Counted
         };
-        self.with(id, review).unwrap_or(false)
+        self.with(id, update).unwrap_or(false)
     }
 
     pub fn has_pages_of(&self, id: INodeNo, version: Version) -> bool {

@@ -1,4 +1,6 @@
 //! What a request does not say about the thread that made it, read from `/proc`.
+//!
+//! Beware of `stat` there: some kernels hold it back during `execve`, which may be waiting for this mount.
 
 use std::{
     fs,
@@ -8,10 +10,12 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_proto::Caller;
 use rustc_hash::FxHashMap;
+use tokio::{task::spawn_blocking, time::timeout};
 
 /// Only root can change its groups, so a thread with the same user and group rarely has.
 const GROUPS_KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_REMEMBERED: usize = 4096;
+const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
 const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
@@ -49,7 +53,9 @@ impl Callers {
 
 /// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
 pub fn is_dying(pid: u32) -> bool {
-    has_fatal_signal(&read(pid, "status")) || exits_by_signal(&read(pid, "stat"))
+    let status = read(pid, "status");
+    // Only a thread that has given up its memory is exiting, and so is surely not in `execve`.
+    has_fatal_signal(&status) || (field(&status, "VmSize:").is_empty() && exits_by_signal(&read(pid, "stat")))
 }
 
 fn has_fatal_signal(status: &str) -> bool {
@@ -80,11 +86,12 @@ impl Progress {
     }
 
     /// None once it has surely done so: it is `asker`, or has gone, slept again, or run code of its own.
-    pub fn unless_run(self, asker: u32) -> Option<Progress> {
+    pub async fn unless_run(self, asker: u32) -> Option<Progress> {
         if self.pid == UNSEEN {
             return Some(self);
         }
-        let stat = (self.pid != asker).then(|| read(self.pid, "stat"))?;
+        let reading = (self.pid != asker).then(|| spawn_blocking(move || read(self.pid, "stat")))?;
+        let Ok(Ok(stat)) = timeout(STAT_PATIENCE, reading).await else { return Some(self) };
         let ticks: u64 = stat_field(&stat, USER_TICKS).parse().ok()?;
         let first = self.ticks.unwrap_or(ticks);
         // The last moments in the kernel may be rounded up to one tick.

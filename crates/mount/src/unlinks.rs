@@ -4,7 +4,7 @@
 //! to link to the file. If a `stat` has just told it the new count, a file that had two names ends with none.
 //! So until that thread is known to have run, the kernel is made to pass a `stat` on without keeping it.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, time::Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -43,14 +43,21 @@ impl LastLookups {
 pub enum Unlink {
     Counted,
     Asked,
-    Answered(Progress),
+    /// The time tells it from a later one by the same thread.
+    Answered(Progress, Instant),
 }
 
 impl Unlink {
+    pub fn answered_to(pid: u32) -> Unlink {
+        Unlink::Answered(Progress::of(pid), Instant::now())
+    }
+
     /// What is known of it now that `asker` makes a request. It may read `/proc`.
-    pub fn reviewed(self, asker: u32) -> Unlink {
+    pub async fn reviewed(self, asker: u32) -> Unlink {
         match self {
-            Unlink::Answered(thread) => thread.unless_run(asker).map_or(Unlink::Counted, Unlink::Answered),
+            Unlink::Answered(thread, at) => {
+                thread.unless_run(asker).await.map_or(Unlink::Counted, |thread| Unlink::Answered(thread, at))
+            }
             known => known,
         }
     }
@@ -67,23 +74,23 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn time_alone_does_not_count_an_unlink() {
+    #[tokio::test]
+    async fn time_alone_does_not_count_an_unlink() {
         // The kernel gives no number for a thread of another namespace.
-        let unseen = Unlink::Answered(Progress::of(0)).reviewed(0);
+        let unseen = Unlink::answered_to(0).reviewed(0).await;
         sleep(Duration::from_millis(1100));
-        assert!(unseen.reviewed(0) != Unlink::Counted);
+        assert!(unseen.reviewed(0).await != Unlink::Counted);
     }
 
-    #[test]
-    fn a_thread_that_asks_again_sleeps_or_computes_has_counted_its_unlink() {
-        assert!(Unlink::Answered(Progress::of(7)).reviewed(7) == Unlink::Counted);
+    #[tokio::test]
+    async fn a_thread_that_asks_again_sleeps_or_computes_has_counted_its_unlink() {
+        assert!(Unlink::answered_to(7).reviewed(7).await == Unlink::Counted);
         for script in ["exec sleep 60", "while ((SECONDS < 60)); do :; done"] {
             let mut child = Command::new("bash").args(["-c", script]).spawn().unwrap();
-            let mut unlink = Unlink::Answered(Progress::of(child.id()));
+            let mut unlink = Unlink::answered_to(child.id());
             while unlink != Unlink::Counted {
                 sleep(Duration::from_millis(5));
-                unlink = unlink.reviewed(1);
+                unlink = unlink.reviewed(1).await;
             }
             assert!(child.try_wait().unwrap().is_none(), "it was known only once it had ended");
             child.kill().and_then(|()| child.wait()).unwrap();

@@ -31,15 +31,15 @@ impl Call {
         Ok(if for_opening {
             Attr { counts: with_spare_link(attr.counts), ..attr }
         } else {
-            self.shield_link_count(id, attr)
+            self.shield_link_count(id, attr).await
         })
     }
 
     /// The kernel keeps no attributes that it asked for before the latest invalidation. See [`crate::unlinks`].
-    fn shield_link_count(&self, id: INodeNo, attr: Attr) -> Attr {
+    async fn shield_link_count(&self, id: INodeNo, attr: Attr) -> Attr {
         if attr.core.kind != Kind::Directory
             && attr.counts.links == 1
-            && self.mount.inodes.has_uncounted_unlink(id, self.pid)
+            && self.mount.inodes.has_uncounted_unlink(id, self.pid).await
             && let Some(notifier) = self.mount.notifier.get()
         {
             // A negative offset leaves the pages alone, and so waits for nothing.

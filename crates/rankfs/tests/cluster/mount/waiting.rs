@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
@@ -74,6 +74,24 @@ fn a_waiting_process_can_be_killed_and_a_caught_signal_repeats_nothing() {
     mounts.start_missing();
     assert!(caught.wait().unwrap().success());
     assert_eq!(names(&mounts.b.join("one/caught")), ["new"]);
+}
+
+#[test]
+fn an_exec_that_closes_a_written_file_waits_for_its_rank_and_no_longer() {
+    let mounts = Mounts::start();
+    let source = "#include <fcntl.h>\n#include <unistd.h>
+        int main(void) { char go; write(open(\"a/one/f\", O_CREAT | O_WRONLY | O_CLOEXEC, 0644), \"x\", 1);
+        creat(\"written\", 0644); read(0, &go, 1); return execlp(\"true\", \"true\", NULL); }";
+    fs::write(mounts.cluster.scratch().join("exec.c"), source).unwrap();
+    mounts.sh("cc exec.c -o exec");
+    let mut child = mounts.shell("exec ./exec").stdin(Stdio::piped()).spawn().unwrap();
+    eventually("it has written", || mounts.cluster.scratch().join("written").exists());
+    mounts.take_down(1);
+    drop(child.stdin.take());
+    thread::sleep(Duration::from_secs(1));
+    mounts.start_missing();
+    eventually("it ends", || child.try_wait().unwrap().is_some());
+    assert_eq!(mounts.sh("cat b/one/f"), "x");
 }
 
 #[test]
