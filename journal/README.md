@@ -30,6 +30,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 27 [Attacking a credential](27-attacking-a-credential.md)
 - 28 [What an operator sees](28-what-an-operator-sees.md)
 - 29 [Importing while the rank serves](29-importing-while-serving.md)
+- 30 [A rank much larger than its cache](30-a-rank-larger-than-its-cache.md)
+- 31 [The balancer under real load](31-the-balancer-under-real-load.md)
 - 32 [The shape of grants: a directory, or a prefix of its names](32-the-shape-of-grants.md)
 - 33 [Following the stall in the hard scenarios](33-following-the-stall.md)
 - 36 [A review of the fault tests that were changed](36-tests-that-were-changed.md)
@@ -38,7 +40,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
 - 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)
-- 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 42 [Counts show only what has committed](42-counts-across-ranks.md)
+- 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 56 [Denser blocks, and what bounds a cold look-up](56-denser-blocks-and-cold-look-ups.md)
 - 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
