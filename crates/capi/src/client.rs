@@ -8,9 +8,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rankfs_client::{Client, ConnectError, Options, Paths, file::Files};
+use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
-use rustix::process::{getegid, geteuid, getgroups};
 
 use crate::{
     Failure, Result,
@@ -55,8 +54,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;
-        let groups = getgroups().unwrap_or_default().into_iter().map(|group| group.as_raw()).collect();
-        let caller = Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups, via: None };
+        let caller = current_user();
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors: Descriptors::default(), paths })))
     })

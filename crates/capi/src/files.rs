@@ -8,7 +8,6 @@ use rankfs_proto::{
     Attr, Errno,
     lock::{FileLock, LockFamily, LockMode},
 };
-
 use slab::Slab;
 
 use crate::{

@@ -9,6 +9,7 @@ mod error;
 pub mod file;
 pub mod machine;
 mod paths;
+mod user;
 mod vigil;
 
 pub use client::{Client, Connector, Held, Options, Reply, StatFs};
@@ -18,4 +19,5 @@ pub use machine::{
     Value,
 };
 pub use paths::Paths;
+pub use user::current_user;
 pub use vigil::Vigil;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankfs_proto::{RankId, ids::MAX_RANKS};
-use rankfs_store::StoreConfig;
+use rankfs_store::{StoreConfig, replace_file};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, thiserror::Error)]
@@ -76,11 +76,7 @@ impl ClusterConfig {
         let path = ClusterConfig::path(dir);
         let text = self.check().and_then(|()| toml::to_string(self).map_err(|error| error.to_string()));
         let text = text.map_err(|why| ConfigError::Wrong(path.clone(), why))?;
-        let draft = path.with_extension("new");
-        fs::write(&draft, text)
-            .and_then(|()| fs::File::open(&draft)?.sync_all())
-            .and_then(|()| fs::rename(&draft, &path))
-            .map_err(|error| ConfigError::Io(path, error))
+        replace_file(&path, &text).map_err(|error| ConfigError::Io(path, error))
     }
 
     fn parse(text: &str) -> Result<ClusterConfig, String> {

@@ -9,6 +9,7 @@ pub mod conformance;
 mod local;
 mod memory;
 mod rados;
+mod settings;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ pub use config::StoreConfig;
 pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use rados::{Login, RadosStore};
+pub use settings::replace_file;
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.

@@ -7,7 +7,6 @@ use rankfs_proto::{
     Identity, Role,
     machine::{Effect, Job},
 };
-
 use rustix::process::Signal;
 
 use crate::probe::{Cluster, Node, PATIENCE, Seen, send};

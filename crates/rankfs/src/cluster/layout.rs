@@ -41,10 +41,7 @@ impl Layout {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        let draft = Layout::path(dir).with_extension("new");
-        fs::write(&draft, toml::to_string(self)?)?;
-        fs::File::open(&draft)?.sync_all()?;
-        Ok(fs::rename(draft, Layout::path(dir))?)
+        Ok(rankfs_store::replace_file(&Layout::path(dir), &toml::to_string(self)?)?)
     }
 
     fn path(dir: &Path) -> PathBuf {

@@ -5,7 +5,6 @@ use std::{path::Path, time::Duration};
 use anyhow::{Result, anyhow};
 use rankfs_client::{Client, Options, Paths};
 use rankfs_proto::Caller;
-use rustix::process::{getegid, geteuid, getgroups};
 use tokio::{select, signal::ctrl_c, time::sleep};
 
 const HINT_AFTER: Duration = Duration::from_secs(5);
@@ -43,10 +42,4 @@ async fn hint_when_stuck(client: &Client) {
     }
     eprintln!("rankfs: still waiting for a rank; `rankfs status` says why");
     std::future::pending().await
-}
-
-/// The user who runs this process.
-pub fn current_user() -> Result<Caller> {
-    let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
-    Ok(Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups, via: None })
 }

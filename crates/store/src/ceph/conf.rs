@@ -1,15 +1,13 @@
 //! The folder of a local cluster, and its `ceph.conf`.
 
 use std::{
-    fs::{self, DirBuilder, File},
-    io::Write,
+    fs::{self, DirBuilder},
     net::{TcpListener, UdpSocket},
     os::unix::fs::DirBuilderExt,
-    path::Path,
 };
 
 use super::{LocalCeph, Options, Result};
-use crate::SetupError;
+use crate::{SetupError, replace_file};
 
 /// Does nothing to a cluster that has been made already.
 pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
@@ -35,7 +33,8 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
         .replace("{osd_bytes}", &options.osd_bytes.to_string())
         .replace("{dir}", &dir);
     let failover = include_str!("../../../../deploy/ceph/fast-failover.conf");
-    replace_file(&ceph.conf_path(), &format!("{local}\n{failover}\n[global]\n{}\n", options.extra_conf))
+    let text = format!("{local}\n{failover}\n[global]\n{}\n", options.extra_conf);
+    Ok(replace_file(&ceph.conf_path(), &text)?)
 }
 
 pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
@@ -44,15 +43,6 @@ pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
     value
         .map(str::to_owned)
         .ok_or_else(|| SetupError::Wrong(format!("{} lacks {name}", ceph.conf_path().display())))
-}
-
-/// Whole or not at all, even through a loss of power.
-pub fn replace_file(path: &Path, text: &str) -> Result<()> {
-    let draft = format!("{}.draft", path.display());
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    Ok(fs::rename(draft, path)?)
 }
 
 pub fn random_uuid() -> String {

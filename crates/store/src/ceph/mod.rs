@@ -167,7 +167,7 @@ impl LocalCeph {
 
     fn issue_key(&self, admin: &Admin, entity: &str, caps: &[&str]) -> Result<()> {
         let key = admin.run(json!({"prefix": "auth get-or-create", "entity": entity, "caps": caps}))?;
-        conf::replace_file(&self.keyring(entity), &key)
+        Ok(crate::replace_file(&self.keyring(entity), &key)?)
     }
 
     fn create_pools_and_users(&self, admin: &Admin) -> Result<()> {

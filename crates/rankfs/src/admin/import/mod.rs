@@ -14,7 +14,6 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-
 use rankfs_client::{Client, Paths};
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
 use rankfs_proto::{

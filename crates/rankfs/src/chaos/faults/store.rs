@@ -8,7 +8,6 @@ use rankfs_store::{
     SetupError,
     ceph::{DATA_POOL, LocalCeph, METADATA_POOL, OSDS},
 };
-
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Kind, Lane};

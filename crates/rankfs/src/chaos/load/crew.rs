@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-
 use tokio::{
     process::{Child, Command},
     time::{sleep, timeout},

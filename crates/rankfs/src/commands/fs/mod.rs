@@ -86,7 +86,7 @@ enum Operation {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    session::run(dir, &args.credential, session::current_user()?, async |fs| {
+    session::run(dir, &args.credential, rankfs_client::current_user(), async |fs| {
         perform(fs, args.operation).await
     })
     .await
