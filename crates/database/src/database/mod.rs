@@ -87,6 +87,8 @@ pub struct Inheritance<L: Ledger> {
     pub objects: Objects,
     pub tuning: Tuning,
     pub rows: Rows,
+    /// Empty.
+    pub row_cache: RowCache,
     pub ledger: L,
     pub chain: Chain<L::Note>,
     pub checkpoint: Checkpoint,
@@ -116,7 +118,8 @@ impl<L: Ledger> From<Finished> for Outcome<L> {
 
 impl<L: Ledger> Database<L> {
     pub(crate) fn new(inherited: Inheritance<L>) -> Self {
-        let Inheritance { objects, tuning, rows, ledger, chain, checkpoint, guard, claim } = inherited;
+        let Inheritance { objects, tuning, rows, row_cache, ledger, chain, checkpoint, guard, claim } =
+            inherited;
         let (at, end) = (chain.at, chain.end.expect("the journal's end was sealed"));
         let torn = at.offset < end.offset;
         if torn {
@@ -133,7 +136,7 @@ impl<L: Ledger> Database<L> {
         Database {
             owner: Owner::default(),
             ledger,
-            row_cache: RowCache::new(tuning.cache_bytes / 16),
+            row_cache,
             memtable: Memtable::with_room(tuning.memtable_bytes),
             rows,
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, tuning.segment_bytes),

@@ -15,7 +15,7 @@ use crate::{
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
-    memory::Packed,
+    memory::{Packed, RowCache},
     objects::{Id, Objects},
     rows::Rows,
     table::Fetched,
@@ -32,6 +32,8 @@ pub struct Follower<L: Ledger> {
     reading_manifest: Option<Access>,
     replay: Option<Replay<L>>,
     rows: Rows,
+    /// Kept ready for the takeover.
+    row_cache: RowCache,
     /// What was last found missing. If a fresh manifest leads to it again, it was not trimmed but lost.
     missing: Option<String>,
     backoff: Backoff,
@@ -70,6 +72,7 @@ impl<L: Ledger> Follower<L> {
         Follower {
             objects: Objects { store, rank },
             rows: Rows::new(&tuning),
+            row_cache: RowCache::new(tuning.cache_bytes / 16),
             tuning,
             owner: Owner::default(),
             claim: None,
@@ -111,6 +114,7 @@ impl<L: Ledger> Follower<L> {
         // A takeover would throw these jobs away, and needs the store and the cores for itself.
         if self.claim.is_none() {
             jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
+            self.row_cache.touch_more();
             self.rows.tables.maintain(now, None);
             while let Some(job) = self.rows.fetcher.next_job(&self.rows.tables, &self.objects, None) {
                 jobs.run(job, Finished::Fetched);
@@ -169,6 +173,7 @@ impl<L: Ledger> Follower<L> {
             objects,
             tuning,
             rows,
+            row_cache: self.row_cache,
             ledger,
             chain,
             checkpoint: contents.checkpoint,

@@ -2,11 +2,15 @@
 //!
 //! Commits write through it, so checkpoints and compactions never touch it.
 
+use std::hint::black_box;
+
 use crate::format::filter::Hashed;
 
 /// A slot is the key's length plus one (or zero), the value's length plus one (or zero), key and value.
 const SLOT_BYTES: usize = 64;
 const MAX_SLOTS: usize = 1 << 19;
+const PAGE_BYTES: usize = 4 << 10;
+const TOUCH_BYTES: usize = 2 << 20;
 
 pub struct RowCache {
     /// Plain bytes, because the system hands out zeroed pages only as they are touched.
@@ -14,6 +18,7 @@ pub struct RowCache {
     /// Where the first whole cache line starts.
     start: usize,
     slots: usize,
+    touched: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -23,7 +28,15 @@ impl RowCache {
     pub fn new(bytes: usize) -> RowCache {
         let slots = (bytes / SLOT_BYTES).clamp(1, MAX_SLOTS);
         let bytes = vec![0; (slots + 1) * SLOT_BYTES];
-        RowCache { start: bytes.as_ptr().addr().wrapping_neg() % SLOT_BYTES, bytes, slots }
+        RowCache { start: bytes.as_ptr().addr().wrapping_neg() % SLOT_BYTES, bytes, slots, touched: 0 }
+    }
+
+    /// Has the system provide a few more of its pages. A new holder's first requests would otherwise wait
+    /// for all of them at once. Only while it is empty.
+    pub fn touch_more(&mut self) {
+        let end = self.bytes.len().min(self.touched + TOUCH_BYTES);
+        self.bytes[self.touched..end].iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = black_box(0));
+        self.touched = end;
     }
 
     pub fn clear(&mut self) {
