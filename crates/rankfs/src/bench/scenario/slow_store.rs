@@ -24,7 +24,8 @@ const RENAMERS: u64 = 64;
 
 /// For how many milliseconds the store's daemons are stopped, and then run.
 type Pace = [(Signal, u64); 2];
-const CRAWL: Pace = [(Signal::STOP, 240), (Signal::CONT, 10)];
+/// Long enough for the records that wait to reach their bound, and too short to end the holder's lease.
+const CRAWL: Pace = [(Signal::STOP, 440), (Signal::CONT, 10)];
 const QUARTER: Pace = [(Signal::STOP, 150), (Signal::CONT, 50)];
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
