@@ -26,8 +26,8 @@ That was not enough. When `rankfs bench kestrel` first started 12,000 clients at
 handshakes took more than 4 s, so every client went on to dial every other rank. That made all handshakes slower
 still: 110,000 connections, workers out of descriptors, live clients evicted, and no call answered for two minutes.
 Now, while the map shows a holder, the next rank is tried only when the last has answered, or after 4 to 8 s. The
-generator got room for more connections in the same change, and the same start then took 11 s. It is not a cure: once
-the load began, `kestrel` still collapsed on that machine (see `docs/benchmarks.md`).
+generator got room for more connections in the same change, and the same start then took 11 s. It was not a cure: once
+the load began, `kestrel` still collapsed on that machine. [50](50-overload-must-not-feed-itself.md) has the cause.
 
 ## Monitors
 Subscribing to all three whenever a session breaks would triple the handshakes of every reconnect storm, to
@@ -35,9 +35,10 @@ guard against a monitor failing in the same moment. So a broken session gives it
 unanswered request 300 ms, and a new epoch 2 s: the monitor that announced it has just shown that it is current.
 
 ## Dialing again
-A dial that is given up too soon can keep a swamped successor from ever finishing a handshake, so a silent
-connection gets 5 s and then 10 s. But a client whose path heals 40 s into a partition has to be back by 45 s,
-and TCP's own backoff is far longer by then. Within 9 s of the eviction time the wait is therefore 1.5 s.
+A dial that is given up too soon can keep a swamped successor from ever finishing a handshake. But a client whose path
+heals 40 s into a partition has to be back by 45 s, and TCP's own backoff is far longer by then. The first rule tried to serve
+both with one timer: 5 s, then 10 s, and 1.5 s near the eviction. Under overload it evicted live clients. Now the kernel
+watches the path, and a connection that stands is kept: see [50](50-overload-must-not-feed-itself.md).
 
 ## What is never done
 - The client never evicts itself or fails a call on a timer. The store may pause for 30 s and a replay may be

@@ -17,6 +17,8 @@ coarse grants, so that an absent client blocks only its own directories. Working
 4. **Absent names cannot be enumerated,** so a directory that leaves the rank cannot revoke them one by one. Those with a
    read grant on it empty their whole cache instead. Migrations are rare enough for that.
 
+The 45 s of an absent client run on through takeovers: see [50](50-overload-must-not-feed-itself.md).
+
 A session earns a write grant by its own `mkdir`, or by two changes in a row with nobody else's in the last 5 s. It
 loses it after 2 s idle, or to any other writer. Readers do not end it: they wait for one commit at most.
 Writers who share a directory earn [prefixes of its names](32-the-shape-of-grants.md) instead.

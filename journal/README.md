@@ -44,3 +44,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 56 [Denser blocks, and what bounds a cold look-up](56-denser-blocks-and-cold-look-ups.md)
 - 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
+- 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
+- 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
