@@ -101,12 +101,9 @@ impl Chores {
     /// An export leaves more of them behind, so another pass follows at once.
     fn export_finished(&mut self, key: &Key) {
         self.exporting.remove(key);
+        self.balancer.moved = true;
         self.exports.noticed();
         self.exports.hurry(Instant(0));
-    }
-
-    fn is_exporting(&self) -> bool {
-        !self.exporting.is_empty() || self.exports.has_found()
     }
 }
 

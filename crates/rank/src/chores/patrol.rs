@@ -14,7 +14,6 @@ pub struct Patrol {
     /// The last look got somewhere, so the next need not wait for an event.
     advanced: bool,
     found: bool,
-    found_before: bool,
     pub running: usize,
 }
 
@@ -27,13 +26,11 @@ impl Patrol {
             starts,
             advanced: false,
             found: false,
-            found_before: false,
             running: 0,
         }
     }
 
     pub fn restart(&mut self, starts: Instant) {
-        self.found_before = self.found;
         (self.cursor, self.starts, self.advanced, self.found) =
             (Some(self.from.clone()), starts, self.found, false);
     }
@@ -80,11 +77,6 @@ impl Patrol {
     /// Whether the pass found anything, once it and all its chores are over.
     pub fn end_of_pass(&self) -> Option<bool> {
         (self.cursor.is_none() && self.running == 0).then_some(self.found)
-    }
-
-    /// In this pass or the last.
-    pub fn has_found(&self) -> bool {
-        self.found || self.found_before
     }
 
     pub fn is_in_stride(&self) -> bool {

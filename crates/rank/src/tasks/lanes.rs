@@ -11,6 +11,8 @@ pub enum Lane {
     /// Here each session takes its turn. The chores that can wait count as one more.
     Sessions(Option<SessionNo>),
     Peers,
+    /// At the head of the peers' lane.
+    First,
     Migration,
 }
 
@@ -35,6 +37,7 @@ impl Lanes {
         match lane {
             Lane::Sessions(session) => self.sessions.push(session, task),
             Lane::Peers => self.peers.push_back(task),
+            Lane::First => self.peers.push_front(task),
             Lane::Migration => self.migration.push_back(task),
         }
     }
@@ -65,6 +68,7 @@ impl Lanes {
     }
 
     pub fn retain(&mut self, session: SessionNo, wanted: impl Fn(&Task) -> bool) {
+        self.peers.retain(&wanted);
         self.sessions.retain(Some(session), wanted);
     }
 }

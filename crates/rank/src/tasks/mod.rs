@@ -99,8 +99,15 @@ impl Tasks {
     }
 
     pub fn wake(&mut self, wait: Wait) {
-        if !self.parked.is_empty() {
-            self.parked.remove(&wait).into_iter().flatten().for_each(|task| self.push(task));
+        if self.parked.is_empty() {
+            return;
+        }
+        let woken = self.parked.remove(&wait).into_iter().flatten();
+        if let Wait::Unlock(_) = wait {
+            // In the order in which they came, or a stream of peers would always get the lock first.
+            woken.rev().for_each(|task| self.ready.push(Lane::First, task));
+        } else {
+            woken.for_each(|task| self.push(task));
         }
     }
 
@@ -196,9 +203,9 @@ impl Rank {
                     }
                 }
                 if let Wait::Unlock(topic) = wait
-                    && let Some(reopens) = self.locks.close_gate(topic, self.now.instant)
+                    && let Some(again) = self.locks.close_gate(topic, self.now.instant)
                 {
-                    self.tasks.wake_at(reopens, wait);
+                    self.tasks.wake_at(again, wait);
                 }
                 self.tasks.park(wait, task);
             }

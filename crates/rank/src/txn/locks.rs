@@ -10,9 +10,11 @@ use super::{Age, TxnId};
 use crate::namespace::Mode;
 
 /// A stream of compatible transactions could keep a topic locked for ever, so a waiter shuts newcomers
-/// out for a moment. Only for a moment, because a holder may be in doubt for long.
+/// out for a moment. Only for a quarter of the time, because a holder may be in doubt for long.
 const GATE_CLOSED: Duration = Duration::from_millis(50);
-const GATE_PERIOD: Duration = Duration::from_millis(200);
+const GATE_PERIODS: u32 = 4;
+/// Holders on busy ranks may need longer than that, so it doubles each time that it was not enough.
+const MOST_GATE_CLOSED: Duration = Duration::from_millis(200);
 
 /// What open transactions may yet do to an inode's counts. Each is a shared lock on a topic of its own.
 #[derive(Clone, Copy)]
@@ -39,7 +41,8 @@ struct Lock {
     holders: SmallVec<[(Age, Mode); 1]>,
     /// How many of them have each mode.
     counts: [u32; Mode::ALL.len()],
-    gate_closed_at: Option<Instant>,
+    /// When the gate last closed, and for how long.
+    gate: Option<(Instant, Duration)>,
 }
 
 impl Lock {
@@ -86,18 +89,19 @@ impl Locks {
     /// The first of these topics on which a waiter has closed the gate.
     pub fn gated(&self, mut topics: impl Iterator<Item = Topic>, now: Instant) -> Option<Topic> {
         topics.find(|topic| {
-            self.held.get(topic).and_then(|lock| lock.gate_closed_at).is_some_and(|at| now < at + GATE_CLOSED)
+            self.held.get(topic).and_then(|lock| lock.gate).is_some_and(|(at, closed)| now < at + closed)
         })
     }
 
-    /// Returns when the gate opens again, if this closed it.
+    /// Returns when the waiter should try again: when the gate opens, or may be closed anew.
     pub fn close_gate(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
-        let lock = self
-            .held
-            .get_mut(&topic)
-            .filter(|lock| lock.gate_closed_at.is_none_or(|at| at + GATE_PERIOD <= now))?;
-        lock.gate_closed_at = Some(now);
-        Some(now + GATE_CLOSED)
+        let lock = self.held.get_mut(&topic)?;
+        if let Some((at, closed)) = lock.gate.filter(|&(at, closed)| now < at + GATE_PERIODS * closed) {
+            return (at + closed <= now).then_some(at + GATE_PERIODS * closed);
+        }
+        let closed = lock.gate.map_or(GATE_CLOSED, |(_, closed)| MOST_GATE_CLOSED.min(2 * closed));
+        lock.gate = Some((now, closed));
+        Some(now + closed)
     }
 
     pub fn take(&mut self, age: Age, claims: &[(Topic, Mode)]) {

@@ -85,6 +85,7 @@ pub enum PeerMessage {
     /// For the balancer.
     Load {
         requests_per_s: u64,
+        moving: bool,
     },
     /// No reader of the participant can miss the commit any more. `Finished` says so too.
     Applied {
@@ -143,8 +144,8 @@ impl Rank {
         match message {
             PeerMessage::Ping => self.send(conn, PeerMessage::Pong),
             PeerMessage::Pong => {}
-            PeerMessage::Load { requests_per_s } => {
-                self.chores.balancer.peer_load(from, requests_per_s, self.now.instant)
+            PeerMessage::Load { requests_per_s, moving } => {
+                self.chores.balancer.peer_load(from, requests_per_s, moving, self.now.instant)
             }
             PeerMessage::Read { id, keys } => self.spawn(Goal::PeerRead(PeerRead { conn, id, keys })),
             PeerMessage::Rows { id, values } => self.fetched(id, values),

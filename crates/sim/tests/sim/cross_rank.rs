@@ -353,3 +353,29 @@ fn a_popular_file_follows_its_directory_and_keeps_its_other_names_through_moves_
     }
     scene.end();
 }
+
+/// The links overlap, so the file's locks are never free unless new ones are kept out.
+#[test]
+fn a_stream_of_links_starves_neither_a_change_to_their_file_nor_its_move() {
+    for store_ms in [2, 60] {
+        let mut scene = Scene::new(3, 0);
+        let (d1, home) = (scene.dirs[1], scene.own_dir(C, 0));
+        let file = scene.by(C).make(home, "f", Kind::File);
+        scene.world.weather.store = millis(store_ms);
+        let mut changed = None;
+        for tick in 0..1500 {
+            if scene.history.unfinished().len() < 12 {
+                scene.begin(A, link(file, d1, &format!("f{tick}")));
+            }
+            match tick {
+                100 => changed = Some(scene.begin(C, chmod(file, 0o600))),
+                700 => assert!(scene.is_answered(changed.unwrap())),
+                701 => _ = scene.begin(C, Change::Move { dir: home, to: 2, pinned: true }),
+                _ => {}
+            }
+            scene.run_for(millis(store_ms.min(8)));
+        }
+        assert_eq!(scene.by(C).lookup(home, "f").unwrap().handle.rank, 2);
+        scene.end();
+    }
+}

@@ -1,7 +1,7 @@
 //! Finding hot subtrees, and moving some to cooler ranks.
 //!
 //! Each rank decides for itself from the loads that its peers report. It is damped: a rank gives work away
-//! only after two periods well above the mean, never more than its excess, and then rests.
+//! only after two periods well above the mean, never more than its excess, and all rest while anything moves.
 
 mod survey;
 
@@ -30,6 +30,8 @@ pub struct Balancer {
     loads: BTreeMap<RankId, (u64, Instant)>,
     hot_periods: u32,
     rests_until: Instant,
+    /// A migration from this rank got somewhere in this period.
+    pub(super) moved: bool,
     pub(super) surveying: bool,
     pub hottest: Vec<HotSubtree>,
 }
@@ -52,7 +54,11 @@ impl Balancer {
         }
     }
 
-    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, now: Instant) {
+    /// While anything moves, the loads are not what they will be: the first to receive some would seem hot.
+    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, moving: bool, now: Instant) {
+        if moving {
+            self.rests_until = now + REST;
+        }
         self.loads.insert(rank, (requests_per_s, now + 2 * PERIOD));
     }
 }
@@ -67,8 +73,8 @@ impl Rank {
         let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
-        balancer.peer_load(self.id, requests_per_s, now);
-        let offers = if self.map.balancer { self.share_load(requests_per_s) } else { Vec::new() };
+        let moving = std::mem::take(&mut balancer.moved);
+        let offers = if self.map.balancer { self.share_load(requests_per_s, moving) } else { Vec::new() };
         let balancer = &mut self.chores.balancer;
         if samples.is_empty() {
             balancer.hottest.clear();
@@ -77,18 +83,15 @@ impl Rank {
         }
     }
 
-    fn share_load(&mut self, own: u64) -> Vec<(RankId, u64)> {
+    fn share_load(&mut self, own: u64, moving: bool) -> Vec<(RankId, u64)> {
         let (now, serving) = (self.now.instant, self.map.serving().collect::<Vec<_>>());
         for &rank in &serving {
             if rank != self.id {
-                self.send_to_peer(rank, PeerMessage::Load { requests_per_s: own });
+                self.send_to_peer(rank, PeerMessage::Load { requests_per_s: own, moving });
             }
         }
-        let exporting = self.chores.is_exporting();
         let balancer = &mut self.chores.balancer;
-        if exporting {
-            balancer.rests_until = now + REST;
-        }
+        balancer.peer_load(self.id, own, moving, now);
         // While a rank is silent, the others' loads are not what they will be.
         let fresh =
             |rank| balancer.loads.get(rank).filter(|(_, until)| now < *until).map(|&(load, _)| (*rank, load));
