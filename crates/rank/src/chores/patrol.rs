@@ -19,15 +19,7 @@ pub struct Patrol {
 
 impl Patrol {
     pub fn new(from: RawKey, to: RawKey, starts: Instant) -> Patrol {
-        Patrol {
-            cursor: Some(from.clone()),
-            from,
-            to,
-            starts,
-            advanced: false,
-            found: false,
-            running: 0,
-        }
+        Patrol { cursor: Some(from.clone()), from, to, starts, advanced: false, found: false, running: 0 }
     }
 
     pub fn restart(&mut self, starts: Instant) {

@@ -212,6 +212,7 @@ impl Rank {
         self.check_peers();
         self.capabilities.sweep(self.now.instant);
         self.vacating.sweep(self.now.instant);
+        self.locks.sweep(self.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.remind(None);
             self.judge_silence();

@@ -65,6 +65,9 @@ pub struct Task {
     pub retries: u32,
     /// How often it has waited for a block.
     pub misses: u32,
+    /// The lock that it last waited for, and whether that is being kept for it.
+    queued_for: Option<Topic>,
+    reserved: bool,
 }
 
 #[derive(Default)]
@@ -152,6 +155,8 @@ impl Rank {
             born: self.now.wall,
             retries: 0,
             misses: 0,
+            queued_for: None,
+            reserved: false,
         });
     }
 
@@ -172,6 +177,10 @@ impl Rank {
     }
 
     fn run(&mut self, mut task: Task) {
+        if let Some(topic) = task.queued_for.filter(|_| std::mem::take(&mut task.reserved)) {
+            self.locks.end_reservation(topic);
+            self.tasks.wake(Wait::Unlock(topic));
+        }
         let remote = &mut task.remote;
         let proposal = match &mut task.goal {
             Goal::Change(change) => self.attempt_change(change, remote),
@@ -194,24 +203,39 @@ impl Rank {
     pub(crate) fn suspend(&mut self, mut task: Task, stop: Stop) {
         match stop {
             Stop::Wait(wait) => {
-                self.counters.throttled_total += u64::from(wait == Wait::Throttle);
-                if let Wait::Block(block) = wait {
-                    task.misses = task.misses.saturating_add(1);
-                    if task.misses > USUAL_MISSES {
-                        mark!("rank: a task that keeps missing the cache holds it still");
-                        self.db.insist(block);
-                    }
-                }
-                if let Wait::Unlock(topic) = wait
-                    && let Some(again) = self.locks.close_gate(topic, self.now.instant)
-                {
-                    self.tasks.wake_at(again, wait);
+                match wait {
+                    Wait::Block(block) => self.await_block(&mut task, block),
+                    Wait::Unlock(topic) => self.await_lock(&mut task, topic),
+                    Wait::Throttle => self.counters.throttled_total += 1,
+                    _ => {}
                 }
                 self.tasks.park(wait, task);
             }
             Stop::Fetch(rank) => self.fetch(rank, task),
             // Requests turn a failure into their result. For anything else it came from stale rows.
             Stop::Retry | Stop::Fail(_) | Stop::Moved(_) => self.retry(task),
+        }
+    }
+
+    fn await_block(&mut self, task: &mut Task, block: Cold) {
+        task.misses = task.misses.saturating_add(1);
+        if task.misses > USUAL_MISSES {
+            mark!("rank: a task that keeps missing the cache holds it still");
+            self.db.insist(block);
+        }
+        if let Some(topic) = task.queued_for
+            && let Some(lapses) = self.locks.reserve(topic, self.now.instant)
+        {
+            mark!("rank: keeps a lock free for a waiter that needs a block");
+            task.reserved = true;
+            self.tasks.wake_at(lapses, Wait::Unlock(topic));
+        }
+    }
+
+    fn await_lock(&mut self, task: &mut Task, topic: Topic) {
+        task.queued_for = Some(topic);
+        if let Some(again) = self.locks.close_gate(topic, self.now.instant) {
+            self.tasks.wake_at(again, Wait::Unlock(topic));
         }
     }
 

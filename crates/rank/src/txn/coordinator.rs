@@ -132,7 +132,8 @@ impl Rank {
     fn close_transaction(&mut self, txn: TxnId) -> Option<Undecided> {
         let undecided = self.txns.undecided.remove(&txn)?;
         self.txns.chore_bytes -= undecided.chore_bytes;
-        self.locks.release(txn, &undecided.locks, |topic| self.tasks.wake(Wait::Unlock(topic)));
+        self.locks
+            .release(txn, &undecided.locks, self.now.instant, |topic| self.tasks.wake(Wait::Unlock(topic)));
         Some(undecided)
     }
 

@@ -10,7 +10,8 @@ use super::{Age, TxnId};
 use crate::namespace::Mode;
 
 /// A stream of compatible transactions could keep a topic locked for ever, so a waiter shuts newcomers
-/// out for a moment. Only for a quarter of the time, because a holder may be in doubt for long.
+/// out for as long as holders keep leaving, and a moment more. Then the gate stays open for three such
+/// moments, because a holder may be in doubt for long.
 const GATE_CLOSED: Duration = Duration::from_millis(50);
 const GATE_PERIODS: u32 = 4;
 /// Holders on busy ranks may need longer than that, so it doubles each time that it was not enough.
@@ -34,6 +35,8 @@ impl Pending {
 #[derive(Default)]
 pub struct Locks {
     held: FxHashMap<Topic, Lock>,
+    /// Kept, until this time at most, for a waiter whose turn had come when it needed a block.
+    reserved: FxHashMap<Topic, Instant>,
 }
 
 #[derive(Default)]
@@ -41,7 +44,7 @@ struct Lock {
     holders: SmallVec<[(Age, Mode); 1]>,
     /// How many of them have each mode.
     counts: [u32; Mode::ALL.len()],
-    /// When the gate last closed, and for how long.
+    /// When the gate's last moment began, and how long that is.
     gate: Option<(Instant, Duration)>,
 }
 
@@ -89,7 +92,12 @@ impl Locks {
     /// The first of these topics on which a waiter has closed the gate.
     pub fn gated(&self, mut topics: impl Iterator<Item = Topic>, now: Instant) -> Option<Topic> {
         topics.find(|topic| {
-            self.held.get(topic).and_then(|lock| lock.gate).is_some_and(|(at, closed)| now < at + closed)
+            self.reserved.get(topic).is_some_and(|&until| now < until)
+                || self
+                    .held
+                    .get(topic)
+                    .and_then(|lock| lock.gate)
+                    .is_some_and(|(at, closed)| now < at + closed)
         })
     }
 
@@ -97,11 +105,30 @@ impl Locks {
     pub fn close_gate(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
         let lock = self.held.get_mut(&topic)?;
         if let Some((at, closed)) = lock.gate.filter(|&(at, closed)| now < at + GATE_PERIODS * closed) {
-            return (at + closed <= now).then_some(at + GATE_PERIODS * closed);
+            return Some(if now < at + closed { at + closed } else { at + GATE_PERIODS * closed });
         }
         let closed = lock.gate.map_or(GATE_CLOSED, |(_, closed)| MOST_GATE_CLOSED.min(2 * closed));
         lock.gate = Some((now, closed));
         Some(now + closed)
+    }
+
+    /// Keeps newcomers from a topic that is free, or whose gate is closed. Returns until when, if it does.
+    pub fn reserve(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
+        let open = self.gated([topic].into_iter(), now).is_none();
+        let until = now + MOST_GATE_CLOSED;
+        if self.reserved.contains_key(&topic) || (open && self.is_held(topic)) {
+            return None;
+        }
+        self.reserved.insert(topic, until);
+        Some(until)
+    }
+
+    pub fn end_reservation(&mut self, topic: Topic) {
+        self.reserved.remove(&topic);
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        self.reserved.retain(|_, until| now < *until);
     }
 
     pub fn take(&mut self, age: Age, claims: &[(Topic, Mode)]) {
@@ -113,7 +140,13 @@ impl Locks {
     }
 
     /// Calls `freed` with each topic on which a waiter might now get through.
-    pub fn release(&mut self, txn: TxnId, claims: &[(Topic, Mode)], mut freed: impl FnMut(Topic)) {
+    pub fn release(
+        &mut self,
+        txn: TxnId,
+        claims: &[(Topic, Mode)],
+        now: Instant,
+        mut freed: impl FnMut(Topic),
+    ) {
         for &(topic, mode) in claims {
             let Some(lock) = self.held.get_mut(&topic) else { continue };
             let Some(at) = lock.holders.iter().position(|&((_, holder), held)| (holder, held) == (txn, mode))
@@ -122,6 +155,7 @@ impl Locks {
             };
             lock.holders.swap_remove(at);
             lock.counts[mode as usize] -= 1;
+            lock.gate = lock.gate.map(|(at, closed)| (if now < at + closed { now } else { at }, closed));
             if !lock.has(mode) {
                 freed(topic);
             }

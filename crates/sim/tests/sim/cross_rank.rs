@@ -357,25 +357,26 @@ fn a_popular_file_follows_its_directory_and_keeps_its_other_names_through_moves_
 /// The links overlap, so the file's locks are never free unless new ones are kept out.
 #[test]
 fn a_stream_of_links_starves_neither_a_change_to_their_file_nor_its_move() {
-    for store_ms in [2, 60] {
-        let mut scene = Scene::new(3, 0);
-        let (d1, home) = (scene.dirs[1], scene.own_dir(C, 0));
-        let file = scene.by(C).make(home, "f", Kind::File);
-        scene.world.weather.store = millis(store_ms);
-        let mut changed = None;
-        for tick in 0..1500 {
+    let mut scene = Scene::new(6, 0);
+    let (dirs, home) = (scene.dirs.clone(), scene.own_dir(C, 0));
+    let file = scene.by(C).make(home, "f", Kind::File);
+    scene.world.weather.store = millis(40);
+    let mut number = 0;
+    let mut link_for = |scene: &mut Scene, ticks| {
+        for _ in 0..ticks {
+            number += 1;
             if scene.history.unfinished().len() < 12 {
-                scene.begin(A, link(file, d1, &format!("f{tick}")));
+                scene.begin(A, link(file, dirs[1 + number % 5], &format!("f{number}")));
             }
-            match tick {
-                100 => changed = Some(scene.begin(C, chmod(file, 0o600))),
-                700 => assert!(scene.is_answered(changed.unwrap())),
-                701 => _ = scene.begin(C, Change::Move { dir: home, to: 2, pinned: true }),
-                _ => {}
-            }
-            scene.run_for(millis(store_ms.min(8)));
+            scene.run_for(millis(15));
         }
-        assert_eq!(scene.by(C).lookup(home, "f").unwrap().handle.rank, 2);
-        scene.end();
-    }
+    };
+    link_for(&mut scene, 50);
+    let changed = scene.begin(C, chmod(file, 0o600));
+    link_for(&mut scene, 150);
+    assert!(scene.is_answered(changed));
+    scene.begin(C, Change::Move { dir: home, to: 2, pinned: true });
+    link_for(&mut scene, 300);
+    assert_eq!(scene.by(C).lookup(home, "f").unwrap().handle.rank, 2);
+    scene.end();
 }
