@@ -11,6 +11,7 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
+use socket2::{SockFilter, SockRef};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -100,6 +101,23 @@ async fn each_end_learns_of_the_others_version() {
     };
     let (refusal, _socket) = tokio::join!(refusal(&mut client, &address), answer);
     assert_eq!(refusal, Refusal::Version(WIRE_VERSION + 1));
+}
+
+#[tokio::test]
+async fn a_client_gives_up_a_dead_path_but_waits_for_a_slow_server() {
+    /// A packet filter's instruction to return a length, here of nothing.
+    const RETURN: u16 = 6;
+    let mut client = Cluster::new().node(Role::Client, "client");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    client.dial(1, &address);
+    let _slow = listener.accept().await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+
+    let cut_off = client.dial(2, &address);
+    let (socket, _) = listener.accept().await.unwrap();
+    SockRef::from(&socket).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    assert_eq!(client.next().await, Seen::Closed(cut_off));
 }
 
 #[tokio::test]
