@@ -19,6 +19,9 @@ use crate::transport::wire::Wire;
 /// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
 const MAX_QUEUED: usize = 1 << 18;
 
+/// The lane that reads a connection, if a lane does.
+pub type Home = Option<&'static Lane>;
+
 pub struct Link {
     /// It joins two daemons.
     pub urgent: bool,
@@ -35,7 +38,7 @@ pub struct Link {
 struct Queue {
     /// While there are any, some thread is on its way to flush them.
     messages: SmallVec<[Message; 1]>,
-    home: Option<Arc<Lane>>,
+    home: Home,
     closed: bool,
     failure: Option<io::Error>,
     overflowed: bool,
@@ -65,15 +68,6 @@ impl Link {
         self.wire.get().expect("it is open")
     }
 
-    /// Leaves the flush to the thread that reads it.
-    pub fn flush_at_home(self: Arc<Self>) {
-        let home = self.queue.lock().home.clone();
-        match home {
-            Some(home) => home.post(self),
-            None => self.flush(),
-        }
-    }
-
     /// Whether more messages are likely to follow the next, so that they had better share a write.
     pub fn is_crowded(&self) -> bool {
         self.crowded.load(Relaxed)
@@ -83,17 +77,17 @@ impl Link {
         self.crowded.store(crowded, Relaxed);
     }
 
-    /// Returns whether the caller must [`flush`](Link::flush).
-    pub fn push(&self, message: Message) -> bool {
+    /// Returns its home, if the caller must have it flushed.
+    pub fn push(&self, message: Message) -> Option<Home> {
         let mut queue = self.queue.lock();
         if queue.overflowed || queue.messages.len() >= MAX_QUEUED {
             queue.overflowed = true;
             drop(queue);
             self.fail(io::Error::other("too many messages are waiting to be sent"));
-            return false;
+            return None;
         }
         queue.messages.push(message);
-        queue.messages.len() == 1
+        (queue.messages.len() == 1).then_some(queue.home)
     }
 
     pub fn flush(&self) {

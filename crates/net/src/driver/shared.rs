@@ -25,8 +25,8 @@ use tokio_util::sync::CancellationToken;
 use super::{
     connection,
     engine::{Engine, Gauge},
-    lanes::{self, Threads},
-    link::Link,
+    lanes::{self, Post, Threads},
+    link::{Home, Link},
     panics::{AbortOnPanic, abort},
 };
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
@@ -61,7 +61,7 @@ pub struct Core<M: Machine> {
 
 /// What a turn leaves to be done once the lock is free.
 enum Chore<T> {
-    Flush(Arc<Link>),
+    Flush(Arc<Link>, Home),
     Dial { conn: Conn, link: Arc<Link>, address: String, role: Role },
     Run(Job<T>),
 }
@@ -179,9 +179,9 @@ impl<M: Machine + Send + 'static> Shared<M> {
             match effect {
                 Effect::Send { conn, message } => {
                     if let Some(link) = core.links.get(&conn)
-                        && link.push(message)
+                        && let Some(home) = link.push(message)
                     {
-                        chores.push(Chore::Flush(link.clone()));
+                        chores.push(Chore::Flush(link.clone(), home));
                     }
                 }
                 Effect::Dial { conn, address, role } => {
@@ -200,21 +200,22 @@ impl<M: Machine + Send + 'static> Shared<M> {
     fn do_chores(self: &Arc<Self>, chores: Chores<M::Done>) {
         let engaged = self.engine.as_ref().is_some_and(Engine::is_running);
         let mut own: SmallVec<[_; FLUSH_LOT]> = SmallVec::new();
+        let mut post = Post::default();
         for chore in chores {
             match chore {
-                Chore::Flush(link) if engaged => link.flush_at_home(),
-                Chore::Flush(link) if link.urgent => link.flush(),
-                Chore::Flush(link) if link.is_crowded() => {
+                Chore::Flush(link, Some(home)) if engaged || own.len() >= FLUSH_LOT => post.add(home, link),
+                Chore::Flush(link, _) if link.urgent => link.flush(),
+                Chore::Flush(link, _) if link.is_crowded() => {
                     self.threads.next().spawn(yield_now().map(move |()| link.flush()));
                 }
-                Chore::Flush(link) if own.len() < FLUSH_LOT => own.push(link),
-                Chore::Flush(link) => link.flush_at_home(),
+                Chore::Flush(link, _) => own.push(link),
                 Chore::Dial { conn, link, address, role } => {
                     self.lane(link.urgent).spawn(connection::dial(self.clone(), conn, link, address, role));
                 }
                 Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
         }
+        post.send();
         own.iter().for_each(|link| link.flush());
     }
 

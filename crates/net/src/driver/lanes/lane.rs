@@ -6,7 +6,7 @@
 
 use std::{
     cell::RefCell,
-    mem,
+    mem, ptr,
     sync::{
         Arc,
         atomic::{
@@ -19,6 +19,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Conn};
+use smallvec::{SmallVec, smallvec};
 use tokio::{runtime::Handle, sync::Notify, task::yield_now};
 
 use super::load::{Meter, Percent, WINDOW};
@@ -45,7 +46,7 @@ pub struct Lane {
 
 /// What only the lane's own thread knows.
 struct Own {
-    lane: Arc<Lane>,
+    lane: &'static Lane,
     idle_since: Option<Instant>,
     credit: u8,
     meter: Meter,
@@ -60,8 +61,27 @@ fn with_own<R>(act: impl FnOnce(&mut Own) -> R) -> Option<R> {
     OWN.with_borrow_mut(|own| own.as_mut().map(act))
 }
 
+type Links = SmallVec<[Arc<Link>; 4]>;
+
+/// Connections for their own lanes to flush, which have their keys and sockets in cache.
+#[derive(Default)]
+pub struct Post(Vec<(&'static Lane, Links)>);
+
+impl Post {
+    pub fn add(&mut self, lane: &'static Lane, link: Arc<Link>) {
+        match self.0.iter_mut().find(|(other, _)| ptr::eq(*other, lane)) {
+            Some((_, links)) => links.push(link),
+            None => self.0.push((lane, smallvec![link])),
+        }
+    }
+
+    pub fn send(self) {
+        self.0.into_iter().for_each(|(lane, links)| lane.post(links));
+    }
+}
+
 pub struct Offer {
-    pub lane: Arc<Lane>,
+    pub lane: &'static Lane,
     /// The thread serves other connections too.
     pub is_shared: bool,
 }
@@ -112,8 +132,9 @@ impl Own {
 }
 
 impl Lane {
-    pub fn new(runtime: Handle) -> Arc<Lane> {
-        Arc::new(Lane {
+    /// It lasts as long as the process, so that naming it costs no shared count.
+    pub fn new(runtime: Handle) -> &'static Lane {
+        Box::leak(Box::new(Lane {
             runtime,
             mail: Mutex::default(),
             has_mail: AtomicBool::new(false),
@@ -121,18 +142,18 @@ impl Lane {
             bell: Notify::new(),
             load: AtomicU32::new(0),
             measured_at: AtomicU64::new(0),
-        })
+        }))
     }
 
     /// The calling thread's, if it is one.
-    pub fn current() -> Option<Arc<Lane>> {
-        with_own(|own| own.lane.clone())
+    pub fn current() -> Option<&'static Lane> {
+        with_own(|own| own.lane)
     }
 
     /// Runs for ever on the lane's thread.
-    pub async fn attend(self: Arc<Self>) {
+    pub async fn attend(&'static self) {
         let meter = Meter::default();
-        OWN.set(Some(Own { lane: self.clone(), idle_since: None, credit: 0, meter, last_served: None }));
+        OWN.set(Some(Own { lane: self, idle_since: None, credit: 0, meter, last_served: None }));
         loop {
             while with_own(Own::watch) == Some(true) {
                 // The thread that it waits for may have been put on this very core.
@@ -150,9 +171,8 @@ impl Lane {
         }
     }
 
-    /// Has the lane flush one of its connections, whose keys and socket it has in cache.
-    pub fn post(&self, link: Arc<Link>) {
-        self.mail.lock().push(link);
+    fn post(&self, links: Links) {
+        self.mail.lock().extend(links);
         self.has_mail.store(true, SeqCst);
         if !self.awake.load(SeqCst) {
             self.ring();
@@ -182,7 +202,7 @@ impl Lane {
         with_own(|own| {
             let is_shared = own.last_served.replace(conn).is_some_and(|last| last != conn);
             own.meter.moves = own.meter.moves.checked_sub(1)?;
-            Some(Offer { lane: own.lane.clone(), is_shared })
+            Some(Offer { lane: own.lane, is_shared })
         })?
     }
 

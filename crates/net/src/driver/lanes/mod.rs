@@ -15,7 +15,7 @@ use std::{
 use rankfs_proto::machine::Conn;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::lane::{Lane, keep_vigil, note_work};
+pub use self::lane::{Lane, Post, keep_vigil, note_work};
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
@@ -23,14 +23,16 @@ const HEAVY_NICENESS: i32 = 5;
 
 /// Runtimes for connections.
 pub struct Threads {
-    lanes: Arc<[Arc<Lane>]>,
+    runtimes: Arc<[Handle]>,
+    /// None if the runtime is somebody else's.
+    lanes: Arc<[&'static Lane]>,
     dealt: AtomicUsize,
 }
 
 /// A clone deals the same threads, from the first.
 impl Clone for Threads {
     fn clone(&self) -> Threads {
-        Threads::of(self.lanes.clone())
+        Threads { runtimes: self.runtimes.clone(), lanes: self.lanes.clone(), dealt: AtomicUsize::new(0) }
     }
 }
 
@@ -38,16 +40,14 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        Threads::of((0..count.max(1)).map(|_| start_thread("clients")).collect())
+        let lanes: Arc<[_]> = (0..count.max(1)).map(|_| start_thread("clients")).collect();
+        let runtimes = lanes.iter().map(|lane| lane.runtime.clone()).collect();
+        Threads { runtimes, lanes, dealt: AtomicUsize::new(0) }
     }
 
     /// The runtime that the caller is in.
     pub fn current() -> Threads {
-        Threads::of([Lane::new(Handle::current())].into())
-    }
-
-    fn of(lanes: Arc<[Arc<Lane>]>) -> Threads {
-        Threads { lanes, dealt: AtomicUsize::new(0) }
+        Threads { runtimes: [Handle::current()].into(), lanes: [].into(), dealt: AtomicUsize::new(0) }
     }
 
     pub fn are_several(&self) -> bool {
@@ -56,23 +56,23 @@ impl Threads {
 
     /// Each in turn.
     pub fn next(&self) -> &Handle {
-        &self.lanes[self.dealt.fetch_add(1, Relaxed) % self.lanes.len()].runtime
+        &self.runtimes[self.dealt.fetch_add(1, Relaxed) % self.runtimes.len()]
     }
 
     /// Where a new connection starts. Few busy threads serve sooner than many that sleep between requests.
     pub(crate) fn first_with_room(&self) -> &Handle {
-        &self.lanes[load::first_with_room(&self.loads())].runtime
+        &self.runtimes[load::first_with_room(&self.loads())]
     }
 
     /// Where a connection that the calling thread has just served had better go on.
     pub(crate) fn better_home(&self, conn: Conn) -> Option<&Handle> {
         let own = Lane::offer_to_move(conn)?;
-        let index = self.lanes.iter().position(|lane| Arc::ptr_eq(lane, &own.lane))?;
+        let index = self.lanes.iter().position(|lane| std::ptr::eq(*lane, own.lane))?;
         let better = load::better_than(index, &self.loads(), own.is_shared);
         if better.is_none() {
             Lane::stop_moving();
         }
-        Some(&self.lanes[better?].runtime)
+        Some(&self.runtimes[better?])
     }
 
     fn loads(&self) -> Vec<load::Percent> {
@@ -83,7 +83,7 @@ impl Threads {
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static LANE: LazyLock<Arc<Lane>> = LazyLock::new(|| start_thread("urgent"));
+    static LANE: LazyLock<&Lane> = LazyLock::new(|| start_thread("urgent"));
     &LANE.runtime
 }
 
@@ -99,11 +99,11 @@ pub fn heavy() -> &'static Handle {
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
 /// 256, which under overload makes some connections wait ten times as long as the rest.
-fn start_thread(name: &str) -> Arc<Lane> {
+fn start_thread(name: &str) -> &'static Lane {
     // What other threads send, such as a job to start, gets every other turn.
     let runtime = build(Builder::new_current_thread().global_queue_interval(2), name);
     let lane = Lane::new(runtime.handle().clone());
-    let attend = lane.clone().attend();
+    let attend = lane.attend();
     let thread = std::thread::Builder::new().name(name.to_owned());
     thread.spawn(move || runtime.block_on(runtime.spawn(attend))).expect("a thread can be started");
     lane
