@@ -75,7 +75,7 @@ clusters and kinds of fault, but each worker mostly keeps to its own files in on
 | Replays under a prefix grant | 5 | 833 |
 | Waits for an absent session's prefix grant | 241 | 2,603 |
 
-Its first 20,000 seeds all passed, with 12,883 such replays.
+Its first 20,000 seeds all passed, with 12,883 such replays. So did its first 75,000 at e9c7819.
 
-Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, the balancer (the load
-is too low to wake it), and more than a few dozen clients.
+Not simulated: sockets, TLS and message encoding, the kernel, RADOS itself, restricted credentials, and more than a few dozen
+clients. Only scripts wake the balancer, since the random runs' load is too low.
