@@ -17,5 +17,4 @@ transaction of its own, 64 at a time, and the next 64 wait for the slowest. Each
 capabilities, through the same saturated rank, where calls were waiting for up to 9 s. So moving is slowest exactly when
 it is needed. My wrong guess was that choosing the subtrees would be the hard part.
 
-**Not tried:** keeping many more moves in flight with no barrier between them; moving a small subtree in one transaction;
-serving the answers to revokes before new requests. Until then, pin large trees by hand, or use `rankfs spread`.
+**Since then** it has been mended: [43](43-moving-out-of-an-overload.md) has the causes, of which the barrier was only one.

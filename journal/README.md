@@ -41,6 +41,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)
 - 42 [Counts show only what has committed](42-counts-across-ranks.md)
+- 43 [Moving out of an overload](43-moving-out-of-an-overload.md)
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 56 [Denser blocks, and what bounds a cold look-up](56-denser-blocks-and-cold-look-ups.md)
 - 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
