@@ -32,3 +32,21 @@ What it needed besides:
 
 **The judge** now accepts a count only if it is the true one, less some changes that have happened and were unanswered
 when the call began. A change that aborts is in no order, so nothing can explain a count that includes it.
+With the old rank under the new judge, 4 of the first 1,000 seeds fail, as do three of the scripts in `sim/counts.rs`.
+
+**What it costs.** `rankfs bench mdtest --only cross-rank` on RADOS, 16 clients, on separate machines whose round trips
+take about 2 ms; old and new alternately, in operations a second:
+
+| | Before (`915ddd4`) | After (`75c8d96`) |
+|---|---|---|
+| rename | 621, 647, 629 | 648, 723, 560 |
+| link | 638, 587, 640 | 452, 518, 416 |
+| unlink | 591, 626, 622 | 483, 526, 456 |
+
+Each client there links one file over and over, so those two pay for option 2's third commit: a quarter and a fifth.
+That buys a reference file that can be read whichever other ranks are down.
+
+**The commits in a row** are the participant's vote, the coordinator's decision and, for such a file, the participant's
+commit. The reply needs each. The first two could run side by side if the coordinator journaled its own part with the
+prepares, and a transaction counted as committed once all of those were durable. But then a successor could no longer
+presume an abort, and its own names would be in doubt while a participant was down. Not built.
