@@ -5,7 +5,7 @@ needs no libfuse, and can mount through `fusermount3`. It is pinned, because eac
 
 **Threads.** fuser's own async adapter either blocks a session thread for each call, which a takeover would exhaust, or hands
 every call to tokio, which adds a thread switch to cache hits. The mount polls each call once on the thread that read it, and
-makes it a task only if it has to wait.
+makes it a task only if it has to wait. [Entry 47](47-a-wake-up-costs-more-than-a-request.md) is about which threads sleep.
 
 **Signals.** EINTR for a change that was already sent invites the program to make it again. But ignoring interrupts makes a
 waiting process unkillable, because the kernel will not abandon a request that the mount has read. The interrupt itself is of

@@ -42,3 +42,10 @@ kernel takes the reply in. If the mount is paused between deciding to lend and r
 use a name for 20 ms after our lease has ended. The same goes for a thread that does not run for a second after its answer. Invalidation
 has the same hole, since a paused mount invalidates nothing. That is a second timing assumption, and the promise that no read is stale allows only
 one. Lending was an option for a while, and `e9629de` is the last word on it; it was removed so that no setting weakens a promise.
+
+## A second look
+Look-ups are half of a real job's trips, so we tried again, on paper, to cache directories' entries with no second timing assumption. Almost every call ends in a request to
+us. The mount could then check the directories above against its own cache, and answer `ESTALE` to make the kernel walk again. But
+`fstat` of an open directory looks just like the end of a path and is not retried, and `O_PATH` or a `..` leaves no request that shows the stale step.
+The hole gets smaller and stays. [Entry 47](47-a-wake-up-costs-more-than-a-request.md) makes the trips cheaper instead, and the present figures are in
+[the benchmarks](../docs/benchmarks.md#through-mounts).

@@ -32,7 +32,7 @@ All were at the edges that the simulator replaces: the kernel, librados, and the
    rank's unlink and the kernel's gave the kernel a count of 1, the kernel then took 1 away, and it refuses to link to a
    file with none. Holding the `stat` back until the unlink is answered would not do, since the two threads wake in any
    order. Instead the mount invalidates the inode's attributes just before that reply, so that the kernel shows them and
-   does not keep them (`mount/src/unlinks.rs`). Aimed at the window, a test hit it on its second try. It remains open
-   for a thread that takes over a second to wake. *No kernel again.*
+   does not keep them (`mount/src/unlinks.rs`). Aimed at the window, a test hit it on its second try. That held only
+   for a thread that wakes within a second, until [entry 46](46-known-bugs-at-the-client.md). *No kernel again.*
 
 Nothing was found in the ranks, the monitors or the journal, which the simulator does run.
