@@ -162,7 +162,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn read(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             _: Option<LockOwner>, reply: ReplyData) {
-        self.0.serve(req, reply, |call| call.read(file, offset, length));
+        self.0.serve_on(self.0.runtime_for(length), req, reply, |call| call.read(file, offset, length));
     }
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,

@@ -12,6 +12,7 @@ use fuser::{INodeNo, Notifier, Request};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
+use rankfs_net::Threads;
 use rankfs_proto::{Caller, Errno, Handle};
 use rustc_hash::FxHashMap;
 
@@ -32,6 +33,8 @@ pub type Result<T> = std::result::Result<T, Errno>;
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The kernel repeats a path walk after ESTALE well within this.
 const REPEAT_WITHIN: Duration = Duration::from_secs(1);
+const BULK_BYTES: u32 = 128 << 10;
+const BULK_THREADS: usize = 4;
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// All that a mount knows.
@@ -49,6 +52,7 @@ pub struct Shared {
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
     runtime: tokio::runtime::Handle,
+    bulk: OnceLock<Threads>,
 }
 
 /// One request.
@@ -79,6 +83,7 @@ impl Shared {
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
+            bulk: OnceLock::new(),
         }
     }
 
@@ -93,7 +98,30 @@ impl Shared {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let _runtime = self.runtime.enter();
+        self.serve_on(&self.runtime, request, reply, operation);
+    }
+
+    /// Where to wait for an answer of this size. Copying a large one would hold up the sockets.
+    pub fn runtime_for(&self, bytes: u32) -> &tokio::runtime::Handle {
+        if bytes < BULK_BYTES {
+            &self.runtime
+        } else {
+            self.bulk.get_or_init(|| Threads::start(BULK_THREADS)).next()
+        }
+    }
+
+    pub fn serve_on<R, T, F>(
+        self: &Arc<Self>,
+        runtime: &tokio::runtime::Handle,
+        request: &Request,
+        reply: R,
+        operation: impl FnOnce(Call) -> F,
+    ) where
+        R: Answer<T>,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let _runtime = runtime.enter();
         let pid = request.pid();
         let caller =
             self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
