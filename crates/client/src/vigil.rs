@@ -14,6 +14,8 @@ use std::{
 const MAX_CREDIT: i32 = 16;
 /// With no credit left, at least this many waits go unwatched before the next try.
 const REST: i32 = 32;
+/// A gap this long between two looks shows that another thread wanted the core. That halves the credit.
+const LOST_CORE: Duration = Duration::from_micros(15);
 /// A try may lose its core for a whole time slice. Then the rest is long enough to spread that this thinly.
 const LOSS_PER_WAIT: Duration = Duration::from_micros(4);
 const LONGEST_REST: i32 = 10_000;
@@ -36,13 +38,16 @@ impl Vigil {
             self.credit.store(credit + 1, Relaxed);
             return None;
         }
-        let end = Instant::now() + self.longest;
+        let mut looked = Instant::now();
+        let end = looked + self.longest;
         loop {
-            // What is found too late earns nothing, since the thread may have lost its core.
-            let (found, in_time) = (look(), Instant::now() < end);
-            if found.is_some() || !in_time {
-                self.credit
-                    .store(if in_time { MAX_CREDIT.min(credit + 1) } else { fined(credit, end) }, Relaxed);
+            let (found, now) = (look(), Instant::now());
+            let gap = now - std::mem::replace(&mut looked, now);
+            if now >= end || gap >= LOST_CORE {
+                self.credit.store(fined(credit, gap), Relaxed);
+                return found;
+            } else if found.is_some() {
+                self.credit.store(MAX_CREDIT.min(credit + 1), Relaxed);
                 return found;
             }
             thread::yield_now();
@@ -50,9 +55,10 @@ impl Vigil {
     }
 }
 
-fn fined(credit: i32, end: Instant) -> i32 {
+fn fined(credit: i32, gap: Duration) -> i32 {
     match credit {
-        0 => -(end.elapsed().div_duration_f32(LOSS_PER_WAIT) as i32).clamp(REST, LONGEST_REST),
+        0 => -(gap.div_duration_f32(LOSS_PER_WAIT) as i32).clamp(REST, LONGEST_REST),
+        _ if gap >= LOST_CORE => credit / 2,
         _ => credit - 1,
     }
 }
