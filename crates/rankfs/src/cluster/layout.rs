@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Below the range that Linux gives to outgoing connections, which could otherwise take the port of a
-/// node while it is down.
-const PORTS: Range<u16> = 10_000..32_000;
+/// node while it is down. Some machines begin that range at 16,384.
+const PORTS: Range<u16> = 10_000..16_384;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {

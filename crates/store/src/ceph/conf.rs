@@ -51,7 +51,7 @@ pub fn random_uuid() -> String {
 
 /// The monitor keeps its port for good, so the port is below those that outgoing connections are given.
 fn free_port() -> Result<u16> {
-    let mut candidates = (0..1000).map(|_| rand::random_range(10_000..30_000));
+    let mut candidates = (0..1000).map(|_| rand::random_range(10_000..16_384));
     // A launcher claims the UDP port of a node that is not listening yet.
     let free = candidates.find(|&port| {
         TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok()
