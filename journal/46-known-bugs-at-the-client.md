@@ -28,4 +28,5 @@ every move and the audit must know of rows beyond its end, and regrowing it must
 the client asks again. The price: above 4 GiB of data, others can see sizes in between, and a client that dies leaves one.
 
 **`getcwd` after another client's move is the kernel's limit.** It reads the kernel's own tree and asks us nothing, and FUSE has no notice
-that moves an entry. Only a look-up of the new name does, and between parents that can fail, which is why we avoid it there (entry 25). GETCWD
+that moves an entry. Only a look-up of the new name does, and between parents that can fail, which is why we avoid it there (entry 25).
+ceph-fuse gives the old path too, but catches up after that look-up between parents as well. We prefer a `rename` that never fails with `ESTALE`.
