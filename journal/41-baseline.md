@@ -4,4 +4,4 @@ The tag `baseline` is commit `a428e2f`. It is the first with a mount, file conte
 the last fix that real jobs needed (`statfs`, for Snakemake). All speed work came after it, and is measured against it.
 
 It is not a commit to run: `rankfs chaos` and the simulator found bugs afterwards, and its wire and stored formats differ from
-today's although both are numbered 1. Nothing had been released.
+today's.

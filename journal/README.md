@@ -50,3 +50,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
 - 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
 - 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
+- 58 [Connections are packed onto threads by their load](58-packing-connections-by-load.md)
+- 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
+- 60 [What deleting costs the others](60-what-deleting-costs.md)
