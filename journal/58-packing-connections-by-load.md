@@ -36,6 +36,9 @@ an eighth of the time, so it was not built.
 **Tried, with nothing to show** beyond a noise of 25%: a vigil of 160 µs, an engine that spins without yielding, shedding at 55%, Reno
 in place of BBR, and handing each thread a turn's writes at once (`943b12a`, kept because it also drops a shared count).
 
+**One unit of code generation** for each crate makes the release build take 139 s instead of 96. It was kept: a saturated rank served 217, 206 and 216 thousand reads
+a second against 190, 207 and 192, and 62, 62 and 64 thousand safe changes against 62, 59 and 58. Those runs were on another machine than the table's.
+
 **A puzzle solved.** `pipeline` had served 20,000 requests per holder core-second on a busy machine and 8,500 on a quiet one. With few
 clients, appends follow each other as fast as the store allows, and librados and the thread that drives it took 40% of the holders'
 time. So a faster store means more CPU a request. That figure means something only at a fixed, high rate.

@@ -45,11 +45,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 42 [Counts show only what has committed](42-counts-across-ranks.md)
 - 43 [Moving out of an overload](43-moving-out-of-an-overload.md)
+- 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
+- 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 56 [Denser blocks, and what bounds a cold look-up](56-denser-blocks-and-cold-look-ups.md)
 - 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
-- 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
-- 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
 - 58 [Connections are packed onto threads by their load](58-packing-connections-by-load.md)
 - 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
 - 60 [What deleting costs the others](60-what-deleting-costs.md)
