@@ -67,6 +67,8 @@ pub enum Breach {
     NoGrants,
     /// Others see a change before it is durable.
     NoHiding,
+    /// A cross-rank change is answered before its participants have applied it.
+    EagerReply,
     /// A sync does not wait.
     EagerSync,
     /// Sessions share inode numbers, after the first few.

@@ -1,6 +1,6 @@
 //! The rank that accepted the request.
 
-use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome, session::RequestId};
+use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome, probe::Breach, session::RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, TxnId};
@@ -153,6 +153,9 @@ impl Rank {
         };
         if let Some(request) = request {
             self.txns.withheld.entry(request).or_default();
+            if Breach::EagerReply.planted() {
+                self.release_result(request);
+            }
         }
         participants
             .iter()

@@ -35,6 +35,8 @@ pub enum Op {
     Read(Slot),
     /// A read, by way of the directory's listing.
     List(Slot),
+    /// Reads the link count of the file with this name.
+    Count(Slot),
     Make(Slot),
     Remove(Slot),
     Rename(Slot, Slot, RenameMode),
@@ -45,13 +47,17 @@ pub enum Op {
 
 impl Op {
     pub fn is_change(self) -> bool {
-        !matches!(self, Op::Read(_) | Op::List(_))
+        !matches!(self, Op::Read(_) | Op::List(_) | Op::Count(_))
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Found(Option<u64>),
+    Counted {
+        inode: u64,
+        links: u64,
+    },
     /// `inode` is that of what was made, if the client learnt it. A mount cannot tell whether a reply is
     /// `early`, so all of its replies count as such.
     Done {

@@ -39,7 +39,11 @@ impl Call<'_> {
             Answer::Done { early: false, .. } => (Some(Fate::Safe), time),
             Answer::Discarded => (Some(Fate::Discarded), time),
             Answer::Done { .. } | Answer::Failed(_) => return,
-            Answer::Found(_) | Answer::Exists | Answer::Missing | Answer::NoSpace => (None, time),
+            Answer::Found(_)
+            | Answer::Counted { .. }
+            | Answer::Exists
+            | Answer::Missing
+            | Answer::NoSpace => (None, time),
         };
     }
 }

@@ -5,13 +5,19 @@ use rankfs_client::{
     Error, Lost, Paths, Reply, Result,
     file::{Access, File, Files},
 };
-use rankfs_proto::{Errno, Handle, ops::SetAttr};
+use rankfs_proto::{
+    Errno, Handle,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::SetAttr,
+};
 
 use super::contents;
 use crate::chaos::{
     history::{Answer, Op},
     layout::{Cell, Layout, Slot, Use},
 };
+
+pub const LOCK_OWNER: u64 = 1;
 
 pub struct Library {
     pub paths: Paths,
@@ -48,7 +54,16 @@ impl Library {
         }
     }
 
-    pub async fn open(&self, path: &str, access: Access) -> Result<File> {
+    /// One of the shared locks, if it is free.
+    pub async fn try_lock(&self, slot: Slot) -> Option<File> {
+        let access = Access { read: true, write: true, ..Access::default() };
+        let file = self.open(&self.layout.lock_file(slot), access).await.ok()?;
+        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
+        let lock = FileLock { family, mode, owner: LOCK_OWNER, pid: 1, first: 0, last: u64::MAX };
+        file.try_lock(lock).await.is_ok().then_some(file)
+    }
+
+    async fn open(&self, path: &str, access: Access) -> Result<File> {
         let handle = self.paths.resolve(path, false).await?.handle;
         Ok(self.files.open(self.paths.caller(), handle, access).await?.0)
     }
@@ -63,6 +78,13 @@ impl Library {
                 let found = listing.iter().find(|listed| *listed.name == *name.as_bytes());
                 (Answer::Found(found.map(|listed| listed.entry.handle.ino.0)), None)
             }
+            (Op::Count(slot), _) => match paths.lstat(path(slot)).await {
+                Ok(file) => {
+                    (Answer::Counted { inode: file.handle.ino.0, links: file.counts.links.into() }, None)
+                }
+                Err(Error::Errno(Errno::NotFound)) => (Answer::Found(None), None),
+                Err(error) => return Err(error),
+            },
             (Op::Make(slot), usage) => {
                 let reply = match usage {
                     Use::Directories => paths.mkdir(path(slot), 0o755).await?,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use rankfs_proto::ops::RenameMode;
-use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
+use rustix::fs::{AtFlags, CWD, FlockOperation, RenameFlags, flock, linkat, renameat_with};
 
 use super::contents;
 use crate::chaos::{
@@ -52,6 +52,12 @@ impl Posix {
         directories.try_for_each(|directory| File::open(self.mount.join(directory))?.sync_all())
     }
 
+    /// One of the shared locks, if it is free. Closing the file lets go of it.
+    pub fn try_lock(&self, slot: Slot) -> Option<File> {
+        let file = File::open(self.mount.join(self.layout.lock_file(slot))).ok()?;
+        flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok().then_some(file)
+    }
+
     fn path(&self, cell: Cell, slot: Slot) -> PathBuf {
         self.mount.join(self.layout.path(cell, slot))
     }
@@ -61,6 +67,7 @@ impl Posix {
         match (op, cell.usage()) {
             (Op::Read(slot), usage) => return read(path(slot), usage).map(Answer::Found),
             (Op::List(slot), _) => return self.list(cell, slot).map(Answer::Found),
+            (Op::Count(slot), _) => return count(path(slot)),
             (Op::Make(slot), Use::Directories) => fs::create_dir(path(slot))?,
             (Op::Make(slot), _) => {
                 return Ok(done(File::create_new(path(slot))?.metadata().ok().map(|made| made.ino())));
@@ -99,6 +106,13 @@ fn read(path: PathBuf, usage: Use) -> io::Result<Option<u64>> {
             let length = File::open(path)?.read(&mut start)?;
             Ok(contents::decode(&start[..length]))
         }
+    }
+}
+
+fn count(path: PathBuf) -> io::Result<Answer> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Answer::Found(None)),
+        found => found.map(|file| Answer::Counted { inode: file.ino(), links: file.nlink() }),
     }
 }
 

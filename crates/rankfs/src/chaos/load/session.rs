@@ -3,15 +3,12 @@
 use std::{cell::RefCell, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use rankfs_client::{Client, Ending, Lost, Options, Paths, Reply, file::Access};
-use rankfs_proto::{
-    Caller,
-    lock::{FileLock, LockFamily, LockMode},
-};
+use rankfs_client::{Client, Ending, Lost, Options, Paths, Reply};
+use rankfs_proto::Caller;
 use tokio::{sync::Mutex, task::JoinHandle, time::sleep};
 
 use super::{
-    library::{Library, Outcome},
+    library::{LOCK_OWNER, Library, Outcome},
     posix::Posix,
 };
 use crate::chaos::{
@@ -103,17 +100,23 @@ impl Session {
 
     /// Holds one of the shared locks for a while, if it is free.
     pub async fn hold_lock(&self, slot: Slot, time: Duration) {
-        let Door::Library(library) = &self.door else { return };
-        let access = Access { read: true, write: true, ..Access::default() };
-        let Ok(file) = library.open(&self.layout.lock_file(slot), access).await else { return };
-        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
-        if file.try_lock(FileLock { family, mode, owner: 1, pid: 1, first: 0, last: u64::MAX }).await.is_ok()
-        {
+        let hold = async || {
             let since = now();
             sleep(time).await;
             self.recorder.record(Event::Locked { slot, since });
-            // If this fails the lock stays ours, which only keeps others out.
-            _ = file.unlock_all(1).await;
+        };
+        match &self.door {
+            Door::Library(library) => {
+                let Some(file) = library.try_lock(slot).await else { return };
+                hold().await;
+                // If this fails the lock stays ours, which only keeps others out.
+                _ = file.unlock_all(LOCK_OWNER).await;
+            }
+            Door::Mount(posix) => {
+                let Some(file) = blocking(posix, move |p| p.try_lock(slot)).await else { return };
+                hold().await;
+                blocking(posix, move |_| drop(file)).await;
+            }
         }
     }
 

@@ -45,6 +45,8 @@ enum Job {
     Watch,
     Sync(Seat),
     Lock,
+    /// Reads link counts, and like `Watch` does not wait long for one.
+    Count(Seat),
     Probe(Cell),
 }
 
@@ -54,6 +56,7 @@ impl Job {
         Duration::from_millis(match self {
             Job::WorkAlone(_) => 2,
             Job::Contend => 6,
+            Job::Count(_) => 10,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
             Job::Peek => 400,
             Job::Sync(_) => 1000,
@@ -69,7 +72,7 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     let jobs = match seat {
         Some(seat) => [
             &[Job::Contend; 3][..],
-            &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock],
+            &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock, Job::Count(seat)],
         ]
         .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
@@ -97,6 +100,14 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     Ok(())
 }
 
+/// Gives up on a read that waits, unless it is a system call.
+async fn briefly(session: &Session, read: impl Future) {
+    match session.door {
+        Door::Library(_) => _ = timeout(WATCH_PATIENCE, read).await,
+        Door::Mount(_) => _ = read.await,
+    }
+}
+
 struct Worker<'a> {
     session: &'a Session,
     random: StdRng,
@@ -112,11 +123,13 @@ impl Worker<'_> {
                 let seat = self.random.random_range(0..self.session.layout.seats);
                 self.work(&Layout::private_cells(seat), 0.0).await;
             }
-            // A system call cannot be given up.
-            Job::Watch if matches!(self.session.door, Door::Mount(_)) => {
-                self.work(&Layout::shared_cells(), 0.0).await
+            Job::Watch => briefly(self.session, self.work(&Layout::shared_cells(), 0.0)).await,
+            Job::Count(seat) => {
+                let mut cells = [Layout::shared_cells(), Layout::private_cells(seat)].concat();
+                cells.retain(|cell| cell.usage() == Use::Files);
+                let cell = *cells.choose(&mut self.random).expect("there are cells");
+                briefly(self.session, self.session.call(cell, Op::Count(slot))).await;
             }
-            Job::Watch => _ = timeout(WATCH_PATIENCE, self.work(&Layout::shared_cells(), 0.0)).await,
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {
                 self.session
