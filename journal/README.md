@@ -40,11 +40,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
 - 40 [The second check from outside](40-the-second-check.md)
 - 41 [The baseline](41-baseline.md)
-- 46 [Five bugs at the client's edges, and one limit](46-known-bugs-at-the-client.md)
-- 47 [In a mount, a wake-up costs more than a request](47-a-wake-up-costs-more-than-a-request.md)
-- 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 42 [Counts show only what has committed](42-counts-across-ranks.md)
 - 43 [Moving out of an overload](43-moving-out-of-an-overload.md)
+- 46 [Five bugs at the client's edges, and one limit](46-known-bugs-at-the-client.md)
+- 47 [In a mount, a wake-up costs more than a request](47-a-wake-up-costs-more-than-a-request.md)
 - 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
 - 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)

@@ -24,7 +24,7 @@ const HEAVY_NICENESS: i32 = 5;
 /// Runtimes for connections.
 pub struct Threads {
     runtimes: Arc<[Handle]>,
-    /// None if the runtime is somebody else's.
+    /// Empty if the runtime is somebody else's.
     lanes: Arc<[&'static Lane]>,
     dealt: AtomicUsize,
 }
