@@ -34,13 +34,16 @@ inside the mount, and one is called when requests queue. One reader is not enoug
 A task that watched for its own reply (`4b0dd36`) was about a tenth faster for one process, and as much slower for 16. It went, in favour of the vigil that `net` has.
 
 **Watching must know when to stop.** It costs a core while a program is calling, and on a busy node it can lose that core for a whole time slice. So a
-watch that fails or runs late is fined, and with no credit left it is tried only now and then. With 8 busy loops beside it, one process still got twice its old
+watch that fails or runs late is fined, and with no credit left it is tried only now and then. A watch also ends as soon as another thread has taken its core,
+which made `mdtest` on 8 busy cores 0, 19 and 29% faster in three pairs of runs. Before that, with 8 busy loops beside it, one process still got twice its old
 rate of `stat`s, and 16 about the same. **Four got a third less,** with or without watching, probably because the one reader on duty can lose its core.
+
+**One thread is too few for copying.** Four streams of reads took 0.38 s for 500 MiB, up from 0.31. Large reads now wait on other threads: 0.31 again.
 
 **The C interface** had the same trouble. Its callers already wrote to the socket themselves. They now watch for the reply, which one of a few
 shared threads reads, a quarter as many as the cores.
 
-**Wrong guess.** We expected gains under load as well. With every core busy there are few idle ones to wake, and nothing changed.
+**Wrong guess.** We expected gains under load as well. With every core busy there are few idle ones to wake, and at first nothing changed. `pipeline` still has not.
 
 **Not built.** The program's own wake-up remains, 22 µs a trip. Serving it on its own core would save most of that. A thread of the idle class could, but it would
 starve on a busy node, holding the client's lock. FUSE over io_uring has a queue for each core; it is off in this kernel, and fuser lacks it.
