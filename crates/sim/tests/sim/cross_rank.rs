@@ -357,26 +357,33 @@ fn a_popular_file_follows_its_directory_and_keeps_its_other_names_through_moves_
 /// The links overlap, so the file's locks are never free unless new ones are kept out.
 #[test]
 fn a_stream_of_links_starves_neither_a_change_to_their_file_nor_its_move() {
-    let mut scene = Scene::new(6, 0);
+    outlast_links(5, 40, 15, [50, 150, 300]);
+    outlast_links(1, 2, 2, [100, 600, 800]);
+    outlast_links(1, 60, 8, [100, 600, 800]);
+}
+
+/// `ticks` are those before the change, those that it may take, and those that the move may take.
+fn outlast_links(peers: u16, store_ms: u64, tick_ms: u64, ticks: [u32; 3]) {
+    let mut scene = Scene::new(1 + peers.max(2), 0);
     let (dirs, home) = (scene.dirs.clone(), scene.own_dir(C, 0));
     let file = scene.by(C).make(home, "f", Kind::File);
-    scene.world.weather.store = millis(40);
+    scene.world.weather.store = millis(store_ms);
     let mut number = 0;
     let mut link_for = |scene: &mut Scene, ticks| {
         for _ in 0..ticks {
             number += 1;
             if scene.history.unfinished().len() < 12 {
-                scene.begin(A, link(file, dirs[1 + number % 5], &format!("f{number}")));
+                scene.begin(A, link(file, dirs[1 + number % usize::from(peers)], &format!("f{number}")));
             }
-            scene.run_for(millis(15));
+            scene.run_for(millis(tick_ms));
         }
     };
-    link_for(&mut scene, 50);
+    link_for(&mut scene, ticks[0]);
     let changed = scene.begin(C, chmod(file, 0o600));
-    link_for(&mut scene, 150);
+    link_for(&mut scene, ticks[1]);
     assert!(scene.is_answered(changed));
     scene.begin(C, Change::Move { dir: home, to: 2, pinned: true });
-    link_for(&mut scene, 300);
+    link_for(&mut scene, ticks[2]);
     assert_eq!(scene.by(C).lookup(home, "f").unwrap().handle.rank, 2);
     scene.end();
 }
