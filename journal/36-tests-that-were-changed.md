@@ -60,3 +60,27 @@ write whose failure a `close` meets first. No assertion, limit or timing was tou
 It was not quite as strict as before, though. The second write came before the test's last read, and to the same bytes. Had the
 first failed write stayed visible, the failure of the second could have cleared it away unseen. The test now reads the file back
 after each, so its first half is exactly the old test.
+
+## From 915ddd4 to the last check
+Every commit that took a line out of a test, a judge or the simulator was read.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_torn_tail_is_cut_and_stays_cut` | Plants real tears. Its old 120 cases must now halt the rank first (15a91d7) | The old test was wrong: it demanded that an acknowledged record be dropped in silence. All its assertions remain, so it is stricter |
+| `a_follower_that_applied_…` | Abandons the tail first (15a91d7) | The cut now needs that. No assertion changed |
+| `lose_two_ranks_amid_renames` | Waits for the old name to go, not for the reply (d150776) | The reply cannot now come while the participant is cut off. Both need a durable decision, within the same second |
+| The simulator's judge of counts | Allows a count to miss an unanswered change, where it allowed any error up to the number of prepared transactions (d150776) | The old one excused a wrong answer. The new one is wider only in how many real changes may be missed at once, and it also checks the counts in a change's own reply |
+| `a_silent_holder_is_redialed_…` | Split in two (ff4efcd) | It demanded the redials that fed the collapse. A broken path must now be redialed every second throughout. **Weaker on purpose** where the connection stands: one redial before an eviction, where there were several |
+| `a_swamped_cluster_is_not_dialed_…` | Only a prompt answer lets the next rank be asked (ff4efcd) | It keeps the 210 ms. Its wait after the slow answer has no limit, so a client that never asked again would hang it, not fail it |
+| The simulator's network | A client's connection breaks after 8 s on a cut path (ff4efcd) | This does help the client, but real sockets now do the same. Chaos's real partitions check that |
+| `swamped_monitors_are_not_dialed_…` | 13 dials in 100 s, where it allowed 4 (9085659) | **Looser**, and rightly: a simulated seed showed that the rule which it demanded kept a client on an old map. The seed was left alone |
+| `a_revoked_credential_is_dropped_…` | Expects `Revoked` before the close (0f509d9) | Stricter: it lists all that is heard, and there is still no map |
+| `an_unknown_format_version_…` | Version 200, not 2 (9783e06) | 2 is now known |
+| `a_mount_does_not_show_…`, `seeds.rs` | A read more (8fdd63d); a shared set-up (710faea) | Nothing was removed |
+| `a_stream_of_links_starves_…` | Five linking ranks and other timings (ad9551e) | Harsher, but its two old cases were dropped. They still pass, and **are back** (dc2004a) |
+
+**The `slow-store` benchmark** stops the OSDs for 440 ms, not 240 (e0fb7d2), and has a third rank (83adc2e). No check had failed: the
+old stops never throttled a writer, which is what it is meant to show, and the standby had warmed up while the monitors hesitated. Both
+changes make it show what it says. But the 440 was chosen to just fit the holder's lease, and the two sets of figures do not compare. In
+particular the fall from 3.7 s to about 1 s until active should not be read as a gain of the system's: the third rank took a wait of the monitors away. The journal is
+as long as before (36 to 39 MiB, against 38), so the replay is no easier. What throttles is the bound on waiting records, not that on the journal.
