@@ -52,3 +52,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 58 [Connections are packed onto threads by their load](58-packing-connections-by-load.md)
 - 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
 - 60 [What deleting costs the others](60-what-deleting-costs.md)
+- 61 [The last check from outside](61-the-last-check.md)
