@@ -4,3 +4,4 @@ mod files;
 mod hostile;
 mod ordinary;
 mod probe;
+mod threads;
