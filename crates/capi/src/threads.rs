@@ -9,8 +9,8 @@ use std::{
 };
 
 use futures::FutureExt;
-use rankfs_client::Vigil;
 use rankfs_net::Threads;
+use rankfs_net::Vigil;
 use tokio::runtime::Handle;
 
 const CORES_PER_READER: usize = 4;

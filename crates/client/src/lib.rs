@@ -10,7 +10,6 @@ pub mod file;
 pub mod machine;
 mod paths;
 mod user;
-mod vigil;
 
 pub use client::{Client, Connector, Held, Options, Reply, StatFs};
 pub use error::{ConnectError, Error, Lost, Result};
@@ -20,4 +19,3 @@ pub use machine::{
 };
 pub use paths::Paths;
 pub use user::current_user;
-pub use vigil::Vigil;

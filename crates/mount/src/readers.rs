@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use rankfs_client::Vigil;
+use rankfs_net::Vigil;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Enough for a program to wake, and to make its next call.

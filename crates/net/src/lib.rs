@@ -6,6 +6,7 @@ mod config;
 mod credential;
 mod driver;
 mod transport;
+mod vigil;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError};
@@ -14,3 +15,4 @@ pub use transport::{
     Refusal, frame,
     socket::{listen, raise_descriptor_limit},
 };
+pub use vigil::Vigil;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Machine};
 
 use super::shared::{Arrival, Shared};
-use crate::clock;
+use crate::{Vigil, clock};
 
 const WINDOW: Duration = Duration::from_millis(2);
 const DRY_AFTER: Duration = Duration::from_micros(100);
@@ -30,6 +30,7 @@ pub struct Engine<T> {
     waiting: AtomicUsize,
     inbox: Mutex<Inbox<T>>,
     thread: OnceLock<Thread>,
+    vigil: Vigil,
 }
 
 struct Inbox<T> {
@@ -63,6 +64,7 @@ impl<T> Engine<T> {
             waiting: AtomicUsize::new(0),
             inbox,
             thread: OnceLock::new(),
+vigil: Vigil::new(DRY_AFTER),
         }
     }
 
@@ -92,10 +94,8 @@ impl<T> Engine<T> {
 
     /// False if nothing came for a while, in which case it is now at rest.
     fn next_batch(&self, batch: &mut Vec<Arrival<T>>) -> bool {
-        let dry_at = clock::instant() + DRY_AFTER;
-        while self.waiting.load(Ordering::Acquire) == 0 && clock::instant() < dry_at {
-            thread::yield_now();
-        }
+        let waiting = || (self.waiting.load(Ordering::Acquire) > 0).then_some(());
+        waiting().or_else(|| self.vigil.watch(waiting));
         let (inbox, mut messages) = (&mut *self.inbox.lock(), 0);
         // One of each at least, so that neither kind can starve the other.
         for queue in [&mut inbox.urgent, &mut inbox.ordinary] {

@@ -1,8 +1,7 @@
 //! One thread that serves connections.
 //!
-//! Sleeping and being woken costs as much CPU time as a short wait, and several times the latency. So a
-//! thread that runs out of work keeps a *vigil* for a moment, if more has lately come that soon. While it is
-//! awake, other threads can leave it connections to write to without a system call.
+//! When it runs out of work it keeps a [`Vigil`]. While it is awake, other threads can leave it connections
+//! to write to without a system call.
 
 use std::{
     cell::RefCell,
@@ -23,14 +22,13 @@ use smallvec::{SmallVec, smallvec};
 use tokio::{runtime::Handle, sync::Notify, task::yield_now};
 
 use super::load::{Meter, Percent, WINDOW};
-use crate::{clock, driver::link::Link};
+use crate::{
+    clock,
+    driver::link::Link,
+    vigil::{Vigil, Watch},
+};
 
 const VIGIL: Duration = Duration::from_micros(60);
-/// Longer than the vigil, because a thread that slept sees its wait lengthened by the waking.
-const SHORT_WAIT: Duration = Duration::from_micros(120);
-/// A short wait earns one credit, and a long one costs this many. A thread watches with half the most.
-const LONG_WAIT_COST: u8 = 4;
-const MAX_CREDIT: u8 = 16;
 
 pub struct Lane {
     pub runtime: Handle,
@@ -48,7 +46,8 @@ pub struct Lane {
 struct Own {
     lane: &'static Lane,
     idle_since: Option<Instant>,
-    credit: u8,
+    vigil: Vigil,
+    watch: Option<Watch>,
     meter: Meter,
     last_served: Option<Conn>,
 }
@@ -106,18 +105,13 @@ impl Own {
     fn end_wait(&mut self) {
         let now = clock::instant();
         let waited = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
-        self.credit = match waited < SHORT_WAIT {
-            true => MAX_CREDIT.min(self.credit + 1),
-            false => self.credit.saturating_sub(LONG_WAIT_COST),
-        };
+        if let Some(mut watch) = self.watch.take() {
+            self.vigil.goes_on(&mut watch, true);
+        }
         if let Some(load) = self.meter.count(now, waited) {
             self.lane.load.store(load, Relaxed);
             self.lane.measured_at.store(now.0, Relaxed);
         }
-    }
-
-    fn has_waited(&self) -> bool {
-        self.idle_since.is_some_and(|since| clock::instant() - since > VIGIL / 8)
     }
 
     /// Sends any mail, and says whether to stay awake.
@@ -126,8 +120,12 @@ impl Own {
             self.end_wait();
             self.lane.send_mail();
         }
-        let now = clock::instant();
-        now - *self.idle_since.get_or_insert(now) < VIGIL && self.credit >= MAX_CREDIT / 2
+        if self.idle_since.is_none() {
+            (self.idle_since, self.watch) = (Some(clock::instant()), self.vigil.begin());
+        } else {
+            self.watch.take_if(|watch| !self.vigil.goes_on(watch, false));
+        }
+        self.watch.is_some()
     }
 }
 
@@ -153,13 +151,16 @@ impl Lane {
     /// Runs for ever on the lane's thread.
     pub async fn attend(&'static self) {
         let meter = Meter::default();
-        OWN.set(Some(Own { lane: self, idle_since: None, credit: 0, meter, last_served: None }));
+        OWN.set(Some(Own {
+            lane: self,
+            idle_since: None,
+            vigil: Vigil::new(VIGIL),
+            watch: None,
+            meter,
+            last_served: None,
+        }));
         loop {
             while with_own(Own::watch) == Some(true) {
-                // The thread that it waits for may have been put on this very core.
-                if with_own(|own| own.has_waited()) == Some(true) {
-                    std::thread::yield_now();
-                }
                 // This makes the runtime look at its sockets without blocking.
                 yield_now().await;
             }

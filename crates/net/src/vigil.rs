@@ -1,4 +1,4 @@
-//! Keeping a thread that has no runtime awake for what is about to come.
+//! Keeping a thread awake for what is about to come.
 //!
 //! Waking a thread can take several times as long as a request does, above all on a virtual machine. So a thread
 //! that waits watches for a moment before it sleeps, for as long as that mostly works. It does not work when
@@ -26,6 +26,12 @@ pub struct Vigil {
     credit: AtomicI32,
 }
 
+pub(crate) struct Watch {
+    credit: i32,
+    looked: Instant,
+    end: Instant,
+}
+
 impl Vigil {
     pub const fn new(longest: Duration) -> Vigil {
         Vigil { longest, credit: AtomicI32::new(0) }
@@ -33,25 +39,41 @@ impl Vigil {
 
     /// Asks again and again until it gets something, or until the caller had better sleep.
     pub fn watch<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+        let mut watch = self.begin()?;
+        loop {
+            let found = look();
+            if !self.goes_on(&mut watch, found.is_some()) {
+                return found;
+            }
+        }
+    }
+
+    /// None if this wait is to go unwatched.
+    pub(crate) fn begin(&self) -> Option<Watch> {
         let credit = self.credit.load(Relaxed);
         if credit < 0 {
             self.credit.store(credit + 1, Relaxed);
             return None;
         }
-        let mut looked = Instant::now();
-        let end = looked + self.longest;
-        loop {
-            let (found, now) = (look(), Instant::now());
-            let gap = now - std::mem::replace(&mut looked, now);
-            if now >= end || gap >= LOST_CORE {
-                self.credit.store(fined(credit, gap), Relaxed);
-                return found;
-            } else if found.is_some() {
-                self.credit.store(MAX_CREDIT.min(credit + 1), Relaxed);
-                return found;
-            }
+        let now = Instant::now();
+        Some(Watch { credit, looked: now, end: now + self.longest })
+    }
+
+    /// Follows each look, and says whether to look again.
+    pub(crate) fn goes_on(&self, watch: &mut Watch, found: bool) -> bool {
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut watch.looked, now);
+        let credit = if now >= watch.end || gap >= LOST_CORE {
+            fined(watch.credit, gap)
+        } else if found {
+            MAX_CREDIT.min(watch.credit + 1)
+        } else {
+            // The thread that it waits for may have been put on this very core.
             thread::yield_now();
-        }
+            return true;
+        };
+        self.credit.store(credit, Relaxed);
+        false
     }
 }
 
