@@ -33,11 +33,22 @@ to cache misses: the row, the capability, the read grant and the session are eac
 18 µs a safe change there. Fetching ahead for a whole batch would overlap only the first miss of each chain, which the profile put at
 an eighth of the time, so it was not built.
 
-**Tried, with nothing to show** beyond a noise of 25%: a vigil of 160 µs, an engine that spins without yielding, shedding at 55%, Reno
+**Tried, with nothing to show** beyond a noise of 25%: a vigil of 160 µs, shedding at 55%, Reno
 in place of BBR, and handing each thread a turn's writes at once (`943b12a`, kept because it also drops a shared count).
 
 **One unit of code generation** for each crate makes the release build take 139 s instead of 96. It was kept: a saturated rank served 217, 206 and 216 thousand reads
 a second against 190, 207 and 192, and 62, 62 and 64 thousand safe changes against 62, 59 and 58. Those runs were on another machine than the table's.
+
+**Being polite was the worst thing on a crowded machine.** A thread that watched for work offered its core between looks. With a busy loop on every
+core it then lost a whole time slice, with all its clients waiting. On 16 such cores and the local store, two runs each, in thousands a second:
+
+| | Creates | Unlinks |
+|---|---|---|
+| The engine always yields (`915ddd4`) | 3.9, 4.4 | 1.8, 1.8 |
+| Watching stops for a while once it has lost the core | 15.6, 17.3 | 19.7, 19.1 |
+| The same, and the engine and I/O threads never yield (kept) | 29.6, 22.4 | 24.8, 28.3 |
+
+On idle cores the last two could not be told apart. I had tested only on idle cores until a mount's figures on a busy node made me look.
 
 **A puzzle solved.** `pipeline` had served 20,000 requests per holder core-second on a busy machine and 8,500 on a quiet one. With few
 clients, appends follow each other as fast as the store allows, and librados and the thread that drives it took 40% of the holders'

@@ -38,13 +38,19 @@ impl Vigil {
     }
 
     /// Asks again and again until it gets something, or until the caller had better sleep.
-    pub fn watch<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    /// Between looks it offers its core, which the thread that it waits for may have been put on.
+    pub fn watch<T>(&self, look: impl FnMut() -> Option<T>) -> Option<T> {
+        self.watch_pausing(thread::yield_now, look)
+    }
+
+    pub(crate) fn watch_pausing<T>(&self, pause: fn(), mut look: impl FnMut() -> Option<T>) -> Option<T> {
         let mut watch = self.begin()?;
         loop {
             let found = look();
             if !self.goes_on(&mut watch, found.is_some()) {
                 return found;
             }
+            pause();
         }
     }
 
@@ -68,8 +74,6 @@ impl Vigil {
         } else if found {
             MAX_CREDIT.min(watch.credit + 1)
         } else {
-            // The thread that it waits for may have been put on this very core.
-            thread::yield_now();
             return true;
         };
         self.credit.store(credit, Relaxed);

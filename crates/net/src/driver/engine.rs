@@ -64,7 +64,7 @@ impl<T> Engine<T> {
             waiting: AtomicUsize::new(0),
             inbox,
             thread: OnceLock::new(),
-vigil: Vigil::new(DRY_AFTER),
+            vigil: Vigil::new(DRY_AFTER),
         }
     }
 
@@ -95,7 +95,8 @@ vigil: Vigil::new(DRY_AFTER),
     /// False if nothing came for a while, in which case it is now at rest.
     fn next_batch(&self, batch: &mut Vec<Arrival<T>>) -> bool {
         let waiting = || (self.waiting.load(Ordering::Acquire) > 0).then_some(());
-        waiting().or_else(|| self.vigil.watch(waiting));
+        // To offer its core could keep every client waiting for a whole time slice.
+        waiting().or_else(|| self.vigil.watch_pausing(std::hint::spin_loop, waiting));
         let (inbox, mut messages) = (&mut *self.inbox.lock(), 0);
         // One of each at least, so that neither kind can starve the other.
         for queue in [&mut inbox.urgent, &mut inbox.ordinary] {
