@@ -66,7 +66,15 @@ pub(crate) struct SessionRecord {
 
 /// An evicted session's record, on its way to another rank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "SessionRecord")]
 pub struct Tombstone(pub(crate) Arc<SessionRecord>);
+
+/// An evicted session has no grants, whatever a peer says.
+impl From<SessionRecord> for Tombstone {
+    fn from(record: SessionRecord) -> Tombstone {
+        Tombstone(Arc::new(SessionRecord { read_grants: Arc::default(), ..record }))
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
@@ -308,5 +316,19 @@ impl rankfs_database::Ledger for Ledger {
             Note::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Note::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::PeerMessage;
+
+    /// The fuzzer found it. Its grants came out in another order each time that it was encoded.
+    #[test]
+    fn a_forged_tombstone_loses_its_grants() {
+        let mut forged = b"\x04\x0c\x01\r\0\0\0\0\0\0\0\x01\0\0\0\0\x0c\0\0\x0c\0\0\x080\0'\0\0\x7f".to_vec();
+        forged.resize(42, 0);
+        let Some(PeerMessage::Prepare { part, .. }) = PeerMessage::decode(&forged) else { panic!() };
+        assert!(part.tombstones[0].0.read_grants.is_empty());
     }
 }
