@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rankfs_database::{Loaded, Reservation};
 use rankfs_proto::{
-    Errno, Handle, Ino, Name,
+    Errno, Handle, Ino, Name, RankId,
     control::Service,
     mark,
-    ops::{Answer, Leased},
+    ops::{Answer, Leased, Query},
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,6 @@ pub const RESERVATION_LASTS: Duration = Duration::from_secs(60);
 /// So that no one request can use up a rank's inode numbers.
 pub const MAX_INODES: u64 = 1 << 36;
 
-/// What `Query::Import` carries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
     Begin {
@@ -39,6 +38,13 @@ pub enum Request {
         layer: Loaded,
         top: Ino,
     },
+}
+
+impl Request {
+    /// It names its rank, because a retired rank's queries go to the heir, and a layer is stored under one rank's name.
+    pub fn query_for(self, rank: RankId) -> Query {
+        Query::Import(Bytes::copy_from_slice(&rows::encode(&(rank, self))))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +65,9 @@ pub enum Reply {
 
 pub(crate) fn answer(view: &mut View, request: &[u8]) -> Step<Answer> {
     let until = view.now + RESERVATION_LASTS;
-    let serving = view.map.service(view.rank) == Some(Service::Serving);
-    let reply = match rows::decode(request).ok_or(Errno::Invalid)? {
+    let (rank, request): (RankId, Request) = rows::decode(request).ok_or(Errno::Invalid)?;
+    let serving = rank == view.rank && view.map.service(rank) == Some(Service::Serving);
+    let reply = match request {
         Request::Begin { inodes } => {
             require(serving && inodes <= MAX_INODES, Errno::Invalid)?;
             let first = view.db.ledger().next_imported(view.rank);

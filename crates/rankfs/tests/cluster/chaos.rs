@@ -58,7 +58,7 @@ is_noticed! {
     #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
-    #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --faults partition,one-way-partition,flapping-partition";
+    #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
     #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 60 --store rados --faults partition,one-way-partition,kill-holder";
     #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
     #[ignore = "slow"] a_zombies_commit_is_noticed: NoFence => Linearizable, "--seconds 40 --faults zombie";

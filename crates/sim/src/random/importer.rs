@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::{
     Lost,
@@ -11,7 +10,7 @@ use rankfs_client::{
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
 use rankfs_proto::{
     Attr, Caller, Counts, Handle, Ino, Instant, Kind, Name, RankId,
-    ops::{Answer, Outcome, Query},
+    ops::{Answer, Outcome},
 };
 use rankfs_rank::{
     import::{Reply, Request},
@@ -50,7 +49,7 @@ impl Importer {
 
     pub fn poll(&mut self, cluster: &mut Cluster) {
         if self.next_time <= cluster.now() {
-            let query = Query::Import(Bytes::copy_from_slice(&encode(&self.request)));
+            let query = self.request.query_for(self.rank);
             let call = Call::Read { caller: Caller::root(), read: Read::Raw { rank: self.rank, query } };
             (self.asked, self.next_time) = (Some(cluster.submit(self.client, call)), Instant::NEVER);
         }

@@ -384,27 +384,41 @@ fn a_page_of_names_always_gets_further() {
     scene.end();
 }
 
+/// Whether the import has ended after this long.
+fn import_for(scene: &mut Scene, importer: &mut Importer, duration: std::time::Duration) -> bool {
+    let end = scene.now() + duration;
+    while scene.now() < end {
+        scene.step(end.min(importer.next_time));
+        importer.poll(scene);
+    }
+    importer.is_done()
+}
+
+/// The heir gets its requests, and once took in a layer that had been stored under the retired rank's name.
+#[test]
+fn an_import_to_a_rank_that_has_retired_leaves_its_heir_sound() {
+    let mut scene = Scene::new(2, 0);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.expect("rank 1 retires", seconds(60), |cluster| !cluster.live_ranks().contains(&1));
+    let mut importer = Importer::set_up(&mut scene, 1);
+    assert!(import_for(&mut scene, &mut importer, seconds(20)), "the import never ended");
+    assert!(!scene.exists(A, Handle::ROOT, "imported"));
+    scene.end();
+}
+
 /// The tree is in the tables and waits for rank 0 to give it a name, when its own rank is told to drain.
 #[test]
 fn a_drain_lets_an_imported_tree_get_its_name_first() {
     let mut scene = Scene::new(2, 0);
     scene.kill(0);
     let mut importer = Importer::set_up(&mut scene, 1);
-    let mut import_for = |scene: &mut Scene, duration| {
-        let end = scene.now() + duration;
-        while scene.now() < end {
-            scene.step(end.min(importer.next_time));
-            importer.poll(scene);
-        }
-        importer.is_done()
-    };
-    assert!(!import_for(&mut scene, seconds(1)));
+    assert!(!import_for(&mut scene, &mut importer, seconds(1)));
     scene.order(Action::Drain { rank: 1, heir: 0 });
-    assert!(!import_for(&mut scene, seconds(2)));
+    assert!(!import_for(&mut scene, &mut importer, seconds(2)));
     // A successor finds all of its chores at once.
     scene.kill(1);
     scene.heal();
-    assert!(import_for(&mut scene, seconds(20)), "the import never ended");
+    assert!(import_for(&mut scene, &mut importer, seconds(20)), "the import never ended");
     assert!(scene.exists(A, Handle::ROOT, "imported"));
     scene.end();
 }

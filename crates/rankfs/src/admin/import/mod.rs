@@ -13,16 +13,12 @@ mod sources;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
 use rankfs_client::{Client, Paths};
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
-use rankfs_proto::{
-    Errno, Name, RankId,
-    ops::{Answer, Query},
-};
+use rankfs_proto::{Errno, Name, RankId, ops::Answer};
 use rankfs_rank::{
     import::{MAX_INODES, Reply, Request},
-    rows::{decode, encode},
+    rows::decode,
 };
 use rankfs_store::SharedStore;
 use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
@@ -150,7 +146,7 @@ async fn keep_reserved(client: &Client, rank: RankId, layer: Reservation) -> any
 }
 
 async fn ask(client: &Client, rank: RankId, request: Request) -> Result<Reply> {
-    match client.query(rank, Query::Import(Bytes::copy_from_slice(&encode(&request)))).await? {
+    match client.query(rank, request.query_for(rank)).await? {
         Answer::Bytes(reply) => decode(&reply.value).context("the rank runs another version of rankfs"),
         Answer::Error(errno) => bail!("rank {rank} refuses the import: {errno}"),
         other => bail!("rank {rank} answered {other:?}"),
