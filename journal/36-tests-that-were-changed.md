@@ -84,3 +84,6 @@ old stops never throttled a writer, which is what it is meant to show, and the s
 changes make it show what it says. But the 440 was chosen to just fit the holder's lease, and the two sets of figures do not compare. In
 particular the fall from 3.7 s to about 1 s until active should not be read as a gain of the system's: the third rank took a wait of the monitors away. The journal is
 as long as before (36 to 39 MiB, against 38), so the replay is no easier. What throttles is the bound on waiting records, not that on the journal.
+
+**Two changes are this review's own, and have had no second check** (ce59fc7). `a_late_count_is_noticed`, a planted breach that was less than an hour old, now has 16 clients and no
+faults, since its partitions seldom let the breach show ([61](61-the-last-check.md)); its assertion is the same. And a closure of `a_drain_lets_an_imported_tree_…` became a function.
