@@ -6,7 +6,7 @@ mod load;
 
 use std::{
     sync::{
-        Arc, LazyLock,
+        LazyLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread::available_parallelism,
@@ -23,24 +23,17 @@ const HEAVY_NICENESS: i32 = 5;
 
 /// Runtimes for connections.
 pub struct Threads {
-    runtimes: Arc<[Handle]>,
+    runtimes: Box<[Handle]>,
     /// Empty if the runtime is somebody else's.
-    lanes: Arc<[&'static Lane]>,
+    lanes: Box<[&'static Lane]>,
     dealt: AtomicUsize,
-}
-
-/// A clone deals the same threads, from the first.
-impl Clone for Threads {
-    fn clone(&self) -> Threads {
-        Threads { runtimes: self.runtimes.clone(), lanes: self.lanes.clone(), dealt: AtomicUsize::new(0) }
-    }
 }
 
 impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let lanes: Arc<[_]> = (0..count.max(1)).map(|_| start_thread("clients")).collect();
+        let lanes: Box<[_]> = (0..count.max(1)).map(|_| start_thread("clients")).collect();
         let runtimes = lanes.iter().map(|lane| lane.runtime.clone()).collect();
         Threads { runtimes, lanes, dealt: AtomicUsize::new(0) }
     }
