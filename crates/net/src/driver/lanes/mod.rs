@@ -23,54 +23,65 @@ const HEAVY_NICENESS: i32 = 5;
 
 /// Runtimes for connections.
 pub struct Threads {
-    runtimes: Box<[Handle]>,
-    /// Empty if the runtime is somebody else's.
-    lanes: Box<[&'static Lane]>,
+    homes: Homes,
     dealt: AtomicUsize,
+}
+
+enum Homes {
+    Lanes(Box<[&'static Lane]>),
+    /// Somebody else's runtime, which spreads the work as it sees fit.
+    Borrowed(Handle),
 }
 
 impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let lanes: Box<[_]> = (0..count.max(1)).map(|_| start_thread("clients")).collect();
-        let runtimes = lanes.iter().map(|lane| lane.runtime.clone()).collect();
-        Threads { runtimes, lanes, dealt: AtomicUsize::new(0) }
+        let lanes = (0..count.max(1)).map(|_| start_thread("clients")).collect();
+        Threads { homes: Homes::Lanes(lanes), dealt: AtomicUsize::new(0) }
     }
 
     /// The runtime that the caller is in.
     pub fn current() -> Threads {
-        Threads { runtimes: [Handle::current()].into(), lanes: [].into(), dealt: AtomicUsize::new(0) }
+        Threads { homes: Homes::Borrowed(Handle::current()), dealt: AtomicUsize::new(0) }
     }
 
     pub fn are_several(&self) -> bool {
-        self.lanes.len() > 1
+        matches!(&self.homes, Homes::Lanes(lanes) if lanes.len() > 1)
     }
 
     /// Each in turn.
     pub fn next(&self) -> &Handle {
-        &self.runtimes[self.dealt.fetch_add(1, Relaxed) % self.runtimes.len()]
+        self.pick(|lanes| self.dealt.fetch_add(1, Relaxed) % lanes.len())
     }
 
     /// Where a new connection starts. Few busy threads serve sooner than many that sleep between requests.
     pub(crate) fn first_with_room(&self) -> &Handle {
-        &self.runtimes[load::first_with_room(&self.loads())]
+        self.pick(|lanes| load::first_with_room(&loads(lanes)))
     }
 
     /// Where a connection that the calling thread has just served had better go on.
     pub(crate) fn better_home(&self, conn: Conn) -> Option<&Handle> {
+        let Homes::Lanes(lanes) = &self.homes else { return None };
         let own = Lane::offer_to_move(conn)?;
-        let index = self.lanes.iter().position(|lane| std::ptr::eq(*lane, own.lane))?;
-        let better = load::better_than(index, &self.loads(), own.is_shared);
+        let index = lanes.iter().position(|lane| std::ptr::eq(*lane, own.lane))?;
+        let better = load::better_than(index, &loads(lanes), own.is_shared);
         if better.is_none() {
             Lane::stop_moving();
         }
-        Some(&self.runtimes[better?])
+        Some(&lanes[better?].runtime)
     }
 
-    fn loads(&self) -> Vec<load::Percent> {
-        self.lanes.iter().map(|lane| lane.load()).collect()
+    fn pick(&self, index_among: impl FnOnce(&[&Lane]) -> usize) -> &Handle {
+        match &self.homes {
+            Homes::Lanes(lanes) => &lanes[index_among(lanes)].runtime,
+            Homes::Borrowed(runtime) => runtime,
+        }
     }
+}
+
+fn loads(lanes: &[&Lane]) -> Vec<load::Percent> {
+    lanes.iter().map(|lane| lane.load()).collect()
 }
 
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
