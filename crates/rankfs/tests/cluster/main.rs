@@ -17,6 +17,7 @@ mod library;
 mod monitors;
 mod mount;
 mod operating;
+mod package;
 mod rados;
 mod ranks;
 mod takeover;
