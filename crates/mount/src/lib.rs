@@ -27,7 +27,7 @@ pub use options::Options;
 use rankfs_client::Client;
 use rankfs_proto::{Caller, Errno, Kind};
 pub use readers::Readers;
-pub use table::{Mounted, mounted, unmount};
+pub use table::{Mounted, is_mounted, mounted, unmount};
 
 use crate::{filesystem::Filesystem, serve::Shared};
 

@@ -19,6 +19,13 @@ pub fn mounted() -> io::Result<Vec<Mounted>> {
     Ok(parse(&fs::read("/proc/self/mounts")?))
 }
 
+/// Whether rankfs is mounted there, even if it hangs or its process has died.
+pub fn is_mounted(path: &Path) -> bool {
+    // A trailing slash would make this ask the mount whether it is a directory.
+    let path = path.components().as_path().canonicalize();
+    path.is_ok_and(|path| mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.path == path)))
+}
+
 /// Detaches a mount at once. Its process ends when the last open file is closed.
 pub fn unmount(path: &Path) -> io::Result<()> {
     let output = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path).output();

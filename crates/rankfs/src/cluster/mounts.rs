@@ -3,13 +3,13 @@
 
 use std::{
     fs,
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use rankfs_mount::unmount as detach;
+use rankfs_mount::{is_mounted, unmount as detach};
 use tokio::time::{sleep, timeout};
 
 use super::{LocalCluster, Signal};
@@ -100,19 +100,10 @@ impl LocalCluster {
 
 /// The path as the kernel lists it. A mount whose process has died cannot be looked at.
 fn mount_point(path: &Path) -> Result<PathBuf> {
-    let path = path::absolute(path)?;
-    if let Some((parent, name)) = path.parent().zip(path.file_name())
-        && let Ok(path) = parent.canonicalize().map(|parent| parent.join(name))
-        && is_mounted(&path)
-    {
-        return Ok(path);
+    if !is_mounted(path) {
+        fs::create_dir_all(path)?;
     }
-    fs::create_dir_all(&path)?;
-    Ok(path.canonicalize()?)
-}
-
-fn is_mounted(path: &Path) -> bool {
-    rankfs_mount::mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.path == path))
+    Ok(path.components().as_path().canonicalize()?)
 }
 
 /// Unlike [`detach`], it refuses while the mount is in use.

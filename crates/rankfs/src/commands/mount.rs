@@ -9,14 +9,14 @@ use std::{
     process::{Command, Stdio},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rankfs_client::Client;
 use rankfs_mount::{Mount, Options};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
 use super::daemon::DaemonArgs;
-use crate::runtime::StopRequests;
+use crate::{output::say, runtime::StopRequests};
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";
@@ -37,22 +37,38 @@ pub struct Args {
     #[arg(long, hide = true)]
     detached: bool,
     #[command(flatten)]
+    helper: HelperFlags,
+    #[command(flatten)]
     daemon: DaemonArgs,
 }
 
-/// Turns `mount.rankfs CLUSTER PATH [-nsv] [-o OPTIONS]`, as mount(8) runs it for a line of fstab,
+/// What mount(8) may pass to a helper.
+#[derive(clap::Args)]
+struct HelperFlags {
+    /// Check the options and the credential, and mount nothing
+    #[arg(short, hide = true)]
+    fake: bool,
+    /// Ignore unknown options
+    #[arg(short, hide = true)]
+    sloppy: bool,
+    /// Changes nothing: only the kernel keeps a table of mounts
+    #[arg(short, hide = true)]
+    no_mtab: bool,
+    /// Say what was mounted
+    #[arg(short, hide = true)]
+    verbose: bool,
+}
+
+/// Turns `mount.rankfs CLUSTER PATH [-sfnv] [-o OPTIONS]`, as mount(8) runs it for a line of fstab,
 /// into our own command line. Any other is left alone.
-pub fn translate_helper_call(words: Vec<OsString>) -> Vec<OsString> {
-    match &words[..] {
-        [program, cluster, rest @ ..] if Path::new(program).ends_with("mount.rankfs") => {
-            let rest = rest.iter().filter(|word| !matches!(word.to_str(), Some("-n" | "-s" | "-v"))).cloned();
-            ["rankfs".into(), "--cluster".into(), cluster.clone(), "mount".into()]
-                .into_iter()
-                .chain(rest)
-                .collect()
-        }
-        _ => words,
+pub fn translate_helper_call(mut words: Vec<OsString>) -> Vec<OsString> {
+    if let [program, cluster, ..] = &words[..]
+        && Path::new(program).ends_with("mount.rankfs")
+    {
+        let ours = ["rankfs".into(), "--cluster".into(), cluster.clone(), "mount".into()];
+        words.splice(..2, ours);
     }
+    words
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
@@ -61,21 +77,36 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     if args.detached {
         rustix::process::setsid()?;
         // Once mounted, nobody is listening.
-        serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"))
-    } else if args.foreground {
-        serve(&dir, &path, &args)
-    } else {
-        start_in_background(&dir, &path, &args.options)
+        return serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"));
     }
+    settings(&dir, &args)?;
+    if args.helper.fake {
+        return Ok(());
+    }
+    // The kernel would stack the new mount on the old one, even on one whose process has died.
+    ensure!(
+        !rankfs_mount::is_mounted(&path),
+        "rankfs is already mounted on {}: unmount it first",
+        path.display()
+    );
+    if args.foreground {
+        return serve(&dir, &path, &args);
+    }
+    start_in_background(&dir, &path, &args)?;
+    if args.helper.verbose {
+        say(format_args!("{} is mounted on {}", dir.display(), path.display()))?;
+    }
+    Ok(())
 }
 
-fn start_in_background(dir: &Path, path: &Path, options: &[String]) -> Result<()> {
+fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     // A user may mount from a folder that only the administrator can write to.
     let log = fs::create_dir_all(dir.join("logs"))
         .and_then(|()| fs::File::options().create(true).append(true).open(dir.join("logs/mount.log")));
     let mut child = Command::new(env::current_exe()?)
         .args(["--cluster".as_ref(), dir.as_os_str(), "mount".as_ref(), path.as_os_str()])
-        .args(["--detached", "-o", &options.join(",")])
+        .args(["--detached", "-o", &args.options.join(",")])
+        .args(args.helper.sloppy.then_some("-s"))
         .current_dir("/")
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
@@ -93,7 +124,7 @@ fn start_in_background(dir: &Path, path: &Path, options: &[String]) -> Result<()
     bail!(if complaint.is_empty() { format!("the mount ended with {status}") } else { complaint.join("\n") })
 }
 
-fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
+fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)> {
     let (mut client, mut options) =
         (rankfs_client::Options::default(), Options::new(dir.display().to_string()));
     options.allow_other = rustix::process::geteuid().is_root();
@@ -106,7 +137,17 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     if let Some(path) = &Credential::load(dir, &client.credential)?.identity().path {
         options.root = path.clone();
     }
-    others.into_iter().try_for_each(|option| options.set(option)).map_err(|error| anyhow!(error))?;
+    for option in others {
+        match options.set(option) {
+            Err(complaint) if !args.helper.sloppy => bail!(complaint),
+            _ => {}
+        }
+    }
+    Ok((client, options))
+}
+
+fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
+    let (client, options) = settings(dir, args)?;
     args.daemon.prepare_process();
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {

@@ -65,3 +65,32 @@ fn a_helper_for_fstab_mounts_a_directory_in_the_background() {
         { touch c/g 2>&1 && exit 1; true; } | grep Read-only
     "#);
 }
+
+#[test]
+fn the_helper_takes_the_flags_of_mount() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh(r#"
+        mkdir c; ln -s "$RANKFS" mount.rankfs
+        ./mount.rankfs cluster c -f -n -v -o rw
+        [[ ! -e c/one ]]
+        { ./mount.rankfs cluster c -f -o rsize=1 2>&1 && exit 1; true; } | grep 'unknown mount option'
+        ./mount.rankfs cluster c -snv -o rsize=1,ro | grep 'is mounted on'
+        trap 'fusermount3 -u c' EXIT
+        { touch c/g 2>&1 && exit 1; true; } | grep Read-only
+    "#);
+}
+
+#[test]
+fn a_second_mount_in_one_place_is_refused_even_if_the_first_is_dead() {
+    let Some(mounts) = as_root() else { return };
+    let mount_again = r#"
+        ln -sfn a link
+        for place in a a/ link b/../a; do
+            { $RANKFS mount $place 2>&1 && exit 1; true; } | grep 'already mounted'
+        done
+        [[ $(grep -c " $PWD/a " /proc/self/mounts) == 1 ]]
+    "#;
+    mounts.sh(mount_again);
+    mounts.runtime.block_on(mounts.cluster.kill("mount0"));
+    mounts.sh(mount_again);
+}
