@@ -8,6 +8,7 @@ mod config;
 pub mod conformance;
 mod local;
 mod memory;
+mod ports;
 mod rados;
 mod settings;
 
@@ -19,6 +20,7 @@ use futures::future::BoxFuture;
 pub use config::StoreConfig;
 pub use local::LocalStore;
 pub use memory::MemoryStore;
+pub use ports::free_port;
 pub use rados::{Login, RadosStore};
 pub use settings::replace_file;
 

@@ -26,7 +26,7 @@ impl LocalCluster {
         }
         issue_credentials(dir)?;
 
-        let address = |name: &str| free_address(launch.place(name).host);
+        let address = |name: &str| free_address(&launch, name);
         let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
         Layout {
             own_ceph: matches!(plan.store, StoreChoice::OwnCeph),

@@ -2,20 +2,12 @@
 
 use std::{
     collections::BTreeMap,
-    collections::VecDeque,
     fs, io,
-    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
-    ops::Range,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-/// Below the range that Linux gives to outgoing connections, which could otherwise take the port of a
-/// node while it is down. Some machines begin that range at 16,384.
-const PORTS: Range<u16> = 10_000..16_384;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
@@ -47,26 +39,4 @@ impl Layout {
     fn path(dir: &Path) -> PathBuf {
         dir.join("local.toml")
     }
-}
-
-/// An address on `host` with a port that is free here, and that this process has not given out lately.
-pub fn free_address(host: IpAddr) -> Result<String> {
-    static NEXT: Mutex<Option<u16>> = Mutex::new(None);
-    /// Until a node listens, its port looks free to another launcher. The UDP port of that number does not.
-    static CLAIMS: Mutex<VecDeque<UdpSocket>> = Mutex::new(VecDeque::new());
-    const MAX_CLAIMS: usize = 512;
-    let mut next = NEXT.lock();
-    for _ in PORTS {
-        let port = next.unwrap_or_else(|| rand::random_range(PORTS));
-        *next = Some(if PORTS.contains(&(port + 1)) { port + 1 } else { PORTS.start });
-        if let Ok(claim) = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))
-            && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
-        {
-            let mut claims = CLAIMS.lock();
-            claims.push_front(claim);
-            claims.truncate(MAX_CLAIMS);
-            return Ok(SocketAddr::new(host, port).to_string());
-        }
-    }
-    bail!("no port from {} to {} is free", PORTS.start, PORTS.end)
 }

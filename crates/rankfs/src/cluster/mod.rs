@@ -16,6 +16,7 @@ mod plan;
 
 use std::{
     fs,
+    net::SocketAddr,
     path::{self, Path, PathBuf},
     time::Duration,
 };
@@ -28,15 +29,12 @@ use rankfs_proto::{
     RankId,
     control::{ClusterStatus, Phase},
 };
-use rankfs_store::ceph::LocalCeph;
+use rankfs_store::{ceph::LocalCeph, free_port};
 use rustix::fs::{FlockOperation, flock};
 pub use rustix::process::Signal;
 use tokio::{select, time::sleep};
 
-use self::{
-    layout::{Layout, free_address},
-    node::Node,
-};
+use self::{layout::Layout, node::Node};
 pub use self::{
     node::send_signal,
     plan::{Launch, Place, Plan, StoreArgs, StoreChoice},
@@ -152,7 +150,7 @@ impl LocalCluster {
     pub fn add_server(&self) -> Result<String> {
         let mut layout = self.layout.lock();
         let name = server_name(layout.servers.len());
-        layout.servers.push(free_address(self.launch.place(&name).host)?);
+        layout.servers.push(free_address(&self.launch, &name)?);
         layout.save(&self.dir)?;
         drop(layout);
         self.start_node(&name)?;
@@ -284,6 +282,10 @@ impl Drop for TiedCeph {
 /// What the monitors and servers of a new cluster will be called.
 pub fn node_names(servers: usize) -> impl Iterator<Item = String> {
     MONITORS.map(str::to_owned).into_iter().chain((0..servers).map(server_name))
+}
+
+fn free_address(launch: &Launch, node: &str) -> Result<String> {
+    Ok(SocketAddr::new(launch.place(node).host, free_port()?).to_string())
 }
 
 fn own_ceph(dir: &Path) -> LocalCeph {

@@ -2,12 +2,11 @@
 
 use std::{
     fs::{self, DirBuilder},
-    net::{TcpListener, UdpSocket},
     os::unix::fs::DirBuilderExt,
 };
 
 use super::{LocalCeph, Options, Result};
-use crate::{SetupError, replace_file};
+use crate::{SetupError, free_port, replace_file};
 
 /// Does nothing to a cluster that has been made already.
 pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
@@ -47,14 +46,4 @@ pub fn setting(ceph: &LocalCeph, name: &str) -> Result<String> {
 
 pub fn random_uuid() -> String {
     uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string()
-}
-
-/// The monitor keeps its port for good, so the port is below those that outgoing connections are given.
-fn free_port() -> Result<u16> {
-    let mut candidates = (0..1000).map(|_| rand::random_range(10_000..16_384));
-    // A launcher claims the UDP port of a node that is not listening yet.
-    let free = candidates.find(|&port| {
-        TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok()
-    });
-    free.ok_or_else(|| SetupError::Wrong("cannot listen on 127.0.0.1: is the loopback interface up?".into()))
 }
