@@ -8,31 +8,26 @@
 //! | `run/`, `logs/` | A process id and a log for each node |
 //! | `store/` or `ceph/` | The data |
 
+mod control;
 mod create;
 mod layout;
 mod mounts;
 mod node;
 mod plan;
+mod watch;
 
 use std::{
     fs,
     net::SocketAddr,
     path::{self, Path, PathBuf},
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
-use futures::future::join_all;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{
-    RankId,
-    control::{ClusterStatus, Phase},
-};
 use rankfs_store::{ceph::LocalCeph, free_port};
 use rustix::fs::{FlockOperation, flock};
 pub use rustix::process::Signal;
-use tokio::{select, time::sleep};
 
 use self::{layout::Layout, node::Node};
 pub use self::{
@@ -42,7 +37,6 @@ pub use self::{
 use crate::admin::Admin;
 
 const MONITORS: [&str; 3] = ["a", "b", "c"];
-const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct LocalCluster {
     dir: PathBuf,
@@ -117,146 +111,6 @@ impl LocalCluster {
 
     fn node<'a>(&'a self, name: &'a str) -> Node<'a> {
         Node { dir: &self.dir, name }
-    }
-}
-
-/// Starting and stopping.
-impl LocalCluster {
-    /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
-    /// the nodes.
-    pub async fn start_missing(&self) -> Result<()> {
-        if let Some(ceph) = self.ceph() {
-            start_ceph(ceph).await?;
-        }
-        self.nodes().iter().try_for_each(|name| self.start_node(name))
-    }
-
-    /// Does nothing if the node is running.
-    pub fn start_node(&self, name: &str) -> Result<()> {
-        let node = self.node(name);
-        if node.pid().is_some() {
-            return Ok(());
-        }
-        if MONITORS.contains(&name) {
-            return node.start(&self.launch, &["mon", "--name", name]);
-        }
-        let index = self.servers().iter().position(|server| server == name);
-        let address =
-            self.layout.lock().servers[index.with_context(|| format!("no node is named {name}"))?].clone();
-        node.start(&self.launch, &["server", "--name", name, "--listen", &address])
-    }
-
-    /// Starts one more standby, and returns its name.
-    pub fn add_server(&self) -> Result<String> {
-        let mut layout = self.layout.lock();
-        let name = server_name(layout.servers.len());
-        layout.servers.push(free_address(&self.launch, &name)?);
-        layout.save(&self.dir)?;
-        drop(layout);
-        self.start_node(&name)?;
-        Ok(name)
-    }
-
-    /// Does nothing if the node is down.
-    pub fn signal(&self, name: &str, signal: Signal) {
-        self.node(name).signal(signal);
-    }
-
-    /// `kill -9`. Returns once the process is gone.
-    pub async fn kill(&self, name: &str) {
-        self.signal(name, Signal::KILL);
-        self.node(name).exited().await;
-    }
-
-    /// Asks the node to exit, and returns once it has. A holder hands its rank over first.
-    pub async fn terminate(&self, name: &str) {
-        self.signal(name, Signal::TERM);
-        self.node(name).exited().await;
-    }
-
-    pub fn pause(&self, name: &str) {
-        self.signal(name, Signal::STOP);
-    }
-
-    pub fn resume(&self, name: &str) {
-        self.signal(name, Signal::CONT);
-    }
-
-    pub async fn restart(&self, name: &str) -> Result<()> {
-        self.kill(name).await;
-        self.start_node(name)
-    }
-
-    /// Kills every monitor and server at once.
-    pub async fn kill_all(&self) {
-        join_all(self.nodes().iter().map(|name| self.kill(name))).await;
-    }
-
-    /// Unmounts, and stops everything. The nodes are simply killed, since they keep nothing that the store lacks.
-    pub async fn stop(&self) -> Result<()> {
-        self.unmount_all().await?;
-        self.kill_all().await;
-        Ok(self.ceph().map_or(Ok(()), |ceph| ceph.stop())?)
-    }
-}
-
-/// Watching.
-impl LocalCluster {
-    pub async fn status(&self) -> Result<ClusterStatus> {
-        self.admin.status().await
-    }
-
-    /// Polls the status until `check` finds something in it, for two minutes at most.
-    pub async fn wait_for<T>(&self, mut check: impl FnMut(&ClusterStatus) -> Option<T>) -> Result<T> {
-        self.admin.wait_for(PATIENCE, |status| Ok(check(status))).await
-    }
-
-    /// Waits until a running server has the rank active, and returns its name.
-    pub async fn holder(&self, rank: RankId) -> Result<String> {
-        self.wait_for(|status| {
-            let rank = status.ranks.get(usize::from(rank))?;
-            let active = rank.phase == Some(Phase::Active) && rank.pid.is_some();
-            rank.server.clone().filter(|name| active && self.pid(name) == rank.pid)
-        })
-        .await
-    }
-
-    /// Waits until the monitors know every node and every rank is active. It fails if a node is down.
-    pub async fn wait_until_serving(&self) -> Result<ClusterStatus> {
-        let serving = self.admin.wait_for(PATIENCE, |status| {
-            if let Some((rank, damage)) =
-                status.ranks.iter().find_map(|rank| Some((rank.rank, rank.damage.as_ref()?)))
-            {
-                bail!("rank {rank} is damaged: {damage}");
-            }
-            Ok((status.is_serving() && self.are_all_known(status)).then(|| status.clone()))
-        });
-        self.unless_a_node_exits(serving).await
-    }
-
-    /// Gives up on `work`, with the node's last words, as soon as any node is down.
-    pub async fn unless_a_node_exits<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let exited = async {
-            loop {
-                match self.nodes().into_iter().find(|name| self.pid(name).is_none()) {
-                    Some(name) => return name,
-                    None => sleep(Duration::from_millis(50)).await,
-                }
-            }
-        };
-        select! {
-            result = work => result,
-            name = exited => Err(self.node(&name).obituary()),
-        }
-    }
-
-    fn are_all_known(&self, status: &ClusterStatus) -> bool {
-        let holders = status.ranks.iter().map(|rank| rank.pid);
-        let standbys = status.standbys.iter().map(|standby| Some(standby.pid));
-        let known: Vec<_> =
-            holders.chain(standbys).chain(status.monitors.iter().map(|monitor| monitor.pid)).collect();
-        status.monitors.iter().any(|monitor| monitor.leader)
-            && self.nodes().iter().all(|name| self.pid(name).is_some_and(|pid| known.contains(&Some(pid))))
     }
 }
 
