@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Attr, Caller, Entry, Errno, Handle, Kind,
+    Attr, Caller, Entry, Errno, Handle, Ino, Kind,
     name::first_component,
     ops::{NewNode, RenameMode, SetAttr},
 };
@@ -18,7 +18,6 @@ const MAX_PATH_BYTES: usize = 4095;
 pub struct Paths {
     client: Client,
     caller: Caller,
-    root: Handle,
     working_dir: Handle,
 }
 
@@ -40,17 +39,12 @@ impl Place<'_> {
 
 impl Paths {
     pub(crate) fn new(client: Client, caller: Caller) -> Paths {
-        Paths { client, caller, root: Handle::ROOT, working_dir: Handle::ROOT }
+        Paths { client, caller, working_dir: Handle::ROOT }
     }
 
     /// With `dir` as the working directory.
     pub fn at(self, dir: Handle) -> Paths {
         Paths { working_dir: dir, ..self }
-    }
-
-    /// With `dir` as the root and the working directory.
-    pub fn rooted_at(self, dir: Handle) -> Paths {
-        Paths { root: dir, working_dir: dir, ..self }
     }
 
     pub fn client(&self) -> &Client {
@@ -192,7 +186,7 @@ impl Paths {
     async fn place<'a>(&self, path: &'a [u8]) -> Result<Place<'a>> {
         let path = checked(path)?;
         let Some(last) = path.iter().rposition(|&byte| byte != b'/') else {
-            return Ok(Place { dir: self.root, name: b"", slash: true });
+            return Ok(Place { dir: Handle::ROOT, name: b"", slash: true });
         };
         let first = path[..last].iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
         let dir = directory(self.walk(self.working_dir, &path[..first], true).await?)?;
@@ -234,13 +228,13 @@ impl Paths {
     }
 
     fn start_of(&self, path: &[u8], relative_to: Handle) -> Handle {
-        if path.starts_with(b"/") { self.root } else { relative_to }
+        if path.starts_with(b"/") { Handle::ROOT } else { relative_to }
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {
         gone_if_stale(match name {
             b"" | b"." => Ok(directory_entry(dir)),
-            b".." if dir.ino == self.root.ino => Ok(directory_entry(dir)),
+            b".." if dir.ino == Ino::ROOT => Ok(directory_entry(dir)),
             b".." => self.client.parent(&self.caller, dir).await,
             _ => self.client.step(&self.caller, dir, name).await.map(|step| step.entry),
         })

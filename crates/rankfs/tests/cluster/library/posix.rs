@@ -33,7 +33,7 @@ macro_rules! cases {
                 let base = rig.dir_on(stringify!($case), 0).await;
                 rig.dir_on(concat!(stringify!($case), "/a"), a).await;
                 rig.dir_on(concat!(stringify!($case), "/b"), b).await;
-                let user = |on: &Paths, id| on.client().paths(Caller { uid: id, gid: id, groups: [50][..].into(), ..Caller::default() }).rooted_at(base);
+                let user = |on: &Paths, id| on.client().paths(Caller { uid: id, gid: id, groups: [50][..].into(), ..Caller::default() }).at(base);
                 soon($case(Users { root: user(&one, 0), alice: user(&one, 10), bob: user(&other, 20) })).await;
             )*
             one.client().close().await.unwrap();
@@ -137,11 +137,11 @@ async fn removing(Users { alice, bob, .. }: Users) {
     assert_eq!(errno(bob.unlink("a/d/f").await), NotFound);
 
     alice.rmdir("a/d").await.unwrap();
-    assert_eq!((links(&bob, "a").await, links(&bob, "/").await), (2, 4));
+    assert_eq!((links(&bob, "a").await, links(&bob, ".").await), (2, 4));
     let a = bob.resolve("a", true).await.unwrap().handle;
     let _held = bob.client().hold(a.ino);
     alice.rmdir("a").await.unwrap();
-    assert_eq!((names(&bob, "/").await, links(&bob, "/").await), (vec!["b".to_owned()], 3));
+    assert_eq!((names(&bob, ".").await, links(&bob, ".").await), (vec!["b".to_owned()], 3));
     assert_eq!(errno(bob.client().create(bob.caller(), a, b"late", 0o644).await), NotFound);
 }
 
@@ -217,8 +217,9 @@ async fn linking(Users { alice, bob, .. }: Users) {
 
 async fn symbolic_links(Users { alice, bob, .. }: Users) {
     alice.create("b/f", 0o644).await.unwrap();
+    let absolute = "/symbolic_links/a/relative/f";
     for (target, link) in
-        [("../b", "a/relative"), ("/a/relative/f", "a/absolute"), ("loop", "a/loop"), ("x", "a/dangling")]
+        [("../b", "a/relative"), (absolute, "a/absolute"), ("loop", "a/loop"), ("x", "a/dangling")]
     {
         alice.symlink(target, link).await.unwrap();
         assert_eq!(bob.readlink(link).await.unwrap(), target);
@@ -232,7 +233,7 @@ async fn symbolic_links(Users { alice, bob, .. }: Users) {
     assert_eq!(errno(bob.readlink("b/f").await), Invalid);
     assert_eq!(errno(bob.symlink("x".repeat(4096), "a/long").await), NameTooLong);
     alice.rename("a/absolute", "b/moved", Replace).await.unwrap();
-    assert_eq!(bob.readlink("b/moved").await.unwrap(), "/a/relative/f");
+    assert_eq!(bob.readlink("b/moved").await.unwrap(), absolute);
 }
 
 async fn listing(Users { alice, bob, .. }: Users) {
