@@ -15,7 +15,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankfs_client::{Client, Paths};
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
-use rankfs_proto::{Errno, Name, RankId, ops::Answer};
+use rankfs_proto::{Errno, Ino, Name, RankId, ops::Answer};
 use rankfs_rank::{
     import::{MAX_INODES, Reply, Request},
     rows::decode,
@@ -81,20 +81,10 @@ pub async fn import(
         loaded = load(tree, site, Loader::new(store, rank, layer, Tuning::default())) => loaded?,
         lost = keep_reserved(client, rank, layer) => return Err(lost),
     };
-    loop {
-        match ask(client, rank, Request::Commit { layer, top: first }).await? {
-            Reply::Pending => sleep(POLL_PAUSE).await,
-            Reply::Attached { parent: dir, name: got } => {
-                let within = if dir == parent.ino { "the same directory" } else { "the root" };
-                ensure!(
-                    (dir, &got) == (parent.ino, &name),
-                    "its place went meanwhile, so it is {got:?} in {within}"
-                );
-                return Ok(Imported { rank, inodes, stored_bytes: layer.bytes() });
-            }
-            Reply::Lost | Reply::Begun { .. } => bail!(LOST),
-        }
-    }
+    let (dir, got) = commit(client, rank, layer, first).await?;
+    let within = if dir == parent.ino { "the same directory" } else { "the root" };
+    ensure!((dir, &got) == (parent.ino, &name), "its place went meanwhile, so it is {got:?} in {within}");
+    Ok(Imported { rank, inodes, stored_bytes: layer.bytes() })
 }
 
 fn read(source: Source) -> Result<Box<dyn Tree>> {
@@ -141,6 +131,17 @@ async fn keep_reserved(client: &Client, rank: RankId, layer: Reservation) -> any
         match ask(client, rank, Request::Renew(layer)).await {
             Ok(Reply::Pending) => {}
             other => return other.err().unwrap_or(anyhow!(LOST)),
+        }
+    }
+}
+
+/// Returns the directory and the name that the tree got.
+async fn commit(client: &Client, rank: RankId, layer: Loaded, top: Ino) -> Result<(Ino, Name)> {
+    loop {
+        match ask(client, rank, Request::Commit { layer, top }).await? {
+            Reply::Pending => sleep(POLL_PAUSE).await,
+            Reply::Attached { parent, name } => return Ok((parent, name)),
+            Reply::Lost | Reply::Begun { .. } => bail!(LOST),
         }
     }
 }
