@@ -9,8 +9,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use rankfs_net::Threads;
-use rankfs_net::Vigil;
+use rankfs_net::{Threads, Vigil};
 use tokio::runtime::Handle;
 
 const CORES_PER_READER: usize = 4;

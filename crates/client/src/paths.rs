@@ -101,7 +101,7 @@ impl Paths {
     /// Makes each directory on the path that is missing, and returns the last.
     pub async fn mkdir_all(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Handle> {
         let path = checked(path.as_ref())?;
-        let mut dir = self.start_of(path, self.working_dir);
+        let mut dir = start_of(path, self.working_dir);
         for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
             dir = loop {
                 match self.walk(dir, name, true).await {
@@ -203,7 +203,7 @@ impl Paths {
     }
 
     async fn walk(&self, from: Handle, path: &[u8], follow: bool) -> Result<Entry> {
-        let mut at = directory_entry(self.start_of(path, from));
+        let mut at = directory_entry(start_of(path, from));
         let mut spliced: Vec<u8>;
         let mut rest = path;
         let mut followed = 0;
@@ -222,13 +222,9 @@ impl Paths {
             }
             let target = gone_if_stale(self.client.readlink(&self.caller, found.handle).await)?;
             spliced = [checked(&target)?, rest].concat();
-            (at, rest) = (directory_entry(self.start_of(&spliced, dir)), &spliced);
+            (at, rest) = (directory_entry(start_of(&spliced, dir)), &spliced);
         }
         Ok(at)
-    }
-
-    fn start_of(&self, path: &[u8], relative_to: Handle) -> Handle {
-        if path.starts_with(b"/") { Handle::ROOT } else { relative_to }
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {
@@ -264,4 +260,8 @@ fn directory_entry(handle: Handle) -> Entry {
 /// A path names no inode, so one that was purged during the walk is simply not there.
 fn gone_if_stale<T>(result: Result<T>) -> Result<T> {
     result.map_err(|error| if error.errno() == Errno::Stale { Errno::NotFound.into() } else { error })
+}
+
+fn start_of(path: &[u8], relative_to: Handle) -> Handle {
+    if path.starts_with(b"/") { Handle::ROOT } else { relative_to }
 }
