@@ -1,0 +1,59 @@
+//! Crashes, pauses, jumps of a wall clock and cuts in the network.
+
+use super::{Due, MAX_NODES, NodeId, Watcher, World};
+
+impl<W: Watcher> World<W> {
+    /// Ends the process. `silently`, as in a power cut, it closes no connection.
+    pub fn crash(&mut self, id: NodeId, silently: bool) {
+        self.drop_sockets(id, silently);
+        let node = &mut self.nodes[id];
+        (node.process, node.pauses, node.life) = (None, 0, node.life + 1);
+        node.inbox.clear();
+    }
+
+    /// Pauses nest. The process's clocks run on, and so does its network stack.
+    pub fn pause(&mut self, node: NodeId) {
+        self.nodes[node].pauses += 1;
+    }
+
+    /// A process that has just woken may fire its timers before it reads its sockets.
+    pub fn resume(&mut self, node: NodeId) {
+        if self.nodes[node].pauses == 1 && self.dice.chance(0.5) {
+            self.poll(node);
+        }
+        self.unpause(node);
+    }
+
+    pub(super) fn unpause(&mut self, node: NodeId) {
+        self.nodes[node].pauses = self.nodes[node].pauses.saturating_sub(1);
+        self.run(node);
+    }
+
+    pub fn jump_wall_clock(&mut self, node: NodeId, seconds: i64) {
+        self.note(node, format_args!("FAULT: its wall clock jumps by {seconds} s"));
+        self.nodes[node].clock.jump_wall(seconds);
+    }
+
+    /// Holds up all that `from` sends to `to`, until as many calls of `mend`.
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.cuts[from * MAX_NODES + to] += 1;
+    }
+
+    pub fn mend(&mut self, from: NodeId, to: NodeId) {
+        self.cuts[from * MAX_NODES + to] -= 1;
+        if !self.is_cut(from, to) {
+            let freed = self.stalled.extract_if(.., |stalled| (stalled.0, stalled.1) == (from, to));
+            for (_, _, due) in freed {
+                self.agenda.add(self.now + self.weather.network_delay(&mut self.dice), due);
+            }
+        }
+    }
+
+    pub(super) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts[from * MAX_NODES + to] > 0
+    }
+
+    pub(super) fn stall(&mut self, from: NodeId, to: NodeId, due: Due) {
+        self.stalled.push((from, to, due));
+    }
+}
