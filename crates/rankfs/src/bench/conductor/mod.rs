@@ -1,7 +1,4 @@
 //! Runs a scenario: it starts the servers, hires workers, tells them what to do and keeps the record.
-//!
-//! Time is divided into windows. What clients see goes into the open one, which is either kept under a
-//! name or thrown away. Wrong answers and evictions count whichever window they fall in.
 
 mod crew;
 mod meter;
@@ -10,6 +7,7 @@ mod parts;
 mod progress;
 mod setup;
 mod steward;
+mod windows;
 
 use std::{
     mem,
@@ -35,9 +33,9 @@ use super::{
     clock::{self, Micros},
     layout::Layout,
     options::{Options, Part, Target},
-    report::{Record, Window},
+    report::Record,
     tally::Tally,
-    testbed::{Process, Testbed},
+    testbed::Testbed,
     worker::orders::{Levels, Order},
     workload::{Stage, Workload},
 };
@@ -140,37 +138,6 @@ impl Conductor<'_> {
         self.join(crew)
     }
 
-    /// Measures a stage from its start to its last client's end. Clients are told to stop after `seconds`.
-    pub fn measure_stage(
-        &mut self,
-        name: &str,
-        crew: CrewId,
-        stage: Stage,
-        seconds: Option<f64>,
-    ) -> Result<()> {
-        self.meet()?;
-        self.open_window(name)?;
-        self.order(crew, Order::Begin { stage, rate: None })?;
-        if let Some(seconds) = seconds {
-            self.wait(seconds)?;
-            self.order(crew, Order::Stop)?;
-        }
-        self.join(crew)?;
-        let end = self.window.last_finish;
-        self.keep_window(name, Some(end)).map(drop)
-    }
-
-    /// Measures whatever is running.
-    pub fn measure(&mut self, name: &str, seconds: f64) -> Result<()> {
-        self.measure_during(name, |conductor| conductor.wait(seconds))
-    }
-
-    pub fn measure_during(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        self.open_window(name)?;
-        work(self)?;
-        self.keep_window(name, None).map(drop)
-    }
-
     pub fn wait(&mut self, seconds: f64) -> Result<()> {
         let began = clock::now();
         while clock::seconds_since(began) < seconds {
@@ -242,42 +209,5 @@ impl Conductor<'_> {
     fn order_all(&mut self, order: Order) -> Result<()> {
         self.last_report = clock::now();
         (0..self.crews.len()).try_for_each(|crew| self.order(CrewId(crew), order))
-    }
-
-    /// Throws away what has been seen since the last window that was kept.
-    fn open_window(&mut self, name: &str) -> Result<()> {
-        self.wait(self.options.start_at.map_or(0.0, |start| start - clock::seconds(clock::now())))?;
-        self.announce(format!("measuring {name}"));
-        self.turn_window(name, None).map(drop)
-    }
-
-    /// Records the open window, and opens the next without a gap.
-    fn keep_window(&mut self, name: &str, end: Option<Micros>) -> Result<Tally> {
-        let window = self.turn_window(name, end)?;
-        let tally = window.tally.clone();
-        self.record.add_window(window);
-        Ok(tally)
-    }
-
-    fn turn_window(&mut self, name: &str, end: Option<Micros>) -> Result<Window> {
-        self.read_meter()?;
-        self.order_all(Order::Report)?;
-        self.read_p99s.clear();
-        let began = mem::replace(&mut self.window_began, self.last_report);
-        let seconds = clock::seconds(end.unwrap_or(self.last_report).saturating_sub(began));
-        Ok(Window {
-            name: name.to_owned(),
-            seconds,
-            tally: mem::take(&mut self.window),
-            usage: self.meter.take(),
-        })
-    }
-
-    fn read_meter(&mut self) -> Result<()> {
-        // Only one part counts the servers, so that parts add up.
-        let mut processes = if self.leads() { self.testbed.processes()? } else { Vec::new() };
-        processes.extend(self.crews.iter().flat_map(Crew::pids).map(|pid| Process::local("generator", pid)));
-        self.meter.read(&processes);
-        Ok(())
     }
 }
