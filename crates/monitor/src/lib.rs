@@ -8,6 +8,7 @@
 //! None of this needs to be right for the file system to be safe: the swap keeps two leaders from
 //! issuing one epoch twice, and the store fences a deposed holder. A mistake here costs a takeover.
 
+mod connections;
 mod keeper;
 mod plan;
 mod quorum;
@@ -21,10 +22,9 @@ mod watch;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Identity, Instant, Message, Now, Role,
-    control::{Action, AdminRequest, AdminResponse, Control, RankMap},
+    Identity, Instant, Now,
+    control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
-    mark,
 };
 use rankfs_store::SharedStore;
 
@@ -99,106 +99,6 @@ impl Monitor {
         self.quorum.leads()
     }
 
-    fn accept(&mut self, conn: Conn, peer: Identity, out: &mut Out) {
-        if self.map().is_some_and(|map| map.revoked.contains(&peer.name)) {
-            tell_revoked(conn, peer.role, out);
-            out.push(Effect::Close { conn });
-        } else {
-            self.accepted.insert(conn, peer);
-        }
-    }
-
-    fn receive(&mut self, now: Instant, conn: Conn, message: Message, out: &mut Out) {
-        let role = match (conn, self.accepted.get(&conn)) {
-            (Conn::Dialed(_), _) => Role::Monitor,
-            (_, Some(peer)) => peer.role,
-            (_, None) => return,
-        };
-        let understood = match message {
-            Message::Control(control) => self.dispatch(now, conn, role, *control, out),
-            _ => false,
-        };
-        if !understood {
-            tracing::warn!(?conn, ?role, "closing a connection that sent a message that it may not");
-            self.disconnect(now, conn, out);
-        }
-    }
-
-    /// False if the message is malformed, or is not one that `role` may send.
-    fn dispatch(&mut self, now: Instant, conn: Conn, role: Role, control: Control, out: &mut Out) -> bool {
-        match (role, control) {
-            (_, Control::Subscribe) => self.subscribers.add(now, conn, out),
-            (_, Control::AdminRequest { id, request }) => self.ask(now, conn, id, request, out),
-            (Role::Server, Control::Beacon(beacon)) => {
-                let Some(news) = self.watch.hear(now, conn, Arc::from(beacon)) else { return false };
-                if news {
-                    self.next_round = now;
-                }
-                if let Some(record) = self.keeper.record() {
-                    self.watch.answer(now, conn, record, out);
-                }
-            }
-            (Role::Monitor, Control::Gossip(bytes)) => {
-                let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
-                record.into_iter().for_each(|record| self.keeper.adopt(record));
-                self.next_round = now;
-            }
-            (Role::Monitor, Control::AdminResponse { id, response }) => {
-                self.requests.relay(id, response);
-                self.next_round = now;
-            }
-            _ => return false,
-        }
-        true
-    }
-
-    fn ask(&mut self, now: Instant, conn: Conn, id: u64, request: AdminRequest, out: &mut Out) {
-        let Some(asker) = self.accepted.get(&conn) else { return };
-        let response = match request {
-            AdminRequest::Status => AdminResponse::Status(Box::new(self.status(now))),
-            AdminRequest::Act(action) => match self.permit(asker, &action) {
-                Err(reason) => AdminResponse::Refused(reason),
-                Ok(()) => {
-                    self.next_round = now;
-                    return self.requests.add(now, conn, id, asker.role, action, out);
-                }
-            },
-        };
-        send(out, conn, Control::AdminResponse { id, response });
-    }
-
-    fn permit(&self, asker: &Identity, action: &Action) -> Result<(), String> {
-        // A monitor asks only on behalf of an administrator whom it has checked.
-        if !matches!(asker.role, Role::Admin | Role::Monitor) {
-            return Err(format!("`{}` is not an administrator's credential", asker.name));
-        }
-        let Action::Revoke { credential } = action else { return Ok(()) };
-        let users = |role| self.accepted.values().filter(move |peer| peer.role == role);
-        let uses_it = |peer: &Identity| peer.name == *credential;
-        let vital = uses_it(asker)
-            || users(Role::Monitor).any(uses_it)
-            || (users(Role::Server).any(uses_it) && users(Role::Server).all(uses_it));
-        if vital {
-            return Err(format!(
-                "revoking `{credential}` would lock out you, a monitor or every server: give them another first"
-            ));
-        }
-        Ok(())
-    }
-
-    fn disconnect(&mut self, now: Instant, conn: Conn, out: &mut Out) {
-        out.push(Effect::Close { conn });
-        self.forget(now, conn);
-    }
-
-    fn forget(&mut self, now: Instant, conn: Conn) {
-        self.accepted.remove(&conn);
-        self.subscribers.remove(conn);
-        if self.watch.closed(now, conn) | self.quorum.closed(now, conn) {
-            self.next_round = now;
-        }
-    }
-
     /// Tells servers and subscribers of a new record, however this monitor came by it.
     fn publish(&mut self, now: Instant, out: &mut Out) {
         let Some(record) = self.keeper.record().cloned() else { return };
@@ -206,12 +106,7 @@ impl Monitor {
             return;
         }
         if self.subscribers.set_map(&record.map) {
-            let revoked = self.accepted.iter().filter(|(_, peer)| record.map.revoked.contains(&peer.name));
-            for (conn, role) in revoked.map(|(conn, peer)| (*conn, peer.role)).collect::<Vec<_>>() {
-                mark!("monitor: dropped a revoked credential");
-                tell_revoked(conn, role, out);
-                self.disconnect(now, conn, out);
-            }
+            self.drop_revoked(now, &record.map, out);
         }
         self.watch.publish(now, &record, out);
     }
@@ -279,12 +174,5 @@ impl Machine for Monitor {
         let informed = self.quorum.in_majority() || self.keeper.trouble(now.instant).is_none();
         let more = self.subscribers.poll(now.instant, informed, out);
         if more { now.instant } else { self.next_round }
-    }
-}
-
-/// With no map, a client could not find a new holder to be refused by, and would wait for ever.
-fn tell_revoked(conn: Conn, role: Role, out: &mut Out) {
-    if role == Role::Client {
-        send(out, conn, Control::Revoked);
     }
 }
