@@ -3,32 +3,23 @@
 
 mod fair_queue;
 mod lanes;
+mod run;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use rankfs_database::Cold;
-use rankfs_proto::{Ino, Instant, RankId, Timestamp, Topic, machine::Conn, mark, probe::Breach};
+use rankfs_proto::{Ino, Instant, RankId, Timestamp, Topic, machine::Conn};
 use rustc_hash::FxHashMap;
 
 use self::lanes::{Lane, Lanes};
 use crate::{
-    Rank,
     changes::ChangeTask,
     chores::Chore,
-    namespace::{Plan, RemoteRows, Step, Stop, View},
+    namespace::RemoteRows,
     queries::QueryTask,
     rows::SessionNo,
     txn::{PeerRead, TxnId},
 };
-
-/// Tasks run until they have touched this many rows, a few milliseconds' worth. Then the driver gets its turn,
-/// so that beacons go out however costly the requests are.
-const ROWS_PER_TURN: usize = 4096;
-/// A task that has waited for more blocks than this may be losing them as fast as it gets them.
-const USUAL_MISSES: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Wait {
@@ -144,133 +135,5 @@ impl Tasks {
 
     pub fn parked(&self) -> impl Iterator<Item = (Wait, &Task)> {
         self.parked.iter().flat_map(|(&wait, tasks)| tasks.iter().map(move |task| (wait, task)))
-    }
-}
-
-impl Rank {
-    pub(crate) fn spawn(&mut self, goal: Goal) {
-        self.tasks.push(Task {
-            goal,
-            remote: RemoteRows::default(),
-            born: self.now.wall,
-            retries: 0,
-            misses: 0,
-            queued_for: None,
-            reserved: false,
-        });
-    }
-
-    pub(crate) fn run_tasks(&mut self) {
-        let serving = self.is_serving() && !(Breach::StallWithPeer.planted() && self.lacks_a_peer());
-        self.tasks.rows_touched = 0;
-        self.tasks.ready.begin_turn();
-        while self.tasks.rows_touched < ROWS_PER_TURN {
-            self.tasks.rows_touched += 1;
-            let next = self.tasks.settling.pop_front();
-            let Some(task) =
-                next.or_else(|| serving.then(|| self.tasks.ready.pop(self.tasks.rows_touched))?)
-            else {
-                return;
-            };
-            self.run(task);
-        }
-    }
-
-    fn run(&mut self, mut task: Task) {
-        if let Some(topic) = task.queued_for.filter(|_| std::mem::take(&mut task.reserved)) {
-            self.locks.end_reservation(topic);
-            self.tasks.wake(Wait::Unlock(topic));
-        }
-        let remote = &mut task.remote;
-        let proposal = match &mut task.goal {
-            Goal::Change(change) => self.attempt_change(change, remote),
-            Goal::Chore(chore) => self.attempt_chore(chore, remote),
-            Goal::Query(query) => self.answer(query, remote).map(|()| None),
-            Goal::Welcome(session, conn) => return self.settle_session(*session, *conn),
-            Goal::Acknowledge(txn) => return self.acknowledge(*txn),
-            Goal::PeerRead(read) => self.serve_rows(read, remote).map(|()| None),
-            Goal::Prepare(txn) => self.prepare(*txn, remote).map(|()| None),
-            Goal::Commit(txn) => self.commit_transaction(*txn).map(|()| None),
-            Goal::Finish { txn, commit } => self.finish(*txn, *commit).map(|()| None),
-        };
-        match proposal {
-            Ok(Some(proposal)) => self.propose(task, proposal),
-            Ok(None) => {}
-            Err(stop) => self.suspend(task, stop),
-        }
-    }
-
-    pub(crate) fn suspend(&mut self, mut task: Task, stop: Stop) {
-        match stop {
-            Stop::Wait(wait) => {
-                match wait {
-                    Wait::Block(block) => self.await_block(&mut task, block),
-                    Wait::Unlock(topic) => self.await_lock(&mut task, topic),
-                    Wait::Throttle => self.counters.throttled_total += 1,
-                    _ => {}
-                }
-                self.tasks.park(wait, task);
-            }
-            Stop::Fetch(rank) => self.fetch(rank, task),
-            // Requests turn a failure into their result. For anything else it came from stale rows.
-            Stop::Retry | Stop::Fail(_) | Stop::Moved(_) => self.retry(task),
-        }
-    }
-
-    fn await_block(&mut self, task: &mut Task, block: Cold) {
-        task.misses = task.misses.saturating_add(1);
-        if task.misses > USUAL_MISSES {
-            mark!("rank: a task that keeps missing the cache holds it still");
-            self.db.insist(block);
-        }
-        if let Some(topic) = task.queued_for
-            && let Some(lapses) = self.locks.reserve(topic, self.now.instant)
-        {
-            mark!("rank: keeps a lock free for a waiter that needs a block");
-            task.reserved = true;
-            self.tasks.wake_at(lapses, Wait::Unlock(topic));
-        }
-    }
-
-    fn await_lock(&mut self, task: &mut Task, topic: Topic) {
-        task.queued_for = Some(topic);
-        if let Some(again) = self.locks.close_gate(topic, self.now.instant) {
-            self.tasks.wake_at(again, Wait::Unlock(topic));
-        }
-    }
-
-    /// Runs the task afresh after a pause that doubles each time, up to a quarter of a second.
-    pub(crate) fn retry(&mut self, mut task: Task) {
-        let pause = 250 << task.retries.min(10);
-        let jitter = (u64::from(task.born.nanos) ^ self.now.instant.0) % pause;
-        task.remote = RemoteRows::default();
-        task.retries = task.retries.saturating_add(1);
-        self.tasks.park(Wait::Until(self.now.instant + Duration::from_micros((pause + jitter) / 2)), task);
-    }
-
-    pub(crate) fn view<'a>(&'a mut self, actor: Option<SessionNo>, remote: &'a mut RemoteRows) -> View<'a> {
-        View {
-            rank: self.id,
-            time: self.now.wall,
-            now: self.now.instant,
-            map: &self.map,
-            actor,
-            closed: self.chores.is_closed(),
-            db: &mut self.db,
-            locks: &self.locks,
-            undurable: &self.undurable,
-            inherited: &self.inherited,
-            capabilities: &mut self.capabilities,
-            vacating: &mut self.vacating,
-            rows_touched: &mut self.tasks.rows_touched,
-            remote,
-            plan: Plan::default(),
-            recent: Default::default(),
-        }
-    }
-
-    /// Holds back new changes while the journal or the tables are behind.
-    pub(crate) fn admit(&self) -> Step<()> {
-        if self.db.throttled() { Err(Wait::Throttle.into()) } else { Ok(()) }
     }
 }
