@@ -102,6 +102,12 @@ impl Rank {
         view.time = task.replay.unwrap_or(view.time);
         let ran = permit(&mut view, task).and_then(|()| super::run(&mut view, &author, &request.change));
         let mut plan = view.plan;
+        if let Err(Stop::Wait(wait)) = ran
+            && task.replay.is_some()
+            && self.lift_veils_for_replay(wait)
+        {
+            return Err(Stop::Retry);
+        }
         let outcome = ran.or_else(|stop| refusal(stop, &mut plan))?;
         if task.replay.is_some() && !self.within_write_grants(no, &plan) {
             tracing::warn!(

@@ -229,6 +229,9 @@ impl View<'_> {
     }
 
     pub fn count_links(&mut self, node: &Node, links: i32) -> Step<()> {
+        if links != 0 && node.rank != self.rank && !node.is_directory() {
+            self.plan.counts_links_on = Some(node.rank);
+        }
         self.adjust(node.rank, Adjust { links, ..Adjust::touch(node.ino, self.time) })
     }
 

@@ -28,6 +28,8 @@ pub struct Plan {
     pub earns_no_grant: bool,
     /// A directory that leaves the rank with this plan.
     pub vacates: Option<Ino>,
+    /// The other rank on which a file gains or loses a link. No operation does that to two files.
+    pub counts_links_on: Option<RankId>,
 }
 
 impl Plan {
@@ -55,7 +57,7 @@ impl Plan {
         });
         self.claims.retain(|claim| claim.mode == Mode::Shared);
         self.notes.clear();
-        self.vacates = None;
+        (self.vacates, self.counts_links_on) = (None, None);
     }
 }
 

@@ -81,7 +81,10 @@ impl Rank {
         match wait {
             Wait::Block(_) => "a read from the object store".into(),
             Wait::Unlock(topic) => match self.locks.holder(topic) {
-                Some(txn) => format!("transaction {txn}, which rank {} decides", txn.coordinator),
+                Some(txn) => match self.txns.veiled_until().find(|&(veiled, _)| veiled == txn) {
+                    Some((_, rank)) => format!("transaction {txn}, whose link rank {rank} has yet to count"),
+                    None => format!("transaction {txn}, which rank {} decides", txn.coordinator),
+                },
                 None => "a transaction".into(),
             },
             Wait::Revoked(topic) => {

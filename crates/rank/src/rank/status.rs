@@ -60,11 +60,12 @@ impl Rank {
         }
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.db.ledger().prepared.keys().map(|txn| txn.coordinator);
+        let counting = self.txns.veiled_until().map(|(_, rank)| rank);
         let awaited = self
             .tasks
             .parked()
             .filter_map(|(wait, _)| if let Wait::Peer(rank) = wait { Some(rank) } else { None });
-        for rank in coordinators.chain(awaited).filter(|&rank| !self.peers.is_up(rank)) {
+        for rank in coordinators.chain(awaited).chain(counting).filter(|&rank| !self.peers.is_up(rank)) {
             *in_doubt.entry(rank).or_default() += 1;
         }
         waits.extend(

@@ -10,13 +10,11 @@ impl Rank {
     pub(crate) fn start_resolve(&mut self) {
         mark!("rank: enters resolve");
         self.restore_locks();
-        let ledger = self.db.ledger();
-        let (decided, prepared): (Vec<_>, Vec<_>) =
-            (ledger.decisions.keys().copied().collect(), ledger.prepared.keys().copied().collect());
         if Breach::NoResolve.planted() {
+            let prepared: Vec<_> = self.db.ledger().prepared.keys().copied().collect();
             prepared.into_iter().for_each(|txn| self.spawn(Goal::Finish { txn, commit: false }));
         }
-        decided.into_iter().for_each(|txn| self.announce_commit(txn));
+        self.inherit_decisions();
         self.remind(None);
     }
 }

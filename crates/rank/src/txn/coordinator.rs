@@ -3,7 +3,7 @@
 use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome, probe::Breach, session::RequestId};
 use serde::{Deserialize, Serialize};
 
-use super::{PeerMessage, TxnId};
+use super::{PeerMessage, TxnId, veil::Veil};
 use crate::{
     Rank,
     commit::Proposal,
@@ -32,6 +32,7 @@ pub struct Decision {
     participants: Vec<RankId>,
     /// None for a chore.
     request: Option<(SessionNo, RequestId)>,
+    veil: Option<Veil>,
 }
 
 pub struct Unfinished {
@@ -107,6 +108,9 @@ impl Rank {
             return Ok(());
         }
         let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
+        let veil = Veil::over(&undecided.proposal.plan, undecided.task.born);
+        // Before the other locks go, or a waiter would lose its place.
+        veil.iter().for_each(|veil| self.draw_veil(txn, veil.clone()));
         let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(txn) else { return Ok(()) };
         refresh_counts(&mut proposal.outcome, &rows);
         let participants = proposal.plan.remote.keys().copied().collect();
@@ -114,7 +118,7 @@ impl Rank {
             Goal::Change(change) => Some((change.session, change.request.id)),
             _ => None,
         };
-        proposal.plan.notes.push(Note::Decide { txn, decision: Decision { participants, request } });
+        proposal.plan.notes.push(Note::Decide { txn, decision: Decision { participants, request, veil } });
         let seq = self.conclude(task.goal, proposal, rows);
         self.hold(seq, Held::Decided(txn));
         Ok(())
@@ -132,8 +136,7 @@ impl Rank {
     fn close_transaction(&mut self, txn: TxnId) -> Option<Undecided> {
         let undecided = self.txns.undecided.remove(&txn)?;
         self.txns.chore_bytes -= undecided.chore_bytes;
-        self.locks
-            .release(txn, &undecided.locks, self.now.instant, |topic| self.tasks.wake(Wait::Unlock(topic)));
+        self.unlock(txn, &undecided.locks);
         Some(undecided)
     }
 
@@ -146,23 +149,43 @@ impl Rank {
         }
     }
 
+    /// The predecessor may or may not have heard from the participants.
+    pub(crate) fn inherit_decisions(&mut self) {
+        for (txn, decision) in self.db.ledger().decisions.clone() {
+            decision.veil.into_iter().for_each(|veil| self.draw_veil(txn, veil));
+            self.announce_commit(txn);
+        }
+    }
+
     /// The decision is durable, in this epoch or an earlier one.
     pub(crate) fn announce_commit(&mut self, txn: TxnId) {
-        let Some(Decision { participants, request }) = self.db.ledger().decisions.get(&txn).cloned() else {
+        let Some(Decision { participants, request, .. }) = self.db.ledger().decisions.get(&txn).cloned()
+        else {
             return;
         };
         if let Some(request) = request {
             self.txns.withheld.entry(request).or_default();
             if Breach::EagerReply.planted() {
                 self.release_result(request);
+                self.lift_veil(txn);
             }
         }
-        participants
-            .iter()
-            .for_each(|&rank| self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true }));
+        participants.iter().for_each(|&rank| self.tell_commit(rank, txn));
         self.txns
             .unfinished
             .insert(txn, Unfinished { unapplied: participants.clone(), ranks: participants, request });
+    }
+
+    pub(super) fn tell_commit(&mut self, rank: RankId, txn: TxnId) {
+        if self.is_veiled_from(txn, rank) {
+            return mark!("rank: keeps a commit from a participant until a link is counted");
+        }
+        self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true });
+    }
+
+    pub(super) fn repeat_commit(&mut self, txn: TxnId) {
+        let unapplied = self.txns.unfinished.get(&txn).map(|it| it.unapplied.clone());
+        unapplied.into_iter().flatten().for_each(|rank| self.tell_commit(rank, txn));
     }
 
     pub(super) fn participant_applied(&mut self, from: RankId, txn: TxnId) {
@@ -170,6 +193,9 @@ impl Rank {
         unapplied.retain(|&rank| rank != from);
         if let Some(request) = request.take_if(|_| unapplied.is_empty()) {
             self.release_result(request);
+        }
+        if !self.is_veiled_from(txn, from) {
+            self.lift_veil(txn);
         }
     }
 
@@ -185,8 +211,8 @@ impl Rank {
 
     /// Says "abort" only of what can never commit: a transaction of this epoch or a sealed one, that is
     /// neither open nor in the journal.
-    pub(super) fn tell_outcome(&mut self, conn: Conn, txn: TxnId) {
-        let commit = self.txns.unfinished.contains_key(&txn);
+    pub(super) fn tell_outcome(&mut self, asker: RankId, conn: Conn, txn: TxnId) {
+        let commit = self.txns.unfinished.contains_key(&txn) && !self.is_veiled_from(txn, asker);
         let open = self.txns.undecided.contains_key(&txn) || self.db.ledger().decisions.contains_key(&txn);
         if commit || (!open && txn.coordinator == self.id && txn.epoch <= self.epoch) {
             if txn.epoch < self.epoch {

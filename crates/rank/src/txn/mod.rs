@@ -5,7 +5,8 @@
 //! that it does not remember, it never committed.
 //!
 //! Locked names keep readers waiting, but counts do not: they show the old value until the outcome has come.
-//! So the client hears of a commit only once every participant has applied it (`replies.rs`).
+//! So the client hears of a commit only once every participant has applied it (`replies.rs`), and nobody
+//! sees its names before a file's link count has changed with them (`veil.rs`).
 
 mod coordinator;
 mod fetch;
@@ -13,11 +14,12 @@ mod locks;
 mod participant;
 mod peers;
 mod replies;
+mod veil;
 
 use std::{collections::BTreeMap, fmt};
 
 use rankfs_database::Value;
-use rankfs_proto::{Epoch, Message, RankId, Timestamp, machine::Conn, session::RequestId};
+use rankfs_proto::{Epoch, Message, RankId, Timestamp, Topic, machine::Conn, session::RequestId};
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::Decision;
@@ -28,9 +30,9 @@ pub use peers::Peers;
 
 use crate::{
     Rank,
-    namespace::Part,
+    namespace::{Mode, Part},
     rows::{Key, SessionNo},
-    tasks::{Goal, Task},
+    tasks::{Goal, Task, Wait},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,6 +117,8 @@ pub struct Transactions {
     chore_bytes: usize,
     /// As coordinator, durably committed.
     unfinished: BTreeMap<TxnId, coordinator::Unfinished>,
+    /// As coordinator, committed and not to be seen yet.
+    veils: BTreeMap<TxnId, veil::Veil>,
     /// As coordinator, the results that must not be told yet, and where to tell each.
     withheld: BTreeMap<(SessionNo, RequestId), Option<Conn>>,
     /// As participant, not yet voted on.
@@ -131,6 +135,11 @@ impl Transactions {
     pub fn awaiting_peers(&self) -> impl Iterator<Item = (RankId, &Task)> {
         let voting = self.undecided.values().filter_map(|txn| Some((*txn.awaited.first()?, &txn.task)));
         self.fetches.values().map(|fetch| (fetch.rank, &fetch.task)).chain(voting)
+    }
+
+    /// For each commit whose names are still locked, the rank that they wait for.
+    pub fn veiled_until(&self) -> impl Iterator<Item = (TxnId, RankId)> {
+        self.veils.iter().map(|(&txn, veil)| (txn, veil.until))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -154,7 +163,7 @@ impl Rank {
             PeerMessage::Decide { txn, commit } => self.decided(txn, commit),
             PeerMessage::Applied { txn } => self.participant_applied(from, txn),
             PeerMessage::Finished { txn } => self.participant_finished(from, txn),
-            PeerMessage::Ask { txn } => self.tell_outcome(conn, txn),
+            PeerMessage::Ask { txn } => self.tell_outcome(from, conn, txn),
         }
     }
 
@@ -175,9 +184,13 @@ impl Rank {
             if self.has_retired(rank) {
                 self.participant_finished(rank, txn);
             } else {
-                self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true });
+                self.tell_commit(rank, txn);
             }
         }
+    }
+
+    fn unlock(&mut self, txn: TxnId, locks: &[(Topic, Mode)]) {
+        self.locks.release(txn, locks, self.now.instant, |topic| self.tasks.wake(Wait::Unlock(topic)));
     }
 
     /// A rank retires only with no transaction prepared and no decision to remember.

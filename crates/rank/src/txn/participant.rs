@@ -126,7 +126,7 @@ impl Rank {
             _ => _ = self.note(Note::Finish { txn }),
         }
         for locks in prepared.iter().flat_map(|prepared| [prepared.locks.clone(), prepared.doubts()]) {
-            self.locks.release(txn, &locks, self.now.instant, |topic| self.tasks.wake(Wait::Unlock(topic)));
+            self.unlock(txn, &locks);
         }
         if commit && self.is_serving() {
             if prepared.is_some_and(|prepared| !prepared.acknowledged_durably) {

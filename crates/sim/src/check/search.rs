@@ -10,12 +10,12 @@ use std::{
 };
 
 use rankfs_proto::{
-    Errno, Ino,
+    Errno, Ino, Name,
     ops::{Change, Outcome},
 };
 use rustc_hash::FxHashSet;
 
-use crate::reference::{Context, Fact, FileSystem, Lag};
+use crate::reference::{Context, Fact, FileSystem, Lag, names_in};
 
 /// A search that needs more states than this fails, rather than pass what it has not checked.
 const MOST_STATES: usize = 3_000_000;
@@ -91,9 +91,8 @@ impl Position {
     }
 
     fn place(&self, steps: &[Step], index: usize) -> Option<Position> {
-        let Step { context, until, claim: Claim::Did(change, outcome), .. } = &steps[self.open[index]] else {
-            return None;
-        };
+        let step = &steps[self.open[index]];
+        let Step { context, until, claim: Claim::Did(change, outcome), .. } = step else { return None };
         let mut next = Position {
             state: self.state.after(context, change, outcome)?,
             next: self.next,
@@ -101,10 +100,11 @@ impl Position {
         };
         next.open.remove(index);
         let mut lags = std::mem::take(&mut next.state.lags);
+        step.cut_short(&mut lags);
         lags.retain(|lag| next.may_miss(steps, lag.until).any(|ino| ino == lag.ino));
         let watched = BTreeSet::from_iter(next.may_miss(steps, *until));
         lags.extend(
-            watched.into_iter().filter_map(|ino| Lag::between(&self.state, &next.state, ino, *until)),
+            watched.into_iter().filter_map(|ino| Lag::of(change, [&self.state, &next.state], ino, *until)),
         );
         lags.sort_by_key(|lag| (lag.ino, lag.until));
         next.state.lags = lags;
@@ -122,12 +122,12 @@ impl Position {
 
     /// Places all that holds without a change. Leaves `open` with the most urgent step first.
     fn settle(mut self, steps: &[Step]) -> Position {
-        self.open.retain(|&index| !steps[index].holds_in(&self.state));
+        self.open.retain(|&index| !steps[index].place_in(&mut self.state));
         while let Some(step) = steps.get(self.next) {
             if self.open.first().is_some_and(|&urgent| steps[urgent].until < step.from) {
                 break;
             }
-            if !step.holds_in(&self.state) {
+            if !step.place_in(&mut self.state) {
                 let place = self.open.partition_point(|&open| steps[open].until <= step.until);
                 self.open.insert(place, self.next);
             }
@@ -143,6 +143,34 @@ impl Step {
             Claim::Saw(Fact::Counts(ino, _)) => Some(*ino),
             Claim::Did(_, Outcome::Node(attr)) => Some(attr.handle.ino),
             _ => None,
+        }
+    }
+
+    /// Returns whether it holds without a change, and has therefore been placed.
+    fn place_in(&self, state: &mut FileSystem) -> bool {
+        let holds = self.holds_in(state);
+        if holds {
+            self.cut_short(&mut state.lags);
+        }
+        holds
+    }
+
+    /// Once this step has shown a changed name, no later call may miss that change.
+    fn cut_short(&self, lags: &mut [Lag]) {
+        for lag in lags.iter_mut().filter(|lag| lag.names.iter().any(|name| self.shows(name))) {
+            lag.until = lag.until.min(self.until);
+        }
+    }
+
+    fn shows(&self, place @ (dir, name): &(Ino, Name)) -> bool {
+        match &self.claim {
+            Claim::Saw(fact) => fact.subject() == *dir && fact.shows(name),
+            Claim::Did(change, _) => names_in(change).contains(place),
+            Claim::Refused(change @ (Change::Make { .. } | Change::Link { .. }), Errno::Exists)
+            | Claim::Refused(change @ Change::Unlink { .. }, Errno::NotFound) => {
+                names_in(change).contains(place)
+            }
+            Claim::Refused(..) => false,
         }
     }
 

@@ -61,6 +61,19 @@ impl Fact {
             Fact::Xattr(ino, ..) | Fact::XattrNames(ino, _) => ino,
         }
     }
+
+    /// Whether it tells what a name in its subject leads to, if anything.
+    pub fn shows(&self, wanted: &Name) -> bool {
+        match self {
+            Fact::Name { name, .. } | Fact::Refused(Query::Lookup { name, .. }, Errno::NotFound) => {
+                name == wanted
+            }
+            Fact::Page { after, through, .. } => {
+                wanted > after && through.as_ref().is_none_or(|last| wanted <= last)
+            }
+            _ => false,
+        }
+    }
 }
 
 fn subject_of(query: &Query) -> Ino {
@@ -90,9 +103,8 @@ impl FileSystem {
             Fact::Core(_, core) => node.core == *core,
             Fact::Counts(ino, counts) => self.has_counts(context, *ino, counts),
             Fact::Parent { is, .. } => node.is_dir() && node.parent == *is,
-            Fact::Page { after, through, entries, .. } => {
-                let within = |name: &Name| name > after && through.as_ref().is_none_or(|last| name <= last);
-                let expected = node.entries.iter().filter(|(name, _)| within(name));
+            Fact::Page { entries, .. } => {
+                let expected = node.entries.iter().filter(|(name, _)| fact.shows(name));
                 node.is_dir() && may(READ) && expected.eq(entries.iter().map(|(name, ino)| (name, ino)))
             }
             Fact::Target(_, target) => node.core.kind == Kind::Symlink && node.target == target,

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 pub use facts::Fact;
 pub use inode::EXPLICIT_TIMES;
-pub use lag::Lag;
+pub use lag::{Lag, names_in};
 use locks::Locks;
 pub use names::fresh_core;
 use rankfs_proto::{

@@ -126,7 +126,7 @@ fn a_link_count_may_lag_only_until_the_reply_and_while_its_rank_has_a_transactio
             if answered {
                 reply(story);
             }
-            story.sees(1, "b", Some(file(2, 2)));
+            story.sees(1, "a", Some(file(2, 2)));
             story.sees(1, "a", Some(file(2, 1)));
             if !answered {
                 reply(story);
@@ -134,6 +134,21 @@ fn a_link_count_may_lag_only_until_the_reply_and_while_its_rank_has_a_transactio
         })
     };
     assert!(lags(1, false) && !lags(1, true) && !lags(0, false));
+}
+
+#[test]
+fn a_link_count_never_lags_behind_a_name_that_has_been_seen() {
+    let counts_after_the_name = |links| {
+        accepts(|story| {
+            story.create("a", false);
+            story.0.set_prepared(0, 1);
+            let ticket = story.begin(0, link(file(2, 1).handle, ROOT, "b"));
+            story.sees(1, "b", Some(file(2, 2)));
+            story.sees(2, "a", Some(file(2, links)));
+            story.reply(ticket, Outcome::Node(file(2, 2)), false);
+        })
+    };
+    assert!(counts_after_the_name(2) && !counts_after_the_name(1));
 }
 
 #[test]
