@@ -275,7 +275,7 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
-        let mut worried = !self.unmapped.is_empty();
+        let mut worried = !self.unmapped.is_empty() || self.parting.is_overdue(&mut self.env);
         for session in self.sessions.values_mut() {
             session
                 .forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));

@@ -10,7 +10,7 @@ use rankfs_proto::{
     time::EVICT_AFTER,
 };
 
-use super::{env::Env, link::Link};
+use super::{env::Env, link::Link, session::OVERDUE};
 
 #[derive(Default)]
 pub(super) struct Partings(Vec<Parting>);
@@ -19,7 +19,7 @@ struct Parting {
     rank: RankId,
     token: SessionToken,
     link: Link,
-    deadline: Instant,
+    began: Instant,
 }
 
 impl Partings {
@@ -27,9 +27,14 @@ impl Partings {
         self.0.is_empty()
     }
 
+    /// Whether a newer map might help.
+    pub fn is_overdue(&self, env: &mut Env) -> bool {
+        self.0.iter().any(|parting| env.is_due(parting.began + OVERDUE))
+    }
+
     pub fn start(&mut self, rank: RankId, token: SessionToken, link: Link, env: &mut Env) {
         link.send(ToRank::Goodbye, env);
-        self.0.push(Parting { rank, token, link, deadline: env.now + EVICT_AFTER });
+        self.0.push(Parting { rank, token, link, began: env.now });
         env.wake_by(env.now);
     }
 
@@ -46,7 +51,7 @@ impl Partings {
     /// Call when the map changes, too.
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
         self.end(env, |parting, env| {
-            map.resolve(parting.rank) != parting.rank || env.is_due(parting.deadline)
+            map.resolve(parting.rank) != parting.rank || env.is_due(parting.began + EVICT_AFTER)
         });
         for Parting { rank, token, link, .. } in &mut self.0 {
             // It has nothing to renew, but must give up a connection that has gone silent.

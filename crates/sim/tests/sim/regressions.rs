@@ -422,3 +422,19 @@ fn a_drain_lets_an_imported_tree_get_its_name_first() {
     assert!(scene.exists(A, Handle::ROOT, "imported"));
     scene.end();
 }
+
+/// It knew of no successor, since its monitor had died unnoticed, and so its grants were locked for 45 s.
+#[test]
+fn a_client_that_closes_during_a_takeover_says_goodbye_whichever_monitor_is_dead() {
+    for index in 0..3 {
+        let mut scene = Scene::new(1, 1);
+        let (own, monitor) = (scene.own_dir(A, 0), scene.monitors[index]);
+        scene.run_for(millis(100));
+        scene.inflict(Fault::PowerCut(monitor));
+        scene.kill(0);
+        let closed = scene.submit(A, Call::Close { patience: seconds(30) });
+        scene.finish(closed);
+        scene.promptly(B, create(own, "f"), seconds(5));
+        scene.end();
+    }
+}
