@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use rankfs_proto::{
@@ -19,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     coherence::Sharers,
     rows::SessionNo,
+    sessions::Absence,
     txn::{Decision, Prepared, TxnId},
 };
 
@@ -60,8 +60,7 @@ pub(crate) struct SessionRecord {
     pub read_grants: Arc<FxHashSet<Ino>>,
     /// Reserved, and not yet part of a file.
     pub blocks: BTreeSet<BlockId>,
-    /// For how long holders have listened for it in vain, at least.
-    pub absent_for: Duration,
+    pub absence: Absence,
 }
 
 /// An evicted session's record, on its way to another rank.
@@ -156,7 +155,7 @@ pub enum Note {
     /// Zero once it is back.
     Absent {
         session: SessionNo,
-        time: Duration,
+        absence: Absence,
     },
 }
 
@@ -202,7 +201,7 @@ impl Ledger {
             ranges: BTreeMap::from([(0, self.last_range)]),
             read_grants: Arc::default(),
             blocks: BTreeSet::new(),
-            absent_for: Duration::ZERO,
+            absence: Absence::default(),
         };
         self.tokens.insert(token, self.last_range);
         self.sessions.insert(self.last_range, Arc::new(record));
@@ -283,7 +282,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));
             }
             Note::Ack { session, below } => self.edit(session, |record| record.ack(below)),
-            Note::Absent { session, time } => self.edit(session, |record| record.absent_for = time),
+            Note::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
             Note::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
             }

@@ -101,7 +101,7 @@ impl Rank {
         let inherited = || database.ledger().sessions.keys().copied();
         let mut capabilities = Capabilities::default();
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
-            (no, Session::inherit(capabilities.open_cache(no), now.instant, record.absent_for))
+            (no, Session::inherit(capabilities.open_cache(no), now.instant, record.absence))
         });
         let mut rank = Rank {
             id: rank,

@@ -7,7 +7,7 @@ mod join;
 mod leave;
 mod silence;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use rankfs_database::Seq;
 use rankfs_proto::{
@@ -18,6 +18,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
+pub use self::silence::Absence;
 use crate::{
     Rank,
     coherence::{CacheId, Revokes},
@@ -37,7 +38,7 @@ pub struct Session {
     pub identity: Arc<Identity>,
     heard: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
-    inherited_silence: Option<Duration>,
+    inherited_silence: Option<Absence>,
     /// By now its cache lease has surely ended.
     pub lease_end: Instant,
     pub cache: CacheId,
@@ -84,9 +85,9 @@ impl Session {
     }
 
     /// Whatever lease it had has been running out for as long as it has been absent.
-    pub fn inherit(cache: CacheId, now: Instant, absent_for: Duration) -> Session {
-        let lease = (Takeover::caches_lapse(now) - now).saturating_sub(absent_for);
-        Session { inherited_silence: Some(absent_for), ..Session::new(cache, now, now + lease) }
+    pub fn inherit(cache: CacheId, now: Instant, absence: Absence) -> Session {
+        let lease = (Takeover::caches_lapse(now) - now).saturating_sub(absence.total);
+        Session { inherited_silence: Some(absence), ..Session::new(cache, now, now + lease) }
     }
 
     pub fn is_welcomed_on(&self, conn: Conn) -> bool {

@@ -10,6 +10,7 @@ use rankfs_proto::{
     probe::Breach,
     time::{EVICT_AFTER, RENEW_EVERY},
 };
+use serde::{Deserialize, Serialize};
 
 use super::Session;
 use crate::{Rank, ledger::Note, rows::SessionNo};
@@ -21,10 +22,38 @@ const AFTER_STRAGGLER: Duration = RENEW_EVERY;
 /// Clients on bad links could straggle for ever, and must not keep a dead one's locks as long.
 const EVICT_REGARDLESS_AFTER: Duration = Duration::from_secs(600);
 const JOURNAL_EVERY: Duration = Duration::from_secs(2);
+/// A holder that is behind journals first after this long, and then each time that its term has doubled.
+const JOURNAL_WHILE_BEHIND: Duration = Duration::from_secs(1);
+
+/// For how long holders have listened for a session in vain, at least.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Absence {
+    /// Each term up to when its holder was last caught up. This counts towards `EVICT_AFTER`.
+    proven: Duration,
+    /// With the time in which they were behind. This counts only towards `EVICT_REGARDLESS_AFTER`.
+    pub total: Duration,
+}
 
 impl Session {
     pub fn silence(&self, now: Instant) -> Duration {
-        self.inherited_silence.unwrap_or_default() + (now - self.heard)
+        self.absence(now).proven
+    }
+
+    /// As a holder that is caught up would journal it.
+    fn absence(&self, now: Instant) -> Absence {
+        let (inherited, since) = (self.inherited_silence.unwrap_or_default(), now - self.heard);
+        Absence { proven: inherited.proven + since, total: inherited.total + since }
+    }
+
+    /// What to journal in place of `journaled`, if it is time to.
+    fn grown_absence(&self, journaled: Absence, now: Instant, caught_up: bool) -> Option<Absence> {
+        let absence = self.absence(now);
+        if caught_up {
+            return (absence.proven >= journaled.proven + JOURNAL_EVERY).then_some(absence);
+        }
+        let step = JOURNAL_WHILE_BEHIND.max((now - self.heard) / 2);
+        let due = self.inherited_silence.is_some() && absence.total >= journaled.total + step;
+        due.then_some(Absence { total: absence.total, ..journaled })
     }
 
     /// Returns whether it is a straggler, as each is that follows a takeover.
@@ -45,34 +74,34 @@ impl Rank {
 
     /// A welcome waits for this note, so an absence in the journal proves that no lease has been granted since.
     pub(super) fn end_absence(&mut self, no: SessionNo) {
-        if self.db.ledger().sessions.get(&no).is_some_and(|record| !record.absent_for.is_zero()) {
-            self.note(Note::Absent { session: no, time: Duration::ZERO });
+        if self.db.ledger().sessions.get(&no).is_some_and(|record| !record.absence.total.is_zero()) {
+            self.note(Note::Absent { session: no, absence: Absence::default() });
         }
     }
 
     pub(crate) fn judge_silence(&mut self) {
         let now = self.now.instant;
         let caught_up = now - self.last_straggler >= AFTER_STRAGGLER;
-        let limit = if caught_up { EVICT_AFTER } else { EVICT_REGARDLESS_AFTER };
         let overdue = self.sessions.iter().filter(|(_, session)| {
-            if !caught_up && session.silence(now) >= EVICT_AFTER {
+            let Absence { proven, total } = session.absence(now);
+            if !caught_up && proven >= EVICT_AFTER {
                 mark!("rank: puts off an eviction while stragglers arrive");
             }
-            session.lease_end <= now && (session.expelled || session.silence(now) >= limit)
+            let too_long = (caught_up && proven >= EVICT_AFTER) || total >= EVICT_REGARDLESS_AFTER;
+            session.lease_end <= now && (session.expelled || too_long)
                 || Breach::HastyEviction.planted() && (now - session.heard).as_secs() > 0
         });
         overdue.map(|(&no, _)| no).collect::<Vec<_>>().into_iter().for_each(|no| self.evict(no));
-        if caught_up {
-            self.journal_absences();
-        }
+        self.journal_absences(caught_up);
     }
 
     /// Only of sessions with no connection, since those cannot come back without a hello.
-    fn journal_absences(&mut self) {
+    fn journal_absences(&mut self, caught_up: bool) {
         let away = self.sessions.iter().filter(|(_, session)| session.conn.is_none());
         let grown = away.filter_map(|(&no, session)| {
-            let (time, record) = (session.silence(self.now.instant), self.db.ledger().sessions.get(&no)?);
-            (time >= record.absent_for + JOURNAL_EVERY).then_some(Note::Absent { session: no, time })
+            let journaled = self.db.ledger().sessions.get(&no)?.absence;
+            let absence = session.grown_absence(journaled, self.now.instant, caught_up)?;
+            Some(Note::Absent { session: no, absence })
         });
         grown.collect::<Vec<_>>().into_iter().for_each(|note| _ = self.note(note));
     }

@@ -1,5 +1,7 @@
 //! Clients that are cut off, die with their server, or come back late.
 
+use std::time::Duration;
+
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
     Caller, Errno, Handle, Kind, Name,
@@ -7,7 +9,7 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 use rankfs_sim::{
-    check::wire::CueKind,
+    check::{history::CallId, wire::CueKind},
     cluster::{Fault, Shape},
     dice::{millis, seconds},
     world::Weather,
@@ -93,6 +95,14 @@ fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at
     scene.end();
 }
 
+/// Kills rank 0's holder, and starts it again as a standby once its successor is active.
+fn replace_holder(scene: &mut Scene) {
+    let holder = scene.server(0);
+    let down = scene.kill(0);
+    scene.await_successor(0, holder);
+    scene.lift(down);
+}
+
 #[test]
 fn frequent_takeovers_do_not_keep_a_dead_client_alive() {
     let mut scene = Scene::new(1, 1);
@@ -104,15 +114,55 @@ fn frequent_takeovers_do_not_keep_a_dead_client_alive() {
     let mut wanted = None;
     while wanted.is_none_or(|call| !scene.is_answered(call)) {
         assert!(scene.now() - died < seconds(80), "it still has its grant");
-        let holder = scene.server(0);
-        let down = scene.kill(0);
-        scene.await_successor(0, holder);
-        scene.lift(down);
+        replace_holder(&mut scene);
         wanted.get_or_insert_with(|| scene.begin_lookup(B, own, "f"));
         scene.run_for(seconds(7));
     }
     assert!(scene.now() - died > seconds(45));
     scene.promptly(B, lock(locked), seconds(1));
+    scene.end();
+}
+
+/// Until the call is answered, or for this long. No holder lives long enough to know that it has caught up.
+fn take_over_in_a_loop(scene: &mut Scene, call: CallId, duration: Duration) {
+    let end = scene.now() + duration;
+    while scene.now() < end && !scene.is_answered(call) {
+        replace_holder(scene);
+        scene.run_for(millis(1700));
+    }
+}
+
+#[test]
+fn takeovers_two_seconds_apart_keep_a_dead_client_for_ten_minutes_but_not_for_ever() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(A, 0);
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    replace_holder(&mut scene);
+    let wanted = scene.begin_lookup(B, own, "f");
+    take_over_in_a_loop(&mut scene, wanted, seconds(590));
+    assert!(!scene.is_answered(wanted));
+    take_over_in_a_loop(&mut scene, wanted, seconds(900));
+    assert!(scene.is_answered(wanted), "it still has its grant");
+    scene.end();
+}
+
+/// It might be one that needs longer to reach a new holder than any of them lived.
+#[test]
+fn terms_too_short_to_catch_up_in_do_not_count_towards_the_45_seconds() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(A, 0);
+    let stalled = scene.stall_journal(0);
+    let made = scene.early(A, create(own, "f"));
+    scene.cut_off(A);
+    replace_holder(&mut scene);
+    scene.lift(stalled);
+    let wanted = scene.begin_lookup(B, own, "f");
+    take_over_in_a_loop(&mut scene, wanted, seconds(200));
+    scene.stays_blocked(wanted, seconds(30));
+    scene.heal();
+    scene.finish(made);
+    assert!(scene.answer(wanted).is_ok() && scene.history.evictions.is_empty());
     scene.end();
 }
 
