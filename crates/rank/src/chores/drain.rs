@@ -18,6 +18,8 @@ const ROWS_PER_STEP: usize = 128;
 const BYTES_PER_STEP: usize = 1 << 20;
 const TOMBSTONES_PER_STEP: usize = 16;
 const REST: Duration = Duration::from_millis(200);
+/// A client that has nothing to stay for leaves sooner than this.
+const LINGERING: Duration = Duration::from_secs(2);
 
 /// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ pub struct Drain {
     /// Nothing was written during this pass.
     quiet_since: rankfs_database::Seq,
     reopen: bool,
+    /// When its clients were first asked to leave.
+    closed_at: Option<Instant>,
     /// The tombstones that the heir has been sent. A successor sends them all again.
     bequeathed: BTreeSet<SessionNo>,
 }
@@ -47,7 +51,14 @@ pub struct Drain {
 impl Drain {
     pub(super) fn new(now: Instant) -> Drain {
         let patrol = Patrol::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
-        Drain { patrol, stage: Stage::Imports, quiet_since: 0, reopen: false, bequeathed: BTreeSet::new() }
+        Drain {
+            patrol,
+            stage: Stage::Imports,
+            quiet_since: 0,
+            reopen: false,
+            closed_at: None,
+            bequeathed: BTreeSet::new(),
+        }
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -88,6 +99,17 @@ impl Rank {
     /// It holds nothing that anyone needs, durably, and takes nothing on.
     pub fn is_drained(&self) -> bool {
         self.chores.drain.stage == Stage::Drained
+    }
+
+    /// The clients that keep an empty rank from retiring, in words. It cannot see their locks, which have moved.
+    pub(crate) fn drain_waits_for(&self) -> Option<String> {
+        self.chores.drain.closed_at.filter(|&at| self.now.instant - at >= LINGERING)?;
+        let oldest = self.name_of(*self.sessions.keys().min()?);
+        let others = match self.sessions.len() - 1 {
+            0 => String::new(),
+            others => format!(" and {others} more"),
+        };
+        Some(format!("{oldest}{others} to leave, which none does while it holds a file lock taken there"))
     }
 
     /// For a migration that set out for this rank before the drain. Its directory cannot change until it
@@ -142,6 +164,7 @@ impl Rank {
         drain.quiet_since = self.db.submitted();
         drain.patrol.restart(self.now.instant + REST);
         self.chores.shadows.hurry(self.now.instant);
+        drain.closed_at = drain.is_closed().then(|| drain.closed_at.unwrap_or(self.now.instant));
         if drain.is_closed() {
             self.tell_all_welcomed(ToClient::Leave);
         }

@@ -108,7 +108,7 @@ impl Rank {
         }
     }
 
-    fn name_of(&self, session: SessionNo) -> String {
+    pub(crate) fn name_of(&self, session: SessionNo) -> String {
         let record = self.db.ledger().sessions.get(&session);
         record.map_or("an evicted client".into(), |record| {
             format!("client {:016x} ({})", record.client, record.label)

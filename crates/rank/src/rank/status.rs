@@ -58,6 +58,7 @@ impl Rank {
                 "{absent} absent clients, whose grants stay locked until they return or are evicted"
             ));
         }
+        waits.extend(self.drain_waits_for());
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.db.ledger().prepared.keys().map(|txn| txn.coordinator);
         let counting = self.txns.veiled_until().map(|(_, rank)| rank);

@@ -69,6 +69,9 @@ async fn add(admin: &Admin, status: &ClusterStatus, count: u16) -> Result<()> {
 async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {
     admin.act(Action::Drain { rank, heir }).await?;
     eprintln!("Draining rank {rank} to rank {heir}. That goes on even if you interrupt this command.");
+    eprintln!(
+        "It waits for file locks that were taken there. `rankfs status` names a client that holds it up."
+    );
     let retired = |status: &ClusterStatus| Ok(find(status, rank)?.service.is_retired().then_some(()));
     admin.wait_for(Duration::MAX, retired).await?;
     say(format_args!("rank {rank} has retired"))

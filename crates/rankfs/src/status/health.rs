@@ -1,7 +1,7 @@
 //! What is wrong with a cluster, and what to do about it. The command line, the page and the metrics
 //! all show these same warnings.
 
-use rankfs_proto::control::{ClusterStatus, Phase, RankInfo};
+use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -65,6 +65,9 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
         warning("rank_recovering", cause, "Its jobs wait, and then go on by themselves.")
     });
     let remedy = match status.counters.absent_sessions {
+        0 if matches!(info.service, Service::Draining { .. }) => {
+            "The drain then goes on by itself. `rankfs client evict` removes a client now, and takes its locks."
+        }
         0 => "`rankfs blocked` shows the requests that are held up.",
         _ => {
             "`rankfs blocked` shows who is held up. If a client is dead, `rankfs client evict` ends the wait."

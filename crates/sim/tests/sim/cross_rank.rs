@@ -4,6 +4,7 @@ use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
     Errno, Handle, Kind, Name, RankId,
     control::Action,
+    lock::{FileLock, LockMode},
     ops::{Change, Outcome},
 };
 use rankfs_sim::{
@@ -12,7 +13,7 @@ use rankfs_sim::{
     dice::{millis, seconds},
 };
 
-use crate::scene::*;
+use crate::{absent_clients::lock, scene::*};
 
 type Place = (Handle, &'static str);
 
@@ -331,6 +332,23 @@ fn a_rank_can_be_added_and_drained_with_a_file_open_on_it() {
     scene.run_for(seconds(30));
     scene.promptly(B, chmod(file, 0o600), seconds(1));
     scene.promptly(A, create(dir, "g"), seconds(1));
+    scene.end();
+}
+
+#[test]
+fn a_drain_that_waits_for_a_file_lock_says_so_and_ends_with_the_lock() {
+    let mut scene = Scene::new(2, 0);
+    let d1 = scene.dirs[1];
+    let file = scene.by(B).make(d1, "f", Kind::File);
+    scene.by(A).change(lock(file));
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.run_for(seconds(30));
+    let said = scene.situation();
+    assert!(said.contains(") to leave, which none does while it holds a file lock"), "{said}");
+    assert_eq!(scene.by(B).change(lock(file)), Outcome::Error(Errno::Again));
+    let Change::Lock { lock, .. } = lock(file) else { unreachable!() };
+    scene.by(A).change(Change::Lock { file, lock: FileLock { mode: LockMode::Unlock, ..lock } });
+    scene.expect("rank 1 retires", seconds(10), |cluster| cluster.live_ranks() == [0]);
     scene.end();
 }
 
