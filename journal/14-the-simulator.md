@@ -24,7 +24,8 @@ tombstone. That also checks that it lost exactly what it says, and `Lost::Unknow
 Each of these is a place where a bug could hide, so they are listed in full.
 - A lost early change is left out, and so is what its own client read between making it and learning of the loss.
 - Counts and times may lack a change that has happened and was not yet answered when the call began, if their rank had a
-  transaction prepared during the call (journal/42). They may include nothing that has not happened.
+  transaction prepared during the call (journal/42). They may include nothing that has not happened. A file's may not
+  lack one if any reply had shown one of its names by then (journal/64).
 - Of the times, only an mtime that was set on purpose is compared. An early reply must equal its replay to the nanosecond.
 - A name, an inode's core and its counts are three reads, since the client caches them apart.
 - Any error that applies is accepted, whichever the rank checks first.

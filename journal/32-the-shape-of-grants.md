@@ -32,7 +32,8 @@ the engine (38). Operations a second, three runs each:
 
 **Choice: 4,** which is seven times as fast at shared creates and no different elsewhere. But the last two rows cannot
 show its price, because the pipeline writes in no shared directory. A simulator script does (`shared_directories.rs`):
-after a sharer dies with the server, `ls` and `stat` of that directory wait 45 s, where they did not wait before.
+after a sharer dies with the server, `ls` and `stat` of that directory wait 45 s, where they did not wait before
+([65](65-what-still-waits-for-a-client.md) says why that cannot be shortened).
 Other names can be looked up at once, and changed once the dead client's cache lease is over, after 11 s.
 Names with no prefix of their own, such as random ones, gain nothing.
 

@@ -7,7 +7,7 @@ a zero ([40](40-the-second-check.md)).
 
 **What is possible.** A rename changes counts on two ranks, and one of them must change first. Unless readers of the
 other wait, for a rank that may be dead, someone can see the one and then miss the other. So counts cannot be both
-linearizable and available.
+linearizable and available. (That holds between two counts. Between a count and a name, the name can do the waiting.)
 
 **Options** (on paper).
 1. *Readers wait for every open transaction,* as they do for a name. Linearizable, but a reference file that every rank
@@ -19,8 +19,8 @@ linearizable and available.
    coordinator. That takes two failures.
 
 **Choice: 3, and 2 for a file that has ever had three links,** whose readers therefore never wait. A path through a
-directory does not read its counts. What remains is that, between a commit and its reply, a reader can find the new
-name and the old count.
+directory does not read its counts. What remained was that, between a commit and its reply, a reader could find the new
+name and the old count. [64](64-names-wait-for-the-count.md) ends that for a file's link count, by having the readers of the name wait.
 
 What it needed besides:
 - The decision's record names the request, so that a retry at the coordinator's successor is withheld too, and so is an

@@ -55,4 +55,5 @@ A hello clears the note, and the welcome waits until that is durable. An absence
 lease has been granted for as long, and the successor need not outwait one.
 
 **What is left.** A client that says hello after 44 s is not safe until that is durable. If the holder dies first and the client is cut off
-again, it is evicted 3 s into the next term. It had not been served for 45 s by then. Takeovers less than 3 s apart still keep a dead client.
+again, it is evicted 3 s into the next term. It had not been served for 45 s by then. Takeovers less than 3 s apart kept a dead client for ever,
+until [65](65-what-still-waits-for-a-client.md).

@@ -53,3 +53,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
 - 60 [What deleting costs the others](60-what-deleting-costs.md)
 - 61 [The last check from outside](61-the-last-check.md)
+- 64 [A name is not shown before its link is counted](64-names-wait-for-the-count.md)
+- 65 [Three waits for a client, and which could be ended](65-what-still-waits-for-a-client.md)
