@@ -29,5 +29,8 @@ To end that, the heir would have to adopt the session, or rewrite lock rows that
 no job. But nothing said why the drain stood still. Now `rankfs status` names a client that has not left after 2 s, the likely cause, and the remedy.
 
 ## Found on the way
-Seed 64,006,226: a client closed during a handover, just after its monitor had lost power. Only an open request made it turn to the other monitors,
-so it said goodbye to the old holder for 3 s, gave up, and left its grants locked for 45 s. An unanswered goodbye now counts as well.
+Two stalls, each once in 30,000 fresh seeds, and each older than these changes.
+- *Seed 64,006,226.* A client closed during a handover, just after its monitor had lost power. Only an open request made it turn to the other monitors,
+  so it said goodbye to the old holder for 3 s, gave up, and left its grants locked for 45 s. An unanswered goodbye now counts as well.
+- *Seed 64,224,800.* A rename had fetched a directory with a shadow on some rank, and waited for a cache lease while that rank retired. It then
+  waited for the retired rank, which only another change of the map would have ended. Now it starts again with fresh rows.

@@ -53,12 +53,11 @@ fn refresh_counts(outcome: &mut Outcome, rows: &Rows) {
 }
 
 impl Rank {
-    pub(crate) fn begin_transaction(&mut self, mut task: Task, mut proposal: Proposal) {
+    pub(crate) fn begin_transaction(&mut self, task: Task, mut proposal: Proposal) {
         let awaited: Vec<_> = proposal.plan.remote.keys().copied().collect();
         let down: Vec<_> = awaited.iter().copied().filter(|&rank| !self.reach(rank)).collect();
         if let Some(&rank) = down.first() {
-            task.remote = Default::default();
-            return self.tasks.park(Wait::Peer(rank), task);
+            return self.await_peer(rank, task);
         }
         let locks = proposal.plan.locks();
         if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {

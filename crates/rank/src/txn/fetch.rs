@@ -8,7 +8,7 @@ use crate::{
     Rank,
     namespace::{RemoteRows, Step},
     rows::Key,
-    tasks::{Task, Wait},
+    tasks::Task,
 };
 
 pub struct Fetch {
@@ -26,8 +26,7 @@ pub struct PeerRead {
 impl Rank {
     pub(crate) fn fetch(&mut self, rank: RankId, mut task: Task) {
         if !self.reach(rank) {
-            task.remote = RemoteRows::default();
-            return self.tasks.park(Wait::Peer(rank), task);
+            return self.await_peer(rank, task);
         }
         let mut keys = Vec::new();
         task.remote.wanted.retain(|(owner, key)| {

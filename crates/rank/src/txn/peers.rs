@@ -10,7 +10,11 @@ use rankfs_proto::{
 };
 
 use super::PeerMessage;
-use crate::{Rank, rank::Link, tasks::Wait};
+use crate::{
+    Rank,
+    rank::Link,
+    tasks::{Task, Wait},
+};
 
 const PING_AFTER: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
@@ -43,6 +47,15 @@ impl Rank {
     pub(crate) fn reach(&mut self, rank: RankId) -> bool {
         self.dial_peer(rank);
         self.peers.is_up(rank)
+    }
+
+    /// Runs the task afresh when the peer is there. A retired one never will be: only stale rows can name it.
+    pub(super) fn await_peer(&mut self, rank: RankId, mut task: Task) {
+        if self.has_retired(rank) {
+            return self.retry(task);
+        }
+        task.remote = Default::default();
+        self.tasks.park(Wait::Peer(rank), task);
     }
 
     /// A message to a peer that is down is dropped: `remind` repeats those that matter.

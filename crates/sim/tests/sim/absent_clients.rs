@@ -30,7 +30,7 @@ pub fn lock(file: Handle) -> Change {
 }
 
 /// Has `client` cache that the name is absent, and returns that read.
-fn cache_absence(scene: &mut Scene, client: usize, dir: Handle, name: &str) -> Read {
+pub fn cache_absence(scene: &mut Scene, client: usize, dir: Handle, name: &str) -> Read {
     let read = Read::Lookup { dir, name: Name::new(name) };
     for _ in 0..3 {
         scene.exists(client, dir, name);

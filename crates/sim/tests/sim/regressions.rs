@@ -16,7 +16,10 @@ use rankfs_sim::{
     random::Importer,
 };
 
-use crate::{absent_clients::lock, scene::*};
+use crate::{
+    absent_clients::{cache_absence, lock},
+    scene::*,
+};
 
 /// Both prepare to take the last link away, and only one commits.
 #[test]
@@ -437,4 +440,22 @@ fn a_client_that_closes_during_a_takeover_says_goodbye_whichever_monitor_is_dead
         scene.promptly(B, create(own, "f"), seconds(5));
         scene.end();
     }
+}
+
+/// It waits for a cut-off cache, and meanwhile the rank that had a shadow of its directory retires.
+#[test]
+fn a_change_does_not_wait_for_a_retired_rank_that_its_old_rows_name() {
+    let mut scene = Scene::new(3, 0);
+    let d1 = scene.dirs[1];
+    let moved = scene.by(C).mkdir_on(d1, "old", 0);
+    scene.by(C).mkdir_on(moved, "below", 2);
+    cache_absence(&mut scene, A, d1, "new");
+    scene.cut_off(A);
+    let renamed = scene.begin(B, rename((d1, "old"), (d1, "new")));
+    scene.run_for(millis(100));
+    scene.order(Action::Drain { rank: 2, heir: 0 });
+    scene.expect("rank 2 retires", seconds(8), |cluster| !cluster.live_ranks().contains(&2));
+    assert!(!scene.is_answered(renamed));
+    assert_eq!(scene.finish(renamed), Some(Outcome::Done));
+    scene.end();
 }
