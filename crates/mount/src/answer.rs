@@ -19,7 +19,7 @@ use crate::{
     convert::{self, LAST_OFFSET},
     ops::{Found, Locked, OpenDirectory, OpenFile, Unlinked, Xattr},
     serve::Shared,
-    unlinks::{Unlink, with_spare_link},
+    unlinks::with_spare_link,
 };
 
 /// The kernel asks again each time, and the client's cache answers.
@@ -55,10 +55,11 @@ impl Answer<()> for ReplyEmpty {
 }
 
 impl Answer<Unlinked> for ReplyEmpty {
-    fn answer(self, mount: &Shared, Unlinked { victim, pid }: Unlinked) {
-        let Some(victim) = victim else { return self.ok() };
-        // Until the reply is sent, the thread's sleep would be taken for a later one.
-        mount.inodes.note_unlink(victim, Unlink::answered_to(pid), || self.ok());
+    fn answer(self, _: &Shared, Unlinked { victim, pid }: Unlinked) {
+        self.ok();
+        if let Some(victim) = victim {
+            victim.answered_to(pid);
+        }
     }
 }
 
@@ -100,14 +101,14 @@ impl Answer<u32> for ReplyWrite {
 
 impl Answer<OpenFile> for ReplyOpen {
     fn answer(self, mount: &Shared, file: OpenFile) {
-        let flags = file.flags(mount);
+        let flags = file.count(mount);
         self.opened(mount.open_files.insert(file), flags);
     }
 }
 
 impl Answer<(Found, OpenFile)> for ReplyCreate {
     fn answer(self, mount: &Shared, (found, file): (Found, OpenFile)) {
-        let (attr, flags) = (remember(mount, found), file.flags(mount));
+        let (attr, flags) = (remember(mount, found), file.count(mount));
         self.created(&NO_CACHING, &attr, GENERATION, mount.open_files.insert(file), flags);
     }
 }

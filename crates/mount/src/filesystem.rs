@@ -1,6 +1,12 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{
+    ffi::OsStr,
+    io,
+    os::unix::ffi::OsStrExt,
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use fuser::{
@@ -47,6 +53,8 @@ impl fuser::Filesystem for Filesystem {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
         }
+        let maps_direct_files = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
+        self.0.maps_direct_files.store(maps_direct_files, Ordering::Relaxed);
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         Ok(())

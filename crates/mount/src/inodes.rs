@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     directories::{Directories, Place},
     ops::Found,
+    pages::Pages,
     unlinks::Unlink,
 };
 
@@ -23,14 +24,6 @@ pub struct Inodes {
     directories: Mutex<Directories>,
 }
 
-/// What a file's cached pages are good for. The kernel keeps the pages of a write that fails at `close`,
-/// which leaves the file's own version as it was.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Version {
-    pub losses: u64,
-    pub file: u64,
-}
-
 struct Known {
     handle: Handle,
     /// For a directory, as last looked up.
@@ -38,9 +31,9 @@ struct Known {
     lookups: u64,
     /// As last seen. The kernel wants some with each name, but asks again before it shows them.
     counts: Counts,
-    /// The kernel has no page of the file from before this version.
-    pages_since: Option<Version>,
-    unlink: Unlink,
+    pages: Pages,
+    /// The kernel holds the file's lock until it has counted one, so only the latest can matter.
+    unlink: Option<Unlink>,
 }
 
 impl Inodes {
@@ -91,8 +84,8 @@ impl Inodes {
             directory,
             lookups: 0,
             counts: Counts::default(),
-            pages_since: None,
-            unlink: Unlink::Counted,
+            pages: Pages::default(),
+            unlink: None,
         };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
@@ -117,33 +110,17 @@ impl Inodes {
         }
     }
 
-    /// Runs `act` with no request able to review the file's unlink meanwhile.
-    pub fn note_unlink(&self, id: INodeNo, unlink: Unlink, act: impl FnOnce()) {
-        let mut shard = self.shard(id).lock();
-        shard.entry(id).and_modify(|known| known.unlink = unlink);
-        act();
+    pub fn note_unlink(&self, id: INodeNo, unlink: Unlink) {
+        self.with(id, |known| known.unlink = Some(unlink));
     }
 
-    /// Whether the kernel may be about to take a link off the count that it has.
-    pub async fn has_uncounted_unlink(&self, id: INodeNo, asker: u32) -> bool {
-        let Some(before) = self.with(id, |known| known.unlink) else { return false };
-        let after = before.reviewed(asker).await;
-        let update = |known: &mut Known| {
-            if known.unlink == before {
-                known.unlink = after;
-            }
-            known.unlink != Unlink::Counted
-        };
-        self.with(id, update).unwrap_or(false)
+    pub fn latest_unlink(&self, id: INodeNo) -> Option<Unlink> {
+        self.with(id, |known| known.unlink.clone())?
     }
 
-    pub fn has_pages_of(&self, id: INodeNo, version: Version) -> bool {
-        self.with(id, |known| known.pages_since == Some(version)).unwrap_or(false)
-    }
-
-    /// Only once the kernel has surely dropped older pages: another opening may rely on it at once.
-    pub fn note_pages_of(&self, id: INodeNo, version: Version) {
-        self.with(id, |known| known.pages_since = known.pages_since.max(Some(version)));
+    /// The kernel forgets no file that is open.
+    pub fn pages<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Pages) -> T) -> T {
+        self.with(id, |known| act(&mut known.pages)).unwrap_or_default()
     }
 
     fn with<T>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> Option<T> {

@@ -11,6 +11,7 @@ mod handles;
 mod inodes;
 mod ops;
 mod options;
+mod pages;
 mod process;
 mod readers;
 mod serve;

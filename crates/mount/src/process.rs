@@ -10,16 +10,21 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_proto::Caller;
 use rustc_hash::FxHashMap;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, sleep_until, timeout},
+};
 
 /// Only root can change its groups, so a thread with the same user and group rarely has.
 const GROUPS_KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_REMEMBERED: usize = 4096;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
 const UNSEEN: u32 = 0;
+/// Nothing can show when such a thread runs, so this is a guess.
+const UNSEEN_RUNS_WITHIN: Duration = Duration::from_secs(1);
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
-const STATE: usize = 0;
 const FLAGS: usize = 6;
 const USER_TICKS: usize = 11;
 
@@ -72,31 +77,36 @@ fn exits_by_signal(stat: &str) -> bool {
     stat_field(stat, FLAGS).parse::<u64>().is_ok_and(|flags| flags & PF_SIGNALED != 0)
 }
 
-/// Watches a thread that has been woken by an answer, to learn when it has got back out of the kernel.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Progress {
+/// A thread that has been woken by an answer, and has a little left to do in the kernel.
+pub struct Woken {
     pid: u32,
-    /// Its time in user mode, when first looked at.
-    ticks: Option<u64>,
+    at: Instant,
 }
 
-impl Progress {
-    pub fn of(pid: u32) -> Progress {
-        Progress { pid, ticks: None }
+impl Woken {
+    pub fn now(pid: u32) -> Woken {
+        Woken { pid, at: Instant::now() }
     }
 
-    /// None once it has surely done so: it is `asker`, or has gone, slept again, or run code of its own.
-    pub async fn unless_run(self, asker: u32) -> Option<Progress> {
+    /// Returns once it has surely done that: it is `asker`, or has gone, slept again, or run code of its own.
+    pub async fn has_run(&self, asker: u32) {
         if self.pid == UNSEEN {
-            return Some(self);
+            return sleep_until((self.at + UNSEEN_RUNS_WITHIN).into()).await;
         }
-        let reading = (self.pid != asker).then(|| spawn_blocking(move || read(self.pid, "stat")))?;
-        let Ok(Ok(stat)) = timeout(STAT_PATIENCE, reading).await else { return Some(self) };
-        let ticks: u64 = stat_field(&stat, USER_TICKS).parse().ok()?;
-        let first = self.ticks.unwrap_or(ticks);
-        // The last moments in the kernel may be rounded up to one tick.
-        let waking = matches!(stat_field(&stat, STATE), "R" | "D") && ticks <= first + 1;
-        waking.then_some(Progress { ticks: Some(first), ..self })
+        let mut first = None;
+        while self.pid != asker && field(&read(self.pid, "status"), "State:").starts_with('R') {
+            // The last moments in the kernel may be rounded up to one tick.
+            if self.user_ticks().await.is_some_and(|ticks| ticks > *first.get_or_insert(ticks) + 1) {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn user_ticks(&self) -> Option<u64> {
+        let pid = self.pid;
+        let stat = timeout(STAT_PATIENCE, spawn_blocking(move || read(pid, "stat"))).await.ok()?.ok()?;
+        stat_field(&stat, USER_TICKS).parse().ok()
     }
 }
 

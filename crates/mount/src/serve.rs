@@ -4,7 +4,7 @@
 
 use std::{
     pin::Pin,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -48,6 +48,8 @@ pub struct Shared {
     pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
     pub readers: OnceLock<Readers>,
+    /// Before Linux 6.6, an opening that bypasses the page cache cannot be mapped shared.
+    pub maps_direct_files: AtomicBool,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -80,6 +82,7 @@ impl Shared {
             last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
+            maps_direct_files: AtomicBool::new(false),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),

@@ -2,16 +2,18 @@
 //!
 //! When the thread that unlinked next runs, the kernel takes one from its own link count, and at zero it refuses
 //! to link to the file. If a `stat` has just told it the new count, a file that had two names ends with none.
-//! So until that thread is known to have run, the kernel is made to pass a `stat` on without keeping it.
+//! So until that thread is known to have run, such a `stat` waits.
 
-use std::{hash::BuildHasher, time::Instant};
+use std::{hash::BuildHasher, sync::Arc};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_proto::Counts;
 use rustc_hash::FxBuildHasher;
 
-use crate::process::Progress;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::process::Woken;
 
 const SLOTS: usize = 4096;
 
@@ -37,29 +39,33 @@ impl LastLookups {
     }
 }
 
-/// This mount's latest unlink of one file, if the kernel may have yet to count it. The kernel holds the file's
-/// lock until it has, so there is only one.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Unlink {
-    Counted,
-    Asked,
-    /// The time tells it from a later one by the same thread.
-    Answered(Progress, Instant),
-}
+/// One unlink of a file. It is locked until it is answered, and then has the thread that is yet to count it.
+#[derive(Clone)]
+pub struct Unlink(Arc<tokio::sync::Mutex<Option<Woken>>>);
+
+/// If it is dropped, the unlink has failed or its caller was killed, and the kernel counts nothing.
+pub struct Unanswered(OwnedMutexGuard<Option<Woken>>);
 
 impl Unlink {
-    pub fn answered_to(pid: u32) -> Unlink {
-        Unlink::Answered(Progress::of(pid), Instant::now())
+    pub fn begin() -> (Unlink, Unanswered) {
+        let unlink = Unlink(Arc::default());
+        let unanswered = Unanswered(unlink.0.clone().try_lock_owned().expect("nobody else has it yet"));
+        (unlink, unanswered)
     }
 
-    /// What is known of it now that `asker` makes a request. It may read `/proc`.
-    pub async fn reviewed(self, asker: u32) -> Unlink {
-        match self {
-            Unlink::Answered(thread, at) => {
-                thread.unless_run(asker).await.map_or(Unlink::Counted, |thread| Unlink::Answered(thread, at))
-            }
-            known => known,
+    pub async fn counted(self, asker: u32) {
+        let mut uncounted = self.0.lock().await;
+        if let Some(thread) = &*uncounted {
+            thread.has_run(asker).await;
         }
+        *uncounted = None;
+    }
+}
+
+impl Unanswered {
+    /// Only once the reply is sent: before that, the thread's sleep would be taken for a later one.
+    pub fn answered_to(mut self, pid: u32) {
+        *self.0 = Some(Woken::now(pid));
     }
 }
 
@@ -70,28 +76,38 @@ pub fn with_spare_link(counts: Counts) -> Counts {
 
 #[cfg(test)]
 mod tests {
-    use std::{process::Command, thread::sleep, time::Duration};
+    use std::process::Command;
+
+    use futures::FutureExt;
 
     use super::*;
 
-    #[tokio::test]
-    async fn time_alone_does_not_count_an_unlink() {
-        // The kernel gives no number for a thread of another namespace.
-        let unseen = Unlink::answered_to(0).reviewed(0).await;
-        sleep(Duration::from_millis(1100));
-        assert!(unseen.reviewed(0).await != Unlink::Counted);
+    fn answered_to(pid: u32) -> Unlink {
+        let (unlink, unanswered) = Unlink::begin();
+        unanswered.answered_to(pid);
+        unlink
+    }
+
+    #[test]
+    fn a_stat_waits_for_the_answer_but_not_for_an_unlink_that_gets_none() {
+        let (unlink, unanswered) = Unlink::begin();
+        assert!(unlink.clone().counted(1).now_or_never().is_none());
+        drop(unanswered);
+        assert!(unlink.counted(1).now_or_never().is_some());
     }
 
     #[tokio::test]
-    async fn a_thread_that_asks_again_sleeps_or_computes_has_counted_its_unlink() {
-        assert!(Unlink::answered_to(7).reviewed(7).await == Unlink::Counted);
+    async fn only_a_thread_that_can_be_told_apart_shows_by_asking_that_it_has_counted() {
+        assert!(answered_to(7).counted(7).now_or_never().is_some());
+        // The kernel gives no number for a thread of another namespace.
+        assert!(answered_to(0).counted(0).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_sleeps_or_computes_has_counted_its_unlink() {
         for script in ["exec sleep 60", "while ((SECONDS < 60)); do :; done"] {
             let mut child = Command::new("bash").args(["-c", script]).spawn().unwrap();
-            let mut unlink = Unlink::answered_to(child.id());
-            while unlink != Unlink::Counted {
-                sleep(Duration::from_millis(5));
-                unlink = unlink.reviewed(1).await;
-            }
+            answered_to(child.id()).counted(1).await;
             assert!(child.try_wait().unwrap().is_none(), "it was known only once it had ended");
             child.kill().and_then(|()| child.wait()).unwrap();
         }

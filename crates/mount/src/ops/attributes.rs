@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::StatFs;
 use rankfs_proto::{
-    Attr, Errno, Kind, Name,
+    Attr, Errno, Name,
     ops::{SetAttr, XattrMode},
 };
 
@@ -28,24 +28,15 @@ impl Call {
             Err(Errno::Stale) => return self.mount.inodes.remains(id).ok_or(Errno::Stale),
             attr => self.mount.inodes.update(id, attr?),
         };
-        Ok(if for_opening {
-            Attr { counts: with_spare_link(attr.counts), ..attr }
-        } else {
-            self.shield_link_count(id, attr).await
-        })
-    }
-
-    /// The kernel keeps no attributes that it asked for before the latest invalidation. See [`crate::unlinks`].
-    async fn shield_link_count(&self, id: INodeNo, attr: Attr) -> Attr {
-        if attr.core.kind != Kind::Directory
-            && attr.counts.links == 1
-            && self.mount.inodes.has_uncounted_unlink(id, self.pid).await
-            && let Some(notifier) = self.mount.notifier.get()
-        {
-            // A negative offset leaves the pages alone, and so waits for nothing.
-            _ = notifier.inval_inode(id, -1, 0);
+        if for_opening {
+            return Ok(Attr { counts: with_spare_link(attr.counts), ..attr });
         }
-        attr
+        if attr.counts.links == 1
+            && let Some(unlink) = self.mount.inodes.latest_unlink(id)
+        {
+            unlink.counted(self.pid).await;
+        }
+        Ok(attr)
     }
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {

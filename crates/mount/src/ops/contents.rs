@@ -1,6 +1,6 @@
 //! Opening, reading and writing files.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering};
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
@@ -10,7 +10,7 @@ use rankfs_proto::{Errno, Name};
 
 use super::Found;
 use crate::{
-    inodes::Version,
+    pages::Version,
     serve::{Call, Result, Shared},
 };
 
@@ -20,6 +20,7 @@ const FMODE_EXEC: i32 = 0x20;
 pub struct OpenFile {
     pub(super) file: File,
     pub(super) id: INodeNo,
+    access: Access,
     /// The version of the contents when it was opened.
     version: Version,
     /// Those who locked the file through this opening, and have not closed it since.
@@ -27,29 +28,37 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
-        OpenFile { id: mount.inodes.id(file.handle().ino), file, version, lock_owners: Mutex::default() }
+    fn new(mount: &Shared, file: File, access: Access, version: Version) -> OpenFile {
+        let id = mount.inodes.id(file.handle().ino);
+        OpenFile { id, file, access, version, lock_owners: Mutex::default() }
     }
 
-    pub fn flags(&self, mount: &Shared) -> FopenFlags {
-        let unchanged = mount.inodes.has_pages_of(self.id, self.version);
-        if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
+    /// Counts it as open, and returns what to tell the kernel.
+    pub fn count(&self, mount: &Shared) -> FopenFlags {
+        let mut flags = mount
+            .inodes
+            .pages(self.id, |pages| Some(pages.open(self.access, self.version)))
+            .unwrap_or(FopenFlags::empty());
+        if !mount.maps_direct_files.load(Ordering::Relaxed) {
+            flags.remove(FopenFlags::FOPEN_DIRECT_IO);
+        }
+        flags
     }
 
     /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
     fn note_in_use(&self, mount: &Shared) {
-        mount.inodes.note_pages_of(self.id, self.version);
+        mount.inodes.pages(self.id, |pages| pages.note_none_before(self.version));
     }
 }
 
 impl Call {
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
         let losses = self.mount.files.losses();
-        let (place, exclusive) = ((self.handle(dir)?, &*name), flags & libc::O_EXCL != 0);
-        match self.mount.files.create(&self.caller, place, mode, Access::from_flags(flags), exclusive).await {
+        let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
+        match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => Ok((
                 Found::new(dir, name, attr),
-                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }),
+                OpenFile::new(&self.mount, file, access, Version { losses, file: attr.core.version }),
             )),
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
@@ -61,7 +70,7 @@ impl Call {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        Ok(OpenFile::new(&self.mount, file, Version { losses, file: core.version }))
+        Ok(OpenFile::new(&self.mount, file, access, Version { losses, file: core.version }))
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
@@ -106,6 +115,7 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
+        self.mount.inodes.pages(open.id, |pages| pages.release(open.access));
         let flushed = open.file.flush().await;
         let owners = std::mem::take(&mut *open.lock_owners.lock());
         for owner in owners {

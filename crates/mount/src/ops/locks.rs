@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::OpenFile;
 use crate::{
-    inodes::Version,
+    pages::{Pages, Version},
     serve::{Call, Result},
 };
 
@@ -64,13 +64,14 @@ impl Call {
         let (id, losses) = (open.id, self.mount.files.losses());
         let version =
             Version { losses, file: self.mount.client.core(&self.caller, open.file.handle()).await?.version };
-        if !self.mount.inodes.has_pages_of(id, version)
+        let _turn = self.mount.inodes.pages(id, Pages::dropping).lock_owned().await;
+        if !self.mount.inodes.pages(id, |pages| pages.are_of(version))
             && let Some(notifier) = self.mount.notifier.get().cloned()
         {
             // It waits for reads of those pages, which this runtime must answer.
             let dropped = tokio::task::spawn_blocking(move || notifier.inval_inode(id, 0, 0)).await;
             dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)?;
-            self.mount.inodes.note_pages_of(id, version);
+            self.mount.inodes.pages(id, |pages| pages.note_none_before(version));
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use rankfs_proto::{
 use crate::{
     process,
     serve::{Call, Result},
-    unlinks::Unlink,
+    unlinks::{Unanswered, Unlink},
 };
 
 /// An inode that the kernel is about to learn of.
@@ -32,7 +32,7 @@ impl Found {
 
 /// A change has succeeded, and the kernel will take a link from `victim` once the thread `pid` runs.
 pub struct Unlinked {
-    pub victim: Option<INodeNo>,
+    pub victim: Option<Unanswered>,
     pub pid: u32,
 }
 
@@ -91,10 +91,12 @@ impl Call {
         place: (INodeNo, &[u8]),
         change: impl Future<Output = rankfs_client::Result<Reply<()>>>,
     ) -> Result<Unlinked> {
-        let victim = self.victim(place).await;
-        let note = |unlink| victim.inspect(|&id| self.mount.inodes.note_unlink(id, unlink, || ()));
-        note(Unlink::Asked);
-        change.await.inspect_err(|_| _ = note(Unlink::Counted))?;
+        let victim = self.victim(place).await.map(|id| {
+            let (unlink, unanswered) = Unlink::begin();
+            self.mount.inodes.note_unlink(id, unlink);
+            unanswered
+        });
+        change.await?;
         Ok(Unlinked { victim, pid: self.pid })
     }
 
