@@ -1,12 +1,6 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{
-    ffi::OsStr,
-    io,
-    os::unix::ffi::OsStrExt,
-    path::Path,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use fuser::{
@@ -53,8 +47,6 @@ impl fuser::Filesystem for Filesystem {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
         }
-        let maps_direct_files = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
-        self.0.maps_direct_files.store(maps_direct_files, Ordering::Relaxed);
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         Ok(())
@@ -177,7 +169,7 @@ impl fuser::Filesystem for Filesystem {
              flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
         // A mapped page goes back where it came from, whatever the file was opened for.
         let appends = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        self.0.serve(req, reply, |call| call.write(file, (!appends).then_some(offset), data.to_vec()));
+        self.0.serve(req, reply, |call| call.write(file, offset, appends, data.to_vec()));
     }
 
     fn fallocate(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,

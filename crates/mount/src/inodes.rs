@@ -1,7 +1,7 @@
 //! The inodes that the kernel knows. Its node ids are inode numbers, except that its root is always 1,
 //! and that a directory can have [more than one](crate::directories).
 
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, sync::Arc};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -12,10 +12,13 @@ use crate::{
     directories::{Directories, Place},
     ops::Found,
     pages::Pages,
+    sizes::Size,
     unlinks::Unlink,
 };
 
 const SHARDS: usize = 64;
+
+type Turn = tokio::sync::Mutex<()>;
 
 pub struct Inodes {
     root: Ino,
@@ -32,6 +35,8 @@ struct Known {
     /// As last seen. The kernel wants some with each name, but asks again before it shows them.
     counts: Counts,
     pages: Pages,
+    size: Size,
+    refreshing: Option<Arc<Turn>>,
     /// The kernel holds the file's lock until it has counted one, so only the latest can matter.
     unlink: Option<Unlink>,
 }
@@ -57,7 +62,7 @@ impl Inodes {
         let Found { handle, core, counts, .. } = *found;
         let usual = self.id(handle.ino);
         if core.kind != Kind::Directory {
-            return (usual, self.count(usual, handle, None, counts));
+            return (usual, self.count(usual, handle, Some(core), counts));
         }
         let mut directories = self.directories.lock();
         let id =
@@ -77,7 +82,8 @@ impl Inodes {
         })?
     }
 
-    fn count(&self, id: INodeNo, handle: Handle, directory: Option<Core>, counts: Option<Counts>) -> Counts {
+    fn count(&self, id: INodeNo, handle: Handle, core: Option<Core>, counts: Option<Counts>) -> Counts {
+        let directory = core.filter(|core| core.kind == Kind::Directory);
         let mut shard = self.shard(id).lock();
         let new = Known {
             handle,
@@ -85,10 +91,13 @@ impl Inodes {
             lookups: 0,
             counts: Counts::default(),
             pages: Pages::default(),
+            size: Size::new(core.map_or(0, |core| core.size)),
+            refreshing: None,
             unlink: None,
         };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
+        core.inspect(|core| known.size.offer(core.size));
         (known.handle, known.directory) = (handle, directory);
         known.counts = counts.unwrap_or(known.counts);
         known.counts
@@ -111,7 +120,10 @@ impl Inodes {
     }
 
     pub fn note_unlink(&self, id: INodeNo, unlink: Unlink) {
-        self.with(id, |known| known.unlink = Some(unlink));
+        self.with(id, |known| {
+            known.unlink = Some(unlink);
+            known.size.disturb();
+        });
     }
 
     pub fn latest_unlink(&self, id: INodeNo) -> Option<Unlink> {
@@ -121,6 +133,19 @@ impl Inodes {
     /// The kernel forgets no file that is open.
     pub fn pages<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Pages) -> T) -> T {
         self.with(id, |known| act(&mut known.pages)).unwrap_or_default()
+    }
+
+    pub fn size<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Size) -> T) -> T {
+        self.with(id, |known| act(&mut known.size)).unwrap_or_default()
+    }
+
+    /// For one request at a time to renew what the kernel has of a file. A second, needless renewal
+    /// would make it drop the size that the first one's reader has asked for.
+    pub async fn turn_to_refresh(&self, id: INodeNo) -> impl Drop + use<> {
+        self.with(id, |known| known.refreshing.get_or_insert_default().clone())
+            .unwrap_or_default()
+            .lock_owned()
+            .await
     }
 
     fn with<T>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> Option<T> {

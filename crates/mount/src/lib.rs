@@ -15,6 +15,7 @@ mod pages;
 mod process;
 mod readers;
 mod serve;
+mod sizes;
 mod table;
 mod unlinks;
 
@@ -28,6 +29,7 @@ pub use options::Options;
 use rankfs_client::Client;
 use rankfs_proto::{Caller, Errno, Kind};
 pub use readers::Readers;
+pub use sizes::{SEEK_COMMAND, seek_end};
 pub use table::{Mounted, is_mounted, mounted, unmount};
 
 use crate::{filesystem::Filesystem, serve::Shared};
@@ -44,7 +46,7 @@ pub enum Error {
     Lost(Errno),
 }
 
-/// A mounted file system. Requests wait until [`Mount::serve`].
+/// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`SEEK_COMMAND`].
 pub struct Mount {
     session: fuser::Session<Filesystem>,
     shared: Arc<Shared>,
@@ -58,7 +60,7 @@ impl Mount {
             Err(error) => Err(error),
         };
         let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
-        let shared = Arc::new(Shared::new(client, root));
+        let shared = Arc::new(Shared::new(client, root, path.to_owned()));
         let config = options.config();
         let session = fuser::Session::new(Filesystem(shared.clone()), path, &config)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;

@@ -56,6 +56,10 @@ impl Callers {
     }
 }
 
+pub fn is_our_child(pid: u32) -> bool {
+    field(&read(pid, "status"), "PPid:").parse() == Ok(std::process::id())
+}
+
 /// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
 pub fn is_dying(pid: u32) -> bool {
     let status = read(pid, "status");

@@ -3,8 +3,9 @@
 //! thread: that reads the rank's answer and replies to the kernel.
 
 use std::{
+    path::PathBuf,
     pin::Pin,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -39,6 +40,7 @@ const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// All that a mount knows.
 pub struct Shared {
+    pub mount_point: PathBuf,
     pub client: Client,
     pub files: Files,
     pub inodes: Inodes,
@@ -48,8 +50,6 @@ pub struct Shared {
     pub last_lookups: LastLookups,
     pub notifier: OnceLock<Notifier>,
     pub readers: OnceLock<Readers>,
-    /// Before Linux 6.6, an opening that bypasses the page cache cannot be mapped shared.
-    pub maps_direct_files: AtomicBool,
     callers: Callers,
     /// The threads that were just told ESTALE.
     told_stale: Mutex<FxHashMap<u32, Instant>>,
@@ -71,8 +71,9 @@ impl Call {
 }
 
 impl Shared {
-    pub fn new(client: Client, root: Handle) -> Shared {
+    pub fn new(client: Client, root: Handle, mount_point: PathBuf) -> Shared {
         Shared {
+            mount_point,
             files: Files::new(client.clone()),
             client,
             inodes: Inodes::new(root),
@@ -82,7 +83,6 @@ impl Shared {
             last_lookups: LastLookups::new(),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
-            maps_direct_files: AtomicBool::new(false),
             callers: Callers::default(),
             told_stale: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),

@@ -28,6 +28,9 @@ impl Call {
             Err(Errno::Stale) => return self.mount.inodes.remains(id).ok_or(Errno::Stale),
             attr => self.mount.inodes.update(id, attr?),
         };
+        self.mount.inodes.size(id, |size| {
+            if size.is_seeker(self.pid) { size.set(attr.core.size) } else { size.offer(attr.core.size) }
+        });
         if for_opening {
             return Ok(Attr { counts: with_spare_link(attr.counts), ..attr });
         }
@@ -41,6 +44,7 @@ impl Call {
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
         let attr = self.mount.files.setattr(&self.caller, self.handle(id)?, set).await?;
+        self.mount.inodes.size(id, |size| size.set(attr.core.size));
         Ok(self.mount.inodes.update(id, attr))
     }
 

@@ -1,6 +1,6 @@
 //! Opening, reading and writing files.
 
-use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering};
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
@@ -12,6 +12,7 @@ use super::Found;
 use crate::{
     pages::Version,
     serve::{Call, Result, Shared},
+    sizes::Size,
 };
 
 /// Linux sets this among the flags when `execve` opens a program.
@@ -20,7 +21,7 @@ const FMODE_EXEC: i32 = 0x20;
 pub struct OpenFile {
     pub(super) file: File,
     pub(super) id: INodeNo,
-    access: Access,
+    writable: bool,
     /// The version of the contents when it was opened.
     version: Version,
     /// Those who locked the file through this opening, and have not closed it since.
@@ -30,19 +31,16 @@ pub struct OpenFile {
 impl OpenFile {
     fn new(mount: &Shared, file: File, access: Access, version: Version) -> OpenFile {
         let id = mount.inodes.id(file.handle().ino);
-        OpenFile { id, file, access, version, lock_owners: Mutex::default() }
+        OpenFile { id, file, writable: access.write, version, lock_owners: Mutex::default() }
     }
 
-    /// Counts it as open, and returns what to tell the kernel.
-    pub fn count(&self, mount: &Shared) -> FopenFlags {
-        let mut flags = mount
-            .inodes
-            .pages(self.id, |pages| Some(pages.open(self.access, self.version)))
-            .unwrap_or(FopenFlags::empty());
-        if !mount.maps_direct_files.load(Ordering::Relaxed) {
-            flags.remove(FopenFlags::FOPEN_DIRECT_IO);
+    /// Notes that it is about to be answered, and returns what to tell the kernel.
+    pub fn announce(&self, mount: &Shared) -> FopenFlags {
+        if self.writable {
+            mount.inodes.size(self.id, Size::disturb);
         }
-        flags
+        let unchanged = mount.inodes.pages(self.id, |pages| pages.are_of(self.version));
+        if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
     }
 
     /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
@@ -67,25 +65,46 @@ impl Call {
     }
 
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
-        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        let access = if self.mount.inodes.size(id, |size| size.is_seeker(self.pid)) {
+            // It reads nothing, and its user may not be allowed to.
+            Access::default()
+        } else {
+            Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) }
+        };
         let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        Ok(OpenFile::new(&self.mount, file, access, Version { losses, file: core.version }))
+        let open = OpenFile::new(&self.mount, file, access, Version { losses, file: core.version });
+        if access.truncate {
+            self.mount.inodes.size(id, |size| size.set(0));
+        } else if access.read
+            && self.mount.inodes.size(id, |size| size.is_disturbed())
+            && !self.kernel_has_size(&open, core)
+        {
+            let _turn = self.mount.inodes.turn_to_refresh(id).await;
+            self.refresh_size(&open, core).await;
+        }
+        Ok(open)
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
-        open.file.read(offset, length as usize).await
+        let bytes = open.file.read(offset, length as usize).await?;
+        if bytes.len() < length as usize {
+            self.mount.inodes.size(open.id, |size| size.offer(offset + bytes.len() as u64));
+        }
+        Ok(bytes)
     }
 
-    /// Without an offset it appends.
-    pub async fn write(self, file: FileHandle, offset: Option<u64>, data: Vec<u8>) -> Result<u32> {
+    /// For an append, `offset` is only where the kernel believes that the file ends.
+    pub async fn write(self, file: FileHandle, offset: u64, appends: bool, data: Vec<u8>) -> Result<u32> {
         let open = self.mount.open_files.get(file)?;
-        match offset {
-            Some(offset) => open.file.write(offset, &data).await?,
-            None => open.file.append(&data).await?,
+        if appends {
+            open.file.append(&data).await?;
+        } else {
+            open.file.write(offset, &data).await?;
         }
+        self.mount.inodes.size(open.id, |size| size.note_write(offset + data.len() as u64));
         Ok(data.len() as u32)
     }
 
@@ -115,7 +134,7 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
-        self.mount.inodes.pages(open.id, |pages| pages.release(open.access));
+
         let flushed = open.file.flush().await;
         let owners = std::mem::take(&mut *open.lock_owners.lock());
         for owner in owners {

@@ -8,11 +8,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use super::OpenFile;
-use crate::{
-    pages::{Pages, Version},
-    serve::{Call, Result},
-};
+use crate::serve::{Call, Result};
 
 pub enum Locked {
     Yes,
@@ -54,25 +50,8 @@ impl Call {
             // The owner was killed meanwhile, and has closed the file already.
             open.file.unlock_all(lock.owner).await?;
         } else if lock.mode != LockMode::Unlock {
-            self.drop_old_pages(&open).await?;
+            self.refresh(&open).await?;
         }
         Ok(Locked::Yes)
-    }
-
-    /// So that the new holder of a lock reads what the last one wrote.
-    async fn drop_old_pages(&self, open: &OpenFile) -> Result<()> {
-        let (id, losses) = (open.id, self.mount.files.losses());
-        let version =
-            Version { losses, file: self.mount.client.core(&self.caller, open.file.handle()).await?.version };
-        let _turn = self.mount.inodes.pages(id, Pages::dropping).lock_owned().await;
-        if !self.mount.inodes.pages(id, |pages| pages.are_of(version))
-            && let Some(notifier) = self.mount.notifier.get().cloned()
-        {
-            // It waits for reads of those pages, which this runtime must answer.
-            let dropped = tokio::task::spawn_blocking(move || notifier.inval_inode(id, 0, 0)).await;
-            dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)?;
-            self.mount.inodes.pages(id, |pages| pages.note_none_before(version));
-        }
-        Ok(())
     }
 }

@@ -5,6 +5,7 @@ mod contents;
 mod directories;
 mod locks;
 mod names;
+mod refresh;
 
 pub use attributes::Xattr;
 pub use contents::OpenFile;

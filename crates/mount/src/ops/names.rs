@@ -12,6 +12,7 @@ use rankfs_proto::{
 use crate::{
     process,
     serve::{Call, Result},
+    sizes,
     unlinks::{Unanswered, Unlink},
 };
 
@@ -39,6 +40,9 @@ pub struct Unlinked {
 impl Call {
     /// Asks for no counts, so that it stays cached in a busy directory and works while ranks above are down.
     pub async fn lookup(self, parent: INodeNo, name: Name) -> Result<Found> {
+        if let Some(id) = sizes::sought(self.pid, (parent, &name)) {
+            return self.lookup_for_seeker(id, name).await;
+        }
         let dir = self.handle(parent)?;
         let step = self.mount.client.step(&self.caller, dir, &name).await;
         let found = step.as_ref().ok().map(|step| self.mount.inodes.id(step.entry.handle.ino));
@@ -51,6 +55,14 @@ impl Call {
             _ => {}
         }
         Ok(Found { dir: parent, name, handle, core, counts: None })
+    }
+
+    async fn lookup_for_seeker(self, id: INodeNo, name: Name) -> Result<Found> {
+        let handle = self.handle(id)?;
+        let core = self.mount.client.core(&self.caller, handle).await?;
+        self.mount.inodes.size(id, |size| size.set_seeker(Some(self.pid)));
+        let core = self.mount.files.core_with_own_writes(handle.ino, core);
+        Ok(Found { dir: INodeNo::ROOT, name, handle, core, counts: None })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.

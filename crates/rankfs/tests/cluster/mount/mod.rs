@@ -6,6 +6,7 @@ mod confined;
 mod contents;
 mod jobs;
 mod locks;
+mod sizes;
 mod upgrade;
 mod users;
 mod waiting;
