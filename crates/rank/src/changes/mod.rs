@@ -1,11 +1,13 @@
-//! The operations that change the namespace, one to a module, and the driver that runs each exactly once.
+//! The operations that change the namespace, one to a module. Around them, [`request`] runs each exactly once,
+//! and [`reply`] journals and answers it.
 
-mod driver;
 mod link;
 mod lock;
 mod make;
 mod placement;
 mod rename;
+mod reply;
+mod request;
 mod reserve_blocks;
 mod rmdir;
 mod setattr;
@@ -18,8 +20,8 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 
-pub use driver::ChangeTask;
 pub use lock::obstacle;
+pub use request::ChangeTask;
 pub use xattr::{Xattrs, check_namespace};
 
 use crate::{
