@@ -1,0 +1,109 @@
+//! The durable state that is wholly in memory: sessions, results, grants and open transactions.
+//! It changes only by journaled notes, and every checkpoint carries it, so trimming waits for nobody.
+
+mod note;
+mod session;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rankfs_proto::{BlockId, Ino, RankId, session::SessionToken};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::session::SessionRecord;
+pub use self::{note::Note, session::Tombstone};
+use crate::{
+    coherence::Sharers,
+    rows::SessionNo,
+    txn::{Decision, Prepared, TxnId},
+};
+
+/// An inode number is a rank, a range number, and this many low bits of the request that made it.
+const RANGE_BITS: u32 = 16;
+const RANK_SHIFT: u32 = 53;
+const MAX_TOMBSTONES: usize = 1 << 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Each is shared with the checkpoint being written, until it changes.
+    pub(crate) sessions: FxHashMap<SessionNo, Arc<SessionRecord>>,
+    pub(crate) tokens: FxHashMap<SessionToken, SessionNo>,
+    pub(crate) tombstones: BTreeMap<SessionNo, Arc<SessionRecord>>,
+    /// By directory. A write grant is exclusive.
+    pub(crate) write_grants: FxHashMap<Ino, SessionNo>,
+    /// By directory, and only in those where nobody has a write grant.
+    pub(crate) prefix_grants: FxHashMap<Ino, Sharers>,
+    pub(crate) prepared: BTreeMap<TxnId, Arc<Prepared>>,
+    pub(crate) decisions: BTreeMap<TxnId, Decision>,
+    pub(crate) inodes: u64,
+    /// Numbers sessions and inode ranges alike, so a session's number is also its first range.
+    last_range: u64,
+    blocks_issued: u64,
+}
+
+/// The first inode number, or block id, that a rank can issue.
+pub fn number_base(rank: RankId) -> u64 {
+    u64::from(rank) << RANK_SHIFT
+}
+
+impl Ledger {
+    pub(crate) fn next_session(&self) -> SessionNo {
+        self.last_range + 1
+    }
+
+    /// The first of the numbers that [`Note::ReserveInodes`] would reserve.
+    pub(crate) fn next_imported(&self, rank: RankId) -> Ino {
+        Ino(number_base(rank) | (self.last_range + 1) << RANGE_BITS)
+    }
+
+    pub(crate) fn next_block(&self, rank: RankId) -> BlockId {
+        BlockId(number_base(rank) | self.blocks_issued)
+    }
+
+    /// Transactions that this rank has prepared, or decided and not yet forgotten.
+    pub fn open_transactions(&self) -> usize {
+        self.prepared.len() + self.decisions.len()
+    }
+
+    fn edit(&mut self, session: SessionNo, edit: impl FnOnce(&mut SessionRecord)) {
+        if let Some(record) = self.sessions.get_mut(&session) {
+            edit(Arc::make_mut(record));
+        }
+    }
+
+    fn open(&mut self, token: SessionToken, client: u64, label: String, credential: String) {
+        self.last_range += 1;
+        let record = SessionRecord::new(token, client, label, credential, self.last_range);
+        self.tokens.insert(token, self.last_range);
+        self.sessions.insert(self.last_range, Arc::new(record));
+    }
+
+    fn adopt(&mut self, record: Arc<SessionRecord>) {
+        if !self.tokens.contains_key(&record.token) {
+            self.last_range += 1;
+            self.tokens.insert(record.token, self.last_range);
+            self.sessions.insert(self.last_range, record);
+            self.end(self.last_range, true);
+        }
+    }
+
+    fn end(&mut self, session: SessionNo, tombstone: bool) {
+        self.write_grants.retain(|_, holder| *holder != session);
+        self.prefix_grants.retain(|_, sharers| sharers.set(session, Vec::new()));
+        if let Some(mut record) = self.sessions.remove(&session) {
+            let remains = Arc::make_mut(&mut record);
+            (remains.read_grants, remains.blocks) = Default::default();
+            self.tombstones.insert(session, record);
+        }
+        let erased = if !tombstone {
+            self.tombstones.remove(&session)
+        } else if self.tombstones.len() > MAX_TOMBSTONES {
+            self.tombstones.pop_first().map(|(_, oldest)| oldest)
+        } else {
+            None
+        };
+        if let Some(record) = erased {
+            self.tokens.remove(&record.token);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The notes that a journal record can carry, and what each does to the ledger. A note's place in the list is
+//! its number in the journal, so new ones go last.
+
+use std::sync::Arc;
+
+use rankfs_proto::{
+    BlockId, Ino, Name,
+    ops::Outcome,
+    session::{RequestId, SessionToken},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, RANGE_BITS, Tombstone};
+use crate::{
+    rows::SessionNo,
+    sessions::Absence,
+    txn::{Decision, Prepared, TxnId},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    Open {
+        token: SessionToken,
+        client: u64,
+        label: String,
+        credential: String,
+    },
+    End {
+        session: SessionNo,
+        tombstone: bool,
+    },
+    Range {
+        session: SessionNo,
+        request: RequestId,
+    },
+    Result {
+        session: SessionNo,
+        request: RequestId,
+        outcome: Outcome,
+    },
+    Ack {
+        session: SessionNo,
+        below: RequestId,
+    },
+    ReadGrant {
+        session: SessionNo,
+        dir: Ino,
+    },
+    ClearReadGrants {
+        session: SessionNo,
+    },
+    WriteGrant {
+        session: SessionNo,
+        dir: Ino,
+    },
+    DropWriteGrant {
+        dir: Ino,
+    },
+    ReserveBlocks {
+        session: SessionNo,
+        first: BlockId,
+        count: u32,
+    },
+    UseBlock {
+        session: SessionNo,
+        block: BlockId,
+    },
+    Prepare {
+        txn: TxnId,
+        prepared: Arc<Prepared>,
+    },
+    Finish {
+        txn: TxnId,
+    },
+    Decide {
+        txn: TxnId,
+        decision: Decision,
+    },
+    Forget {
+        txn: TxnId,
+    },
+    Inodes {
+        added: i64,
+    },
+    /// From a rank that is retiring.
+    Tombstone(Tombstone),
+    /// For an import.
+    ReserveInodes {
+        count: u64,
+    },
+    /// All that the session now has in this directory.
+    PrefixGrants {
+        session: SessionNo,
+        dir: Ino,
+        prefixes: Vec<Name>,
+    },
+    /// Zero once it is back.
+    Absent {
+        session: SessionNo,
+        absence: Absence,
+    },
+}
+
+impl rankfs_database::Ledger for Ledger {
+    type Note = Note;
+
+    fn apply(&mut self, note: Note) {
+        match note {
+            Note::Open { token, client, label, credential } => self.open(token, client, label, credential),
+            Note::End { session, tombstone } => self.end(session, tombstone),
+            Note::Range { session, request } => {
+                self.last_range += 1;
+                let range = self.last_range;
+                self.edit(session, |record| record.add_range(request, range));
+            }
+            Note::Result { session, request, outcome } => {
+                self.edit(session, |record| _ = record.results.insert(request, outcome));
+            }
+            Note::Ack { session, below } => self.edit(session, |record| record.ack(below)),
+            Note::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
+            Note::ReadGrant { session, dir } => {
+                self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
+            }
+            Note::ClearReadGrants { session } => {
+                self.edit(session, |record| record.read_grants = Arc::default())
+            }
+            Note::WriteGrant { session, dir } => {
+                self.write_grants.insert(dir, session);
+                self.prefix_grants.remove(&dir);
+            }
+            Note::PrefixGrants { session, dir, prefixes } => {
+                if !self.prefix_grants.entry(dir).or_default().set(session, prefixes) {
+                    self.prefix_grants.remove(&dir);
+                }
+            }
+            Note::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
+            Note::ReserveBlocks { session, first, count } => {
+                self.blocks_issued += u64::from(count);
+                let blocks = (first.0..).take(count as usize).map(BlockId);
+                self.edit(session, |record| record.blocks.extend(blocks));
+            }
+            Note::UseBlock { session, block } => {
+                self.edit(session, |record| _ = record.blocks.remove(&block))
+            }
+            Note::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
+            Note::Finish { txn } => _ = self.prepared.remove(&txn),
+            Note::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
+            Note::Forget { txn } => _ = self.decisions.remove(&txn),
+            Note::Tombstone(Tombstone(record)) => self.adopt(record),
+            Note::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
+            Note::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
+        }
+    }
+}
