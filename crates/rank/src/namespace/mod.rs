@@ -3,6 +3,8 @@
 //! An operation is a plain function over a [`View`], whichever ranks hold the rows. It changes nothing:
 //! it either leaves a [`Plan`], or stops and is run again from the start.
 
+mod counts;
+mod entries;
 mod files;
 mod inherited;
 mod nodes;

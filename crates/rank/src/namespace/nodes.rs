@@ -1,27 +1,18 @@
-//! Inodes and directory entries on top of rows.
+//! Inodes on top of rows: finding one wherever it has gone, who may use it, and storing it.
 
 use rankfs_proto::{
-    Attr, Caller, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Topic,
+    Caller, Core, Entry, Errno, Handle, Ino, Kind, Name, RankId,
     access::{EXECUTE, WRITE},
     attr::STICKY,
     ids::MAX_RANKS,
     mark,
-    name::MAX_NAME,
-    ops::SetTime,
 };
 
-use super::{Adjust, Claim, Mode, Step, Stop, View, require, shadows};
-use crate::{
-    coherence::Portion,
-    rows::{self, Directory, Export, Inode, Key, Place, StoredCounts, Table},
-    tasks::Wait,
-    txn::Pending,
-};
+use super::{Step, Stop, View, require, shadows};
+use crate::rows::{Directory, Inode, Key, Place};
 
 /// More stubs in a row than this are a loop, made of rows that were fetched at different times.
 const MAX_FORWARDS: usize = 64;
-
-pub type Entries = Vec<(Name, Entry)>;
 
 /// An inode, and where it really is.
 #[derive(Clone, Debug)]
@@ -144,174 +135,5 @@ impl View<'_> {
     /// For a change that no shadow shows, and that therefore need not wait for the ranks that keep one.
     pub fn save_alone(&mut self, node: &Node) -> Step<()> {
         self.put(node.rank, Key::Inode(node.ino), &Place::Here(node.inode.clone()))
-    }
-
-    pub fn stored_counts(&mut self, Handle { ino, rank }: Handle) -> Step<StoredCounts> {
-        if rank == self.rank {
-            self.require_current_counts(ino)?;
-        }
-        self.peek(rank, &Key::Counts(ino))?.ok_or(Stop::Retry)
-    }
-
-    /// Waits if a local inode's counts may lack a change whose client has had its reply.
-    pub fn require_current_counts(&self, ino: Ino) -> Step<()> {
-        if self.locks.pending(Pending::MaybeAnswered, ino) > 0 {
-            mark!("rank: a reader waits to learn what a predecessor may have acknowledged");
-            return Err(Wait::Unlock(Pending::MaybeAnswered.lock(ino).0).into());
-        }
-        Ok(())
-    }
-
-    /// The counts as they were a moment ago, with this operation's own adjustments.
-    pub fn rough_counts(&mut self, node: &Node) -> Step<Counts> {
-        // Each sharer's replay would find them different.
-        self.plan.safe_only |= self.db.ledger().prefix_grants.contains_key(&node.ino);
-        let mut counts = Counts::from(self.stored_counts(node.handle())?);
-        let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
-        adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
-        Ok(counts)
-    }
-
-    /// The counts, which no other operation adjusts until this one has committed.
-    pub fn exact_counts(&mut self, node: &Node) -> Step<Counts> {
-        let counts = self.rough_counts(node)?;
-        self.rely_on(node.rank, Key::Counts(node.ino))?;
-        Ok(counts)
-    }
-
-    pub fn attr(&mut self, node: &Node) -> Step<Attr> {
-        let counts = self.rough_counts(node)?;
-        Ok(Attr { handle: node.handle(), core: *node.core(), counts })
-    }
-
-    pub fn adjust(&mut self, rank: RankId, adjust: Adjust) -> Step<()> {
-        let (key, handle) = (Key::Counts(adjust.ino), Handle { ino: adjust.ino, rank });
-        if self.planned(rank).is_some_and(|part| part.writes.contains_key(&key)) {
-            let counts = self.stored_counts(handle)?.changed(|counts| adjust.apply(counts));
-            return self.put(rank, key, &counts);
-        }
-        if rank == self.rank {
-            let scope = self.scope(&key)?;
-            let is_directory = scope == Some(adjust.ino);
-            if adjust.links != 0 && !is_directory {
-                self.require_a_sure_link(adjust)?;
-            }
-            // With nobody absent, revoking what no one holds is cheaper than finding that out.
-            let revokes =
-                self.inherited.is_empty() || is_directory || self.stored_counts(handle)?.are_steady(false);
-            let portion = if is_directory { Portion::Common } else { Portion::File(adjust.ino) };
-            self.claim(Claim::new(key.topic(), Mode::Intent, scope, revokes), portion)?;
-        }
-        self.part(rank).adjusts.push(adjust);
-        Ok(())
-    }
-
-    /// A local file may gain a link only while it keeps one that no open transaction can take away.
-    /// So its count never comes back from zero, whichever of them commit and in whatever order.
-    fn require_a_sure_link(&mut self, Adjust { ino, links, .. }: Adjust) -> Step<()> {
-        let gains = usize::from(links > 0) + self.locks.pending(Pending::Link, ino);
-        let losses = usize::from(links < 0) + self.locks.pending(Pending::Unlink, ino);
-        if gains == 0 || losses == 0 {
-            return Ok(());
-        }
-        let stored: StoredCounts = self.peek(self.rank, &Key::Counts(ino))?.ok_or(Stop::Retry)?;
-        if Counts::from(stored).links as usize <= losses {
-            mark!("rank: a change waits to learn whether a file keeps a name");
-            return Err(Wait::Unlock(Topic::counts(ino)).into());
-        }
-        Ok(())
-    }
-
-    /// Notes that a directory has gained or lost names, and subdirectories among them.
-    pub fn count_entries(&mut self, dir: &Node, entries: i32, links: i32) -> Step<()> {
-        let touch = Adjust::touch(dir.ino, self.time);
-        self.adjust(dir.rank, Adjust { entries, links, mtime: Some(SetTime::Now), ..touch })
-    }
-
-    pub fn count_links(&mut self, node: &Node, links: i32) -> Step<()> {
-        if links != 0 && node.rank != self.rank && !node.is_directory() {
-            self.plan.counts_links_on = Some(node.rank);
-        }
-        self.adjust(node.rank, Adjust { links, ..Adjust::touch(node.ino, self.time) })
-    }
-
-    pub fn entry(&mut self, dir: &Node, name: &Name) -> Step<Option<Entry>> {
-        self.get(dir.rank, Key::Entry(dir.ino, name.clone()))
-    }
-
-    /// Up to `limit` of a local directory's names after `after`, and the `after` from which to go on.
-    pub fn entries(&mut self, dir: Ino, after: &Name, limit: usize) -> Step<(Entries, Option<Name>)> {
-        self.claim_listing(dir)?;
-        let mut from = Key::Entry(dir, after.clone()).encode();
-        from.push(0);
-        let end = Table::Entries.end_of(dir.0);
-        let next_after = |resume: &[u8]| match Key::decode(resume) {
-            Some(Key::Entry(within, first_unseen)) if within == dir => Some(just_before(&first_unseen)),
-            _ => None,
-        };
-        let mut scanned = self.scan(&from, &end, limit)?;
-        // A name cannot say "at the start of that cold block", so a page that got only so far must wait for it.
-        let stuck = |resume: &[u8]| next_after(resume).is_some_and(|next| next <= *after);
-        while let Some(resume) = scanned.resume.take_if(|resume| scanned.rows.is_empty() && stuck(resume)) {
-            scanned = self.scan(&resume, &end, limit)?;
-        }
-        let entries = scanned.rows.into_iter().map(|(key, value)| match (key, rows::decode(&value)) {
-            (Key::Entry(_, name), Some(entry)) => Ok((name, entry)),
-            _ => Err(Errno::Io.into()),
-        });
-        let entries: Vec<_> = entries.collect::<Step<_>>()?;
-        Ok((entries, scanned.resume.as_deref().and_then(next_after)))
-    }
-
-    /// The inode behind a name.
-    pub fn child(&mut self, dir: &Node, name: &Name) -> Step<Option<Node>> {
-        let Some(entry) = self.entry(dir, name)? else { return Ok(None) };
-        self.prefetch_remote_counts(entry.handle);
-        self.node(entry.handle).map(Some)
-    }
-
-    pub fn prefetch_remote_counts(&mut self, Handle { ino, rank }: Handle) {
-        if rank != self.rank {
-            self.prefetch(self.map.resolve(rank), Key::Counts(ino));
-        }
-    }
-
-    /// Sets or removes a name, on both ranks if the directory is half moved.
-    pub fn set_entry(&mut self, dir: &Node, name: &Name, entry: Option<Entry>) -> Step<()> {
-        let (key, value) = (Key::Entry(dir.ino, name.clone()), entry.as_ref().map(rows::encode));
-        if dir.directory()?.leaving {
-            let export: Export = self.get(dir.rank, Key::Export(dir.ino))?.ok_or(Stop::Retry)?;
-            if *name <= export.copied_through && self.map.resolve(export.to) == export.to {
-                mark!("rank: writes a name on both sides of a migration");
-                self.write(export.to, key.clone(), value.clone())?;
-                if let Some(entry) = entry {
-                    self.export_along(entry, dir.rank, export.to)?;
-                }
-            }
-        }
-        self.write(dir.rank, key, value)
-    }
-
-    /// Has a subdirectory follow its parent from one rank to another.
-    pub fn export_along(&mut self, entry: Entry, from: RankId, to: RankId) -> Step<()> {
-        let key = Key::Export(entry.handle.ino);
-        let beside = entry.kind == Kind::Directory && self.map.resolve(entry.handle.rank) == from;
-        if beside && self.get_raw(from, key.clone())?.is_none() {
-            self.put(from, key, &Export::new(to, false))?;
-        }
-        Ok(())
-    }
-}
-
-/// Bytes that sort below `bytes`, with no valid name in between.
-fn just_before(bytes: &[u8]) -> Name {
-    match bytes.split_last() {
-        Some((&last, rest)) if last > 0 => {
-            let mut before = [rest, &[last - 1]].concat();
-            before.resize(MAX_NAME.max(before.len()), u8::MAX);
-            Name::new(before)
-        }
-        Some((_, rest)) => Name::new(rest),
-        None => Name::default(),
     }
 }
