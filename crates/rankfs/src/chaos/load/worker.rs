@@ -1,7 +1,7 @@
 //! One client's process: the jobs that it runs side by side until its standard input ends.
 
 use std::{
-    io,
+    io, mem,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::chaos::{
     history::{Event, History, Op, Recorder},
-    layout::{Cell, Layout, SLOTS, Seat, Use},
+    layout::{Cell, Layout, SLOTS, Seat, Slot, Use},
 };
 
 const WATCH_PATIENCE: Duration = Duration::from_millis(100);
@@ -47,6 +47,12 @@ enum Job {
     Lock,
     /// Reads link counts, and like `Watch` does not wait long for one.
     Count(Seat),
+    /// Reads a link count the moment that its own change to it is answered.
+    Recount,
+    /// Keeps early replies coming, while `WorkAlone` may be stuck on another rank.
+    Chown(Seat),
+    /// Reads all of this seat's own names at each takeover, when some of its early replies may await their replay.
+    Inspect(Seat),
     Probe(Cell),
 }
 
@@ -54,9 +60,10 @@ impl Job {
     /// The longest rest between two turns.
     fn rest(self) -> Duration {
         Duration::from_millis(match self {
-            Job::WorkAlone(_) => 2,
+            Job::WorkAlone(_) | Job::Chown(_) => 2,
             Job::Contend => 6,
-            Job::Count(_) => 10,
+            Job::Count(_) | Job::Inspect(_) => 10,
+            Job::Recount => 20,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
             Job::Peek => 400,
             Job::Sync(_) => 1000,
@@ -73,6 +80,8 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
         Some(seat) => [
             &[Job::Contend; 3][..],
             &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock, Job::Count(seat)],
+            &[Job::Recount, Job::Chown(seat)],
+            &(0..layout.seats).filter(|&other| other != seat).map(Job::Inspect).collect::<Vec<_>>(),
         ]
         .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
@@ -84,8 +93,9 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     let session = Session::new(door, layout, recorder);
     let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
     let mut seeds = StdRng::seed_from_u64(seed);
-    let workers =
-        jobs.into_iter().map(|job| (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds) }));
+    let workers = jobs
+        .into_iter()
+        .map(|job| (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds), map_version: 0 }));
     join_all(workers.map(async |(job, mut worker)| {
         while !input.is_finished() {
             worker.take_turn(job).await;
@@ -111,6 +121,8 @@ async fn briefly(session: &Session, read: impl Future) {
 struct Worker<'a> {
     session: &'a Session,
     random: StdRng,
+    /// That of the last inspection.
+    map_version: u64,
 }
 
 impl Worker<'_> {
@@ -125,11 +137,16 @@ impl Worker<'_> {
             }
             Job::Watch => briefly(self.session, self.work(&Layout::shared_cells(), 0.0)).await,
             Job::Count(seat) => {
-                let mut cells = [Layout::shared_cells(), Layout::private_cells(seat)].concat();
-                cells.retain(|cell| cell.usage() == Use::Files);
-                let cell = *cells.choose(&mut self.random).expect("there are cells");
+                let cell =
+                    self.cell_for(Use::Files, [Layout::shared_cells(), Layout::private_cells(seat)].concat());
                 briefly(self.session, self.session.call(cell, Op::Count(slot))).await;
             }
+            Job::Recount => self.recount(slot).await,
+            Job::Chown(seat) => {
+                let cell = self.cell_for(Use::Owners, Layout::private_cells(seat));
+                self.work(&[cell], 1.0).await;
+            }
+            Job::Inspect(seat) => self.inspect(seat).await,
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {
                 self.session
@@ -151,7 +168,7 @@ impl Worker<'_> {
         let skew = Zipf::new(cells.len() as f64, 0.8).expect("there are cells");
         let cell = cells[self.random.sample(skew) as usize - 1];
         let slot = self.random.random_range(0..SLOTS);
-        let other = (slot + self.random.random_range(1..SLOTS)) % SLOTS;
+        let other = self.other_than(slot);
         let (change, usage) = (self.random.random_bool(changes), cell.usage());
         let op = match self.random.random_range(0..10) {
             0 if !change && !usage.is_lasting() => Op::List(slot),
@@ -163,6 +180,41 @@ impl Worker<'_> {
             _ => Op::Rename(slot, other, self.rename_mode(cell)),
         };
         self.session.call(cell, op).await;
+    }
+
+    async fn recount(&mut self, slot: Slot) {
+        let (cell, other) = (self.cell_for(Use::Files, Layout::shared_cells()), self.other_than(slot));
+        self.session.call(cell, Op::Make(slot)).await;
+        self.session.link(cell, slot, other).await;
+        for op in [Op::Count(slot), Op::Remove(other), Op::Count(slot)] {
+            self.session.call(cell, op).await;
+        }
+    }
+
+    /// It reads only when the map changes, since a reader makes the holder commit, which leaves less to replay.
+    async fn inspect(&mut self, seat: Seat) {
+        let Door::Library(library) = &self.session.door else { return };
+        let version = library.paths.client().map().version;
+        if mem::replace(&mut self.map_version, version) == version {
+            return;
+        }
+        // A wait for contents would hold up this client's other jobs.
+        let cells = Layout::private_cells(seat).into_iter().filter(|cell| cell.usage() != Use::Contents);
+        join_all(cells.map(async |cell| {
+            for slot in 0..SLOTS {
+                self.session.call(cell, Op::Read(slot)).await;
+            }
+        }))
+        .await;
+    }
+
+    fn cell_for(&mut self, usage: Use, mut cells: Vec<Cell>) -> Cell {
+        cells.retain(|cell| cell.usage() == usage);
+        *cells.choose(&mut self.random).expect("there are cells")
+    }
+
+    fn other_than(&mut self, slot: Slot) -> Slot {
+        (slot + self.random.random_range(1..SLOTS)) % SLOTS
     }
 
     fn rename_mode(&mut self, cell: Cell) -> RenameMode {
