@@ -119,6 +119,7 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
         faults::inflict(&stage, &schedule).await?;
         eprintln!("All is healed: waiting for the last answers");
         crew.finish(&recorder).await;
+        stage.await_retirements().await;
         anyhow::Ok(())
     };
     tokio::select! {

@@ -47,6 +47,8 @@ pub enum Kind {
     FillStore,
     /// Move a process's wall clock by up to a year, either way
     JumpClock,
+    /// Turn a standby into a further rank, move directories there, and drain it until it retires
+    AddAndDrain,
 }
 
 impl Kind {
@@ -56,7 +58,7 @@ impl Kind {
         match self {
             PauseStore | FillStore | EvictClient => 1,
             WipeOsd | PauseOsd | KillEverything | KillWithStandbys => 2,
-            KillOsd | KillClient => 4,
+            KillOsd | KillClient | AddAndDrain => 4,
             KillHolder | Partition | Zombie => 16,
             _ => 8,
         }

@@ -8,6 +8,7 @@ mod clients;
 mod kind;
 mod nodes;
 mod partitions;
+mod ranks;
 mod stage;
 mod store;
 
@@ -83,6 +84,7 @@ impl Lane<'_> {
             Kind::Partition => self.partition(kind, Style::Full).await,
             Kind::OneWayPartition => self.partition(kind, Style::OneWay).await,
             Kind::FlappingPartition => self.partition(kind, Style::Flapping).await,
+            Kind::AddAndDrain => self.add_and_drain().await,
             Kind::Zombie => self.zombie().await,
             Kind::KillOsd | Kind::PauseOsd | Kind::WipeOsd | Kind::PauseStore | Kind::FillStore => {
                 self.hinder_store(kind).await

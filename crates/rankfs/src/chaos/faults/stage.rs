@@ -109,6 +109,16 @@ impl<'a> Stage<'a> {
         timeout(Duration::from_secs(1), locate).await.ok()?
     }
 
+    /// Once all is healed and the load has ended, a drain has at most an eviction to wait for.
+    pub async fn await_retirements(&self) {
+        let living = usize::from(self.layout.ranks);
+        let retired =
+            self.testbed.cluster.wait_for(|status| (status.living_ranks().count() == living).then_some(()));
+        if let Err(error) = retired.await {
+            self.recorder.record(Event::Broken(Promise::Takeover, format!("a drain did not end: {error}")));
+        }
+    }
+
     pub async fn close(self) {
         _ = self.admin.client().close().await;
     }
