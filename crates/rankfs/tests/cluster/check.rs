@@ -1,6 +1,8 @@
 //! `rankfs check` on damage that is planted in a running rank, by posing as another rank.
 //! The audit's own tests have the finer kinds.
 
+use std::process::Command;
+
 use rankfs::cluster::Plan;
 use rankfs_database::Value;
 use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control, ops::Change};
@@ -9,7 +11,7 @@ use rankfs_rank::{
     rows::{Key, StoredCounts, encode},
 };
 
-use crate::harness::{Harness, Raw, eventually, small_plan};
+use crate::harness::{BINARY, Harness, PATIENCE, Raw, eventually, small_plan};
 
 on_the_local_store!(planted_damage_is_reported);
 
@@ -97,4 +99,28 @@ async fn a_migration_under_way_is_waited_for_and_is_no_damage() {
     admin.leave().await;
     assert!(cluster.run("check").starts_with("3 inodes checked, 0 problems"));
     assert!(cluster.run("fs stat /moving/below").contains("rank:  1"));
+}
+
+/// To save the 55 s, the command's clocks jump a minute ahead after five seconds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_migration_that_never_ends_is_reported() {
+    let cluster = Harness::start(Plan { ranks: 2, standbys: 0, ..small_plan() }).await;
+    let fs = cluster.client().await;
+    let dir = fs.mkdir("/stuck", 0o755).await.unwrap().outcome.handle;
+    fs.create("/stuck/locked", 0o644).await.unwrap();
+    fs.client().close().await.unwrap();
+    let _undecided = prepare(&cluster, vec![(Key::Entry(dir.ino, Name::new("locked")), None)]).await;
+    let mut admin = Raw::hello(&cluster, "admin", 0, 1, 0).await.ready().await;
+    admin.change(0, Change::Move { dir, to: 1, pinned: true }).await;
+    admin.leave().await;
+
+    let mut check = Command::new("timeout");
+    check.arg(PATIENCE.as_secs().to_string()).args(["faketime", "-m", "-f", "+60", BINARY, "check"]);
+    let output =
+        check.env("FAKETIME_START_AFTER_SECONDS", "5").env("RANKFS_CLUSTER", cluster.dir()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.code() == Some(1) && said.contains("has not finished leaving rank 0"),
+        "{output:?}"
+    );
 }
