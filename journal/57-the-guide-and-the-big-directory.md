@@ -10,8 +10,24 @@
 - `rankfs fs` in the administrator's folder said to copy a credential that had never been made, and `mount -o remount`
   called `remount` unknown.
 
-Left alone: mounting twice at one place stacks two mounts, the helper does not know `mount -f`, and purging the package
-leaves the links of enabled units.
+Mended later: mounting twice at one place stacked two mounts, the helper did not know `mount -f`, and purging the package
+left the links of enabled units.
+
+**The corrected text was then run from the top twice,** with its blocks cut out of the file and only the addresses changed,
+on packages of `9999684` and `a0887da`. No line of it needed a change.
+- The first run's eight jobs did 11,526 rounds of calls. The longest took under 0.5 s through a killed holder and the rolling
+  restart, and 1.6 s through a destroyed machine. A few took up to 0.8 s with no fault, and we did not find out why.
+- **Three of those rounds failed their check, with no failed call and no fault near.** They ran `tail -n1` on a log that both nodes
+  append to, just while its lines differed in length. Appended bytes have no offset until their commit (`16`), so
+  meanwhile `stat` on that mount gives a size that may end inside a line. A probe with uneven lines saw 3 cut lines in 1,800
+  with four appenders a node, and none in 570 with one. Three calls reproduce it. The log itself was whole, and a read to
+  its end gets all. Committing before each `stat` should only narrow this, as the kernel too adds each append to its own size.
+  The job had asked for more than close-to-open. `docs/compatibility.md` now says so.
+- The second run's jobs also read a log's last line under a lock, where it must be whole: 4,984 rounds, none failed, and every
+  file and line was right afterwards. Its longest round, 4.4 s, includes polling for that lock.
+
+The README's commands on a fresh machine of 32 cores (`9999684`): `scripts/start` took 205 s with its build, the
+example with the kill 15 s, and then `scripts/test` 326 s, with 431 passed and none failed.
 
 ## Ten million entries in a directory
 The only run so far had others waiting 2 s, on a machine at a load of 60 to 110. We suspected tombstones, compaction and
