@@ -41,6 +41,7 @@ pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::R
         DAEMON_HANDSHAKE_TIMEOUT
     } else {
         socket::watch_path(&socket)?;
+        socket::limit_backoff(&socket);
         HANDSHAKE_TIMEOUT
     };
     let name = HOST_NAME.try_into().expect("a valid host name");
@@ -62,6 +63,9 @@ pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::R
 /// only a hint for scheduling the rest.
 pub async fn greet(socket: &mut TcpStream, credential: &Credential) -> io::Result<bool> {
     let greeting = read_preamble(socket).await;
+    if matches!(greeting, Ok(false)) {
+        socket::limit_backoff(socket);
+    }
     if greeting.as_ref().is_err_and(|error| Refusal::behind(error).is_some()) {
         socket.write_all(&preamble(credential)).await?;
         socket::linger(socket).await;

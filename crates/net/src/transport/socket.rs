@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
 use rankfs_proto::time::PATH_TIMEOUT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -23,6 +24,12 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// A client that only listens, for a handshake or a map, must learn of a dead path too.
 const PATH_PROBES: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(4)).with_interval(Duration::from_secs(1));
+/// The least that Linux accepts.
+const LONGEST_BACKOFF_MS: usize = 1000;
+
+/// New in Linux 6.15, and not yet named by `libc`.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+sockopt_impl!(LongestBackoff, Both, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 
 /// Binds `host:port`, for [`Driver::start`](crate::Driver::start).
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -55,7 +62,21 @@ pub fn watch_path(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(PATH_TIMEOUT))
 }
 
+/// Has a lost packet sent again at least every second, if the kernel can. It then gives up after 14 s and not 15
+/// minutes, so this is not for two daemons: a monitor takes a closed connection for a death.
+pub fn limit_backoff(socket: &TcpStream) {
+    let _ = setsockopt(socket, LongestBackoff, &LONGEST_BACKOFF_MS);
+}
+
+/// Has the first six retransmissions follow each other evenly while little is in flight, if the kernel can.
+fn retry_evenly(socket: &Socket) {
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
+    // That does not apply in the first slow start, which under BBR a quiet connection never leaves.
+    let _ = socket.set_tcp_congestion(b"reno");
+}
+
 fn set_options(socket: &Socket) -> io::Result<()> {
+    retry_evenly(socket);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&KEEPALIVE)
 }
@@ -81,4 +102,48 @@ pub fn raise_descriptor_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::socket::getsockopt;
+    use rankfs_proto::{Identity, Role};
+
+    use super::*;
+    use crate::{Authority, Credential, transport::handshake};
+
+    async fn both_ends(dialer: Role) -> [TcpStream; 2] {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::open_or_create(dir.path()).unwrap();
+        let [dialer, server] = [(dialer, "dialer"), (Role::Server, "server")].map(|(role, name)| {
+            authority.issue(&Identity::unrestricted(role, name)).unwrap();
+            Credential::load(&dir, name).unwrap()
+        });
+        let listener = tokio::net::TcpListener::from_std(listen("127.0.0.1:0").unwrap()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let dialed = handshake::dial(&address, &dialer, Role::Server);
+        let accepted = async {
+            let (mut socket, _) = listener.accept().await?;
+            handshake::greet(&mut socket, &server).await?;
+            // This end would finish its handshake only with the dialer's first message.
+            let copy = SockRef::from(&socket).try_clone()?;
+            tokio::spawn(async move { handshake::accept(socket, &server).await.map(drop) });
+            TcpStream::from_std(copy.into())
+        };
+        let (dialed, accepted) = tokio::try_join!(dialed, accepted).unwrap();
+        [dialed.socket, accepted]
+    }
+
+    #[tokio::test]
+    async fn all_connections_retry_evenly_and_only_a_clients_limit_their_backoff() {
+        for dialer in [Role::Client, Role::Server] {
+            for end in both_ends(dialer).await {
+                assert!(SockRef::from(&end).tcp_thin_linear_timeouts().unwrap());
+                assert!(SockRef::from(&end).tcp_congestion().unwrap().starts_with(b"reno"));
+                if let Ok(longest) = getsockopt(&end, LongestBackoff) {
+                    assert_eq!(longest == LONGEST_BACKOFF_MS, dialer == Role::Client, "{dialer:?}");
+                }
+            }
+        }
+    }
 }
