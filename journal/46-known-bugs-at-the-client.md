@@ -8,8 +8,9 @@ after an unlink, by when the kernel was assumed to have counted it.
 - **Chosen:** hide it until the thread has shown that it ran: it asks again, or `/proc` has it asleep, gone or running its own code.
   Attributes that the kernel wants for a read are never hidden, and carry a spare link instead.
 
-Left: a caller that the mount's `/proc` cannot see never shows that it ran. And a read whose own request overlaps a hidden `stat` by
-another thread can still miss another client's growth of the file. The late wake itself is tested without the kernel, since we cannot make it.
+Hiding still made the kernel drop the size that another thread's read had asked for, so the `stat` now *waits* for that sign
+instead ([67](67-the-size-that-the-kernel-keeps.md)). A caller that the mount's `/proc` cannot see gives no sign, and is allowed one second.
+The late wake itself is tested without the kernel, since we cannot make it.
 
 **A revoked client hung once its rank had moved.** Monitors just closed its connections, so it never learnt of a holder that could refuse it.
 Giving it the map would tell a stolen key where the servers are. They now say `Revoked`, and every call fails with `EACCES`, or `EIO` if it

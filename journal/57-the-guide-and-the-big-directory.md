@@ -21,8 +21,8 @@ on packages of `9999684` and `a0887da`. No line of it needed a change.
   append to, just while its lines differed in length. Appended bytes have no offset until their commit (`16`), so
   meanwhile `stat` on that mount gives a size that may end inside a line. A probe with uneven lines saw 3 cut lines in 1,800
   with four appenders a node, and none in 570 with one. Three calls reproduce it. The log itself was whole, and a read to
-  its end gets all. Committing before each `stat` should only narrow this, as the kernel too adds each append to its own size.
-  The job had asked for more than close-to-open. `docs/compatibility.md` now says so.
+  its end gets all. Those three calls were a bug, since the other node had closed the file before the `stat` ([67](67-the-size-that-the-kernel-keeps.md)).
+  An append that lands between the `stat` and the read can still cut a line, which is beyond close-to-open; `docs/compatibility.md` says so.
 - The second run's jobs also read a log's last line under a lock, where it must be whole: 4,984 rounds, none failed, and every
   file and line was right afterwards. Its longest round, 4.4 s, includes polling for that lock.
 

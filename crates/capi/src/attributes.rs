@@ -37,12 +37,16 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_stat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
-    status(async { fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.stat(path.bytes()?).await?)) })
+    status(async {
+        fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.stat(path.bytes()?).await?).await)
+    })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_lstat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
-    status(async { fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.lstat(path.bytes()?).await?)) })
+    status(async {
+        fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.lstat(path.bytes()?).await?).await)
+    })
 }
 
 async fn setattr(fs: Fs<'_>, path: Text, set: SetAttr) -> Result<Attr> {

@@ -48,6 +48,8 @@ impl State {
 struct Summary {
     /// The end and the time of the writes that are not yet committed.
     written: Option<(u64, Timestamp)>,
+    /// If those are appends, where the file ended before them.
+    appended_at: Option<u64>,
     committed: Option<Attr>,
     failures: u64,
     last_failure: Option<Errno>,
@@ -81,19 +83,32 @@ impl Inode {
         self.with_own_writes(Attr { handle: self.handle, core, counts: Counts::default() }).core
     }
 
+    /// Once another client has moved the end of the file, only a commit can tell where our appends end.
+    pub async fn commit_if_overtaken(&self, core: Core) {
+        let overtaken = {
+            let summary = self.summary.lock();
+            let known = summary.committed.map(|ours| ours.core).filter(|ours| ours.version > core.version);
+            summary.appended_at.is_some_and(|at| at != known.unwrap_or(core).size)
+        };
+        if overtaken {
+            self.commit().await;
+        }
+    }
+
     /// Notes a buffered write, and returns its time.
-    pub fn note_write(&self, end: u64) -> Timestamp {
+    pub fn note_write(&self, end: u64, appended_at: Option<u64>) -> Timestamp {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let time = Timestamp { seconds: since_1970.as_secs() as i64, nanos: since_1970.subsec_nanos() };
-        let written = &mut self.summary.lock().written;
-        *written = Some((written.map_or(end, |(earlier, _)| earlier.max(end)), time));
+        let mut summary = self.summary.lock();
+        summary.written = Some((summary.written.map_or(end, |(earlier, _)| earlier.max(end)), time));
+        summary.appended_at = appended_at;
         time
     }
 
     /// Notes that the buffered writes are gone, one way or the other.
     pub fn note_commit(&self, outcome: Result<Attr>) {
         let mut summary = self.summary.lock();
-        summary.written = None;
+        (summary.written, summary.appended_at) = (None, None);
         summary.committed = outcome.ok();
         drop(summary);
         if let Err(errno) = outcome {

@@ -111,6 +111,8 @@ impl Files {
             let empty =
                 SetAttr { size: Some(0), mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             core = self.setattr(caller, handle, empty).await?.core;
+        } else if access.read {
+            file.inode.commit_if_overtaken(core).await;
         }
         Ok((file, core))
     }
@@ -166,14 +168,15 @@ impl Files {
         // Taken first, because the file may be committed and closed while the answer is on its way.
         let inode = self.inode(handle.ino);
         let attr = self.0.client.getattr(caller, handle).await?;
-        Ok(inode.map_or(attr, |inode| inode.with_own_writes(attr)))
+        Ok(overlay_writes(inode, attr).await)
     }
 
     /// The same for attributes that were read in another way.
-    pub fn with_own_writes(&self, attr: Attr) -> Attr {
-        self.inode(attr.handle.ino).map_or(attr, |inode| inode.with_own_writes(attr))
+    pub async fn with_own_writes(&self, attr: Attr) -> Attr {
+        overlay_writes(self.inode(attr.handle.ino), attr).await
     }
 
+    /// It never waits, so the size lacks any appends that have overtaken ours.
     pub fn core_with_own_writes(&self, ino: Ino, core: Core) -> Core {
         self.inode(ino).map_or(core, |inode| inode.core_with_own_writes(core))
     }
@@ -218,4 +221,10 @@ impl Files {
     fn inode(&self, ino: Ino) -> Option<Arc<Inode>> {
         self.0.open.lock().get(&ino).and_then(Weak::upgrade)
     }
+}
+
+async fn overlay_writes(inode: Option<Arc<Inode>>, attr: Attr) -> Attr {
+    let Some(inode) = inode else { return attr };
+    inode.commit_if_overtaken(attr.core).await;
+    inode.with_own_writes(attr)
 }

@@ -143,16 +143,16 @@ impl Inode {
             }
         };
         dirty.paid.merge(paid);
-        let end = match &mut dirty.content {
+        let (end, appended_at) = match &mut dirty.content {
             Content::Placed { staged, buffers } => {
-                self.place(staged, buffers, offset.unwrap_or(0), data).await
+                (self.place(staged, buffers, offset.unwrap_or(0), data).await, None)
             }
             Content::Appended { seen_end, bytes } => {
                 bytes.extend_from_slice(data);
-                *seen_end + bytes.len() as u64
+                (*seen_end + bytes.len() as u64, Some(*seen_end))
             }
         };
-        dirty.mtime = self.note_write(end);
+        dirty.mtime = self.note_write(end, appended_at);
         drop(dirty.paid.split(dirty.paid.num_permits() - dirty.content.buffered_bytes()));
         // The rank clears set-id bits, which must be gone when the write returns.
         if set_id {

@@ -90,7 +90,7 @@ impl Call {
         let file = self.handle(id)?;
         self.mount.files.commit(file.ino).await;
         let attr = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await?.outcome;
-        Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr)))
+        Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr).await))
     }
 
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     thread,
 };
 
@@ -15,7 +16,7 @@ use super::{Mounts, eventually, noise};
 
 const CHUNK: usize = CHUNK_BYTES as usize;
 
-fn open(path: std::path::PathBuf) -> File {
+fn open(path: PathBuf) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }
 
@@ -90,6 +91,18 @@ fn writers_on_two_mounts_keep_each_others_bytes() {
         let own = log.split_inclusive('\n').filter(|line| line.starts_with(&writer.to_string()));
         assert!(own.eq((writer..200).step_by(2).map(|number| line(writer, number))), "{log}");
     }
+}
+
+#[test]
+fn the_size_has_another_mounts_append_while_ours_is_buffered() {
+    let mounts = Mounts::start();
+    let append = |mount: &Path, line: &str| {
+        let mut log = File::options().append(true).create(true).open(mount.join("log")).unwrap();
+        log.write_all(line.as_bytes()).map(|()| log).unwrap()
+    };
+    let ours = append(&mounts.a, "a long line\n");
+    drop(append(&mounts.b, "short\n"));
+    assert_eq!(ours.metadata().unwrap().len(), 18);
 }
 
 #[test]

@@ -1,0 +1,54 @@
+# The size that the kernel keeps
+
+**Problem.** [Entry 46](46-known-bugs-at-the-client.md) left a read that could miss another client's append, and I took it for a
+corner of a corner. A test aimed at it did find it, about once in 400 reads. But the same test, with a thread that merely *wrote* the
+file on the reader's mount, got a wrong length in most reads. No test of ours had read a file while two mounts changed it.
+
+A cached read ends at the kernel's own size. The kernel asks for the size first, but drops the answer if the inode's
+attributes changed in any way while it was asking, and then reads on regardless. A write, an unlink and our own invalidations
+all count, and bring no size of their own. After a truncation elsewhere, the reader gets zeros instead.
+Under record locks, a read-modify-write would put those wrong bytes back in the file.
+
+## What we had caused
+A `stat` just after an unlink was hidden from the kernel by an invalidation. Now it waits until the unlinking thread has run.
+Two threads that took shared locks each dropped the file's pages; now they take turns, and the second finds nothing to do.
+
+## What the kernel causes
+| Option | |
+|---|---|
+| Hold back writes while a reader asks | Not built. We cannot see the question begin, and a write that extends the file spoils it before we hear of that write |
+| Store the last byte, the only notice that moves the size | Not built. It cannot shrink a file, and could overwrite a byte that a local write or mapping has just put in that page |
+| Bypass the page cache in openings that write, or that are made beside a writer | Built (`a69c56a`) |
+| **Have a child process seek to the file's end** | `9a9ef92`. That call holds the inode's lock while it asks, so no write or unlink can overlap it |
+
+One mount grows and shrinks a file, and after each change a thread on the other opens or locks it and reads. Wrong lengths in 8 s, on RADOS:
+
+| Reader, beside a local writer | ceph-fuse | Before | Bypass | Seeker |
+|---|---|---|---|---|
+| Opens the file | 45 of 521 | 310 of 457 | 0 of 335 | 0 of 263 |
+| Locks an older descriptor, open for writing | 216 of 479 | 134 of 322 | 0 of 311 | 0 of 298 |
+| Locks an older one, open only for reading | 295 of 578 | 162 of 313 | **142 of 278** | 0 of 262 |
+
+What each costs, three runs in turn, on a machine with a load of 35:
+
+| | Bypass | Seeker |
+|---|---|---|
+| Reading 4 KiB again, at random in 512 MiB that is open for writing | **1,741, 1,701, 1,718 µs** | 1.8, 2.2, 2.4 µs |
+| Lock, append and unlock, on one mount | 6.5, 5.6, 6.8 ms | 6.6, 6.3, 6.7 ms |
+| The same on two mounts in turn | 6.4, 5.9, 6.7 ms | **11.7, 11.8, 12.6 ms** |
+
+**Choice: the seeker.** Bypassing is far simpler, but it leaves a wrong answer, needs Linux 6.6 for shared mappings, and would ruin a large database on
+one node. The seeker runs only when another client has changed the size: at a lock, or at an `open` of a file that this mount has written, unlinked or locked.
+It is a process and not a thread, since a mount that is killed while it waits for its own answer could never be reaped.
+
+**A wrong guess.** I first trusted a look-up to have given the kernel the size whenever nobody was writing. But another thread's lock can drop that answer
+too: 8 of 2,900 seeks were wrong. Now only an inode's first answer, a truncation and a seeker count as sure.
+Then 15 mixes of readers, writers, unlinks and stats, side by side for a minute, made 87,847 reads and none was wrong.
+
+**Its limits.** The seeker finds the mount by its path, so it fails, with a warning in the log, once that is moved, covered or lazily unmounted. Its look-up waits behind
+any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left.
+
+## A size that lacked another client's append
+[The guide's job](57-the-guide-and-the-big-directory.md) showed a second wrong size, our own. While a mount had appends buffered, it showed the end that it had seen plus those,
+even after another client had appended and closed. Committing at every `stat` would cost each logger that checks its file a write to the store for each line.
+So a `stat` or `open` commits only when the end has moved.
