@@ -34,3 +34,8 @@ Two stalls, each once in 30,000 fresh seeds, and each older than these changes.
   so it said goodbye to the old holder for 3 s, gave up, and left its grants locked for 45 s. An unanswered goodbye now counts as well.
 - *Seed 64,224,800.* A rename had fetched a directory with a shadow on some rank, and waited for a cache lease while that rank retired. It then
   waited for the retired rank, which only another change of the map would have ended. Now it starts again with fresh rows.
+
+`rankfs chaos --faults add-and-drain` found a third, with no fault at all: a drain that usually takes 7 s lasted until the load stopped. **The wrong
+guess** was a lingering session, or that no moment was free of transactions. A log of the passes showed one step running for 75 s. It gave the heir up to 128
+stubs, each only if its inode was still as it had been fetched, and clients kept changing those. A step that is undone now splits in two.
+No seed had found it, since their load ends. With the fix, two runs of 80 s each began 10 drains, where they had begun 1 and 2.

@@ -145,6 +145,15 @@ impl Rank {
         }
     }
 
+    /// A change to any of a step's inodes undoes it, so a large step among busy ones might never commit.
+    pub(crate) fn halve_evacuation(&mut self, inodes: &mut Vec<Ino>) {
+        if inodes.len() > 1 {
+            mark!("rank: splits a step of a drain that was undone");
+            self.chores.drain.patrol.started();
+            self.spawn(Goal::Chore(Chore::Evacuate(inodes.split_off(inodes.len() / 2))));
+        }
+    }
+
     fn end_drain_pass(&mut self, found: bool) {
         let settled = self.txns.is_idle() && self.db.ledger().open_transactions() == 0;
         let drain = &mut self.chores.drain;

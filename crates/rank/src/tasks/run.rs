@@ -8,6 +8,7 @@ use rankfs_proto::{Topic, mark, probe::Breach};
 use super::{Goal, Task, Wait};
 use crate::{
     Rank,
+    chores::Chore,
     namespace::{Plan, RemoteRows, Step, Stop, View},
     rows::SessionNo,
 };
@@ -112,6 +113,9 @@ impl Rank {
 
     /// Runs the task afresh after a pause that doubles each time, up to a quarter of a second.
     pub(crate) fn retry(&mut self, mut task: Task) {
+        if let Goal::Chore(Chore::Evacuate(inodes)) = &mut task.goal {
+            self.halve_evacuation(inodes);
+        }
         let pause = 250 << task.retries.min(10);
         let jitter = (u64::from(task.born.nanos) ^ self.now.instant.0) % pause;
         task.remote = RemoteRows::default();

@@ -459,3 +459,23 @@ fn a_change_does_not_wait_for_a_retired_rank_that_its_old_rows_name() {
     assert_eq!(scene.finish(renamed), Some(Outcome::Done));
     scene.end();
 }
+
+/// All the stubs once went to the heir in one transaction, which any change to any of their inodes undid.
+#[test]
+fn a_drain_ends_while_the_inodes_that_have_left_it_keep_changing() {
+    let mut scene = Scene::with(Shape { tuning: Tuning::default(), ..Shape::new(3, 0) }, 0);
+    let top = scene.own_dir(C, 1);
+    let dirs: Vec<_> = (0..100).map(|n| scene.by(C).make(top, &format!("d{n}"), Kind::Directory)).collect();
+    scene.by(C).change(Change::Move { dir: top, to: 2, pinned: true });
+    dirs.iter().for_each(|&dir| _ = scene.by(C).await_move(dir, 2));
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    let (deadline, mut change) = (scene.now() + seconds(10), 0);
+    while scene.live_ranks().contains(&1) {
+        assert!(scene.now() < deadline, "it is still draining");
+        change += 1;
+        let dir = Handle { rank: 2, ..dirs[change * 37 % dirs.len()] };
+        scene.begin(C, chmod(dir, 0o700 + (change / dirs.len() % 8) as u16));
+        scene.run_for(millis(1));
+    }
+    scene.end();
+}
