@@ -2,6 +2,9 @@
 //!
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
 //! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads stay awake.
+//!
+//! The kernel keeps things of its own that other clients can make wrong. [`inodes`] tracks them: a file's [`pages`],
+//! its size ([`sizes`]), its link count ([`unlinks`]), and a directory's one place ([`directories`]).
 
 mod answer;
 mod convert;

@@ -10,7 +10,6 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_proto::Counts;
 use rustc_hash::FxBuildHasher;
-
 use tokio::sync::OwnedMutexGuard;
 
 use crate::process::Woken;

@@ -134,7 +134,6 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
-
         let flushed = open.file.flush().await;
         let owners = std::mem::take(&mut *open.lock_owners.lock());
         for owner in owners {
