@@ -55,4 +55,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 61 [The last check from outside](61-the-last-check.md)
 - 64 [A name is not shown before its link is counted](64-names-wait-for-the-count.md)
 - 65 [Three waits for a client, and which could be ended](65-what-still-waits-for-a-client.md)
+- 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
 - 67 [The size that the kernel keeps](67-the-size-that-the-kernel-keeps.md)

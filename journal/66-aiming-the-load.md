@@ -1,0 +1,40 @@
+# Aiming the load at two breaches, and a rank that comes and goes
+
+**Problem.** `rankfs chaos` caught `NoGrants` in 6 of 13 runs, and `EagerReply` in 4 of 27 with its usual clients ([61](61-the-last-check.md)).
+The judge was not at fault: hardly any call looked in the right place at the right time. So the load has three more jobs, and the old
+ones draw their calls as before. All runs here are of debug builds on four cores of a busy machine, and on the local store unless RADOS is named.
+
+## Write grants
+The breach shows only if a client has an early reply that the journal lost, stays away from the successor, and somebody reads that very name meanwhile.
+A zombie's followers stay away. But each client peeked at five of 192 private names a second, and the job that gets the early replies can be stuck on another rank.
+
+| 60 s of `kill-holder,zombie` | Caught | Cells with no order |
+|---|---|---|
+| As it was | 6 of 13 | 1 or 2 |
+| Peek much more often | Not built. A reader makes the holder commit, which leaves less to lose | |
+| `Inspect`: when its rank map changes, a client reads the others' private names | 6 of 7 (seeds 6600-6606) | 0 to 7 |
+| **That, and `Chown`,** which keeps changing the owners of the client's own files | **10 of 10** (6610-6619), and the seed that was missed | 5 to 14; 3 for that seed |
+
+`Chown` needs only one rank, so it goes on when the other jobs wait, and each value is new, so any stale read shows. Its price is that a
+private directory's grant now seldom lapses from idleness. `--together`, and so prefix grants, was not measured with the breach.
+
+## Late link counts
+The reply races the commit to the participant, so the count is wrong only just after it, and a reader at random seldom came then. `Recount` links a shared
+file, reads its count at once, removes the link and reads it again. With 20 s of partitions it caught the breach in **10 of 10** runs (6620-6629), each time in
+all 12 cells of shared files. In a run with no fault, the first came after 0.3 s.
+
+Without a breach, those 20 seeds kept every promise. The other breaches that were tried again are [still caught](../docs/chaos.md).
+
+## Adding and draining a rank
+`add-and-drain` turns a standby into a rank, pins three directories there, and orders a drain. Other faults hit that rank like any other.
+
+At first the fault lasted until the rank had retired. But with no other fault, one such rank came and went in 13 s and the next in 114 s (seed 6601). The cause
+was not found; the load's file locks may be it ([65](65-what-still-waits-for-a-client.md)). A lane that waits so long does no other harm, and an open fault excuses a slow
+takeover. So the fault now ends with the order, and the rank must have retired within two minutes of the load's end.
+
+In nine runs, 15 ranks came and went and every promise was kept. But in six of them only one did, so a rank may often retire only once the load has stopped.
+**Chaos still imports nothing,** and so would still miss the bug of [61](61-the-last-check.md).
+
+## The check's 55 s
+`rankfs check` reports a migration that outlasts an eviction. Its test holds one up with a transaction that nobody decides. Rather than make the limit an option, it
+lets libfaketime put the command's clocks a minute ahead after five seconds. So it shows that the wait ends, but not how long it is.
