@@ -82,3 +82,14 @@ fn after_a_lock_beside_unlinks_and_stats() {
     let seek = |mut file: &File| file.seek(SeekFrom::End(0)).unwrap();
     resize_and_measure(300, &[link_and_unlink, stat], |_, reader| under_lock(reader, seek));
 }
+
+#[test]
+fn after_a_lock_while_the_rank_of_the_top_directory_is_down() {
+    let mounts = Mounts::start();
+    let there = File::create(mounts.b.join("one/file")).unwrap();
+    let here = File::open(mounts.a.join("one/file")).unwrap();
+    mounts.take_down(0);
+    there.set_len(5).unwrap();
+    assert_eq!(under_lock(&here, read_through), 5);
+    mounts.start_missing();
+}
