@@ -114,10 +114,15 @@ async fn a_migration_that_never_ends_is_reported() {
     admin.change(0, Change::Move { dir, to: 1, pinned: true }).await;
     admin.leave().await;
 
+    // Not through the `faketime` command, which fails if a killed process with its id left a semaphore behind.
+    let faked = [
+        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+        "FAKETIME=+60",
+        "FAKETIME_START_AFTER_SECONDS=5",
+    ];
     let mut check = Command::new("timeout");
-    check.arg(PATIENCE.as_secs().to_string()).args(["faketime", "-m", "-f", "+60", BINARY, "check"]);
-    let output =
-        check.env("FAKETIME_START_AFTER_SECONDS", "5").env("RANKFS_CLUSTER", cluster.dir()).output().unwrap();
+    check.arg(PATIENCE.as_secs().to_string()).arg("env").args(faked).args([BINARY, "check"]);
+    let output = check.env("RANKFS_CLUSTER", cluster.dir()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(
         output.status.code() == Some(1) && said.contains("has not finished leaving rank 0"),
