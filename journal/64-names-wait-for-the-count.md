@@ -29,6 +29,16 @@ and `ls` of its directory, waiting for that rank's takeover. Before, it never wa
 It is the mirror of what a participant already does when a coordinator dies, and the job that made the call was waiting anyway.
 `rankfs status` and `rankfs blocked` name the rank.
 
+At `2870110`, with and without the locks, alternately. These are debug builds on the local store, on 8 hardware threads of a busy machine, so they
+show only that the cost is lost in the noise. `silent` did not meet the wait above, which would have lasted a second.
+
+| | Without | With |
+|---|---|---|
+| `mdtest --only cross-rank`, links a second | 12,551, 12,250, 14,156 | 17,199, 14,787, 13,451 |
+| The same, unlinks | 14,435, 14,565, 14,983 | 16,218, 17,696, 12,029 |
+| `pipeline`, operations a second | 161,058, 112,835, 130,796 | 128,174, 136,511, 153,710 |
+| `silent`, the worst wait on other ranks in six takeovers, s | 0.066, 0.047 | 0.085, 0.072 |
+
 **The judge** now ends a change's excuse at the first reply that showed one of its names, if that comes before its own. The old rank fails
 2 of the first 3,000 seeds under it. The scripts in `sim/counts.rs` fail with each of four parts taken out: the locks, the successor's
 locks, the silence towards a participant that asks, and the replay's proof.
