@@ -23,6 +23,8 @@ pub enum Cell {
     Private(Seat, u8),
     /// In a directory that stays on its rank, where one untroubled client measures the service.
     Probe(RankId),
+    /// One file in each of the shared directories. The library resizes them, and mounts read them.
+    Resized,
 }
 
 /// What a cell's names are used for, and so what their values are.
@@ -36,11 +38,17 @@ pub enum Use {
     Owners,
     /// Lasting files. A value is the first eight bytes.
     Contents,
+    /// Lasting files. A value is the number of bytes that a read gives.
+    Lengths,
 }
 
 impl Cell {
     pub fn usage(self) -> Use {
-        let (Cell::Shared(index) | Cell::Private(_, index)) = self else { return Use::Files };
+        let index = match self {
+            Cell::Shared(index) | Cell::Private(_, index) => index,
+            Cell::Probe(_) => return Use::Files,
+            Cell::Resized => return Use::Lengths,
+        };
         match index % 6 {
             2 => Use::Directories,
             3 => Use::Owners,
@@ -54,13 +62,14 @@ impl Cell {
             Cell::Shared(index) => format!("n{index}"),
             Cell::Private(seat, index) => format!("c{seat}.n{index}.{slot}"),
             Cell::Probe(_) => format!("n.{slot}"),
+            Cell::Resized => "resized".into(),
         }
     }
 }
 
 impl Use {
     pub fn is_lasting(self) -> bool {
-        matches!(self, Use::Owners | Use::Contents)
+        matches!(self, Use::Owners | Use::Contents | Use::Lengths)
     }
 }
 
@@ -70,6 +79,7 @@ impl fmt::Display for Cell {
             Cell::Shared(index) => write!(f, "shared*/n{index}"),
             Cell::Private(seat, index) => write!(f, "private*/c{seat}.n{index}.*"),
             Cell::Probe(rank) => write!(f, "probe{rank}/n.*"),
+            Cell::Resized => write!(f, "shared*/resized"),
         }
     }
 }
@@ -95,12 +105,13 @@ impl Layout {
 
     pub fn cells(&self) -> Vec<Cell> {
         let private = (0..self.seats).flat_map(Layout::private_cells);
-        Layout::shared_cells().into_iter().chain(private).chain((0..self.ranks).map(Cell::Probe)).collect()
+        let others = (0..self.ranks).map(Cell::Probe).chain([Cell::Resized]);
+        Layout::shared_cells().into_iter().chain(private).chain(others).collect()
     }
 
     pub fn directory(&self, cell: Cell, slot: Slot) -> String {
         match cell {
-            Cell::Shared(_) => format!("{}/shared{slot}", self.root),
+            Cell::Shared(_) | Cell::Resized => format!("{}/shared{slot}", self.root),
             Cell::Private(..) if self.together => format!("{}/private", self.root),
             Cell::Private(seat, _) => format!("{}/private{seat}", self.root),
             Cell::Probe(rank) => format!("{}/probe{rank}", self.root),

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Evidence, Finding, Promise,
-    model::{Model, Step, Value, allow_for_lag, chain},
+    model::{Model, Step, Value, chain},
     search::{Certainty, Failure, linearize},
 };
 use crate::chaos::{
@@ -35,7 +35,6 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
         .iter_mut()
         .filter(|((cell, _), _)| matches!(cell, Cell::Private(..)))
         .for_each(|(_, steps)| chain(steps));
-    cells.values_mut().for_each(|steps| allow_for_lag(steps));
     findings.extend(
         cells.iter().filter_map(|((cell, _), steps)| check_cell(&model, *cell, steps, evidence.clock)),
     );

@@ -29,11 +29,10 @@ pub enum Claim {
     Occupied(Slot),
     EitherAbsent(Slot, Slot),
     Nameless(u64),
-    /// The inode has at least `least` names and at most `most`.
+    /// The inode has this many names. They and its link count change at one instant.
     Names {
         inode: u64,
-        least: u64,
-        most: u64,
+        links: u64,
     },
     /// The change succeeded, and made this inode if the number is known.
     Changed(Op, Option<u64>),
@@ -90,39 +89,13 @@ pub fn chain(steps: &mut [Step<'_>]) {
     }
 }
 
-/// A link count may miss changes that have happened, but only those that were unanswered when the call began.
-/// A change that was refused or discarded is no step, so it excuses nothing.
-pub fn allow_for_lag(steps: &mut [Step<'_>]) {
-    let gains = overlaps(steps, |op| matches!(op, Op::Link(..)));
-    let losses = overlaps(steps, |op| matches!(op, Op::Remove(_) | Op::Rename(.., RenameMode::Replace)));
-    for step in steps {
-        if let Claim::Names { least, most, .. } = &mut step.claim {
-            *most += gains(step.call);
-            *least = least.saturating_sub(losses(step.call));
-        }
-    }
-}
-
-/// Counts the changes of one kind that were under way at some time during a call.
-fn overlaps(steps: &[Step<'_>], kind: fn(Op) -> bool) -> impl Fn(&Call<'_>) -> u64 + use<> {
-    let changes = steps.iter().filter(|step| step.is_change() && kind(step.call.op));
-    let (starts, mut ends): (Vec<_>, Vec<_>) = changes.map(|step| (step.call.sent, step.deadline)).unzip();
-    ends.sort_unstable();
-    move |call| {
-        let begun = starts.partition_point(|&start| start <= call.answered);
-        (begun - ends.partition_point(|&end| end < call.sent)) as u64
-    }
-}
-
 impl Claim {
     fn of(op: Op, answer: &Answer) -> Claim {
         match (op, answer) {
             (Op::Read(slot) | Op::List(slot) | Op::Count(slot), Answer::Found(value)) => {
                 Claim::Holds(slot, *value)
             }
-            (Op::Count(_), &Answer::Counted { inode, links }) => {
-                Claim::Names { inode, least: links, most: links }
-            }
+            (Op::Count(_), &Answer::Counted { inode, links }) => Claim::Names { inode, links },
             (_, Answer::Done { inode, .. }) => Claim::Changed(op, *inode),
             (Op::Make(to) | Op::Link(_, to) | Op::Rename(_, to, RenameMode::NoReplace), Answer::Exists) => {
                 Claim::Occupied(to)
@@ -149,10 +122,10 @@ impl Model {
             Claim::Occupied(slot) => state[slot] != Value::Absent,
             Claim::EitherAbsent(a, b) => state[a] == Value::Absent || state[b] == Value::Absent,
             Claim::Nameless(inode) => !state.contains(&Value::Is(inode)),
-            Claim::Names { inode, least, most } => {
+            Claim::Names { inode, links } => {
                 let count = |value| state.iter().filter(|&&held| held == value).count() as u64;
                 let (sure, unseen) = (count(Value::Is(inode)), count(Value::Unseen));
-                sure <= most && least <= sure + u64::from(unseen > 0 && !self.given.contains(&inode))
+                sure <= links && links <= sure + u64::from(unseen > 0 && !self.given.contains(&inode))
             }
             Claim::Changed(op, inode) => self.change(&mut state, op, inode),
             Claim::Nonsense => false,

@@ -143,17 +143,19 @@ fn the_early_replies_that_a_dead_client_loses_are_its_last() {
 }
 
 #[test]
-fn a_link_count_may_miss_only_an_unanswered_change_and_show_only_a_real_one() {
+fn a_link_count_changes_with_the_name_and_shows_only_a_real_change() {
     let count =
         |story: Story, time, links| story.call(1, time..time + 1, Count(0), Counted { inode: 7, links });
     let link = |answer| Story::new().call(0, 10..20, Link(7, 1), answer);
-    count(link(SAFE).read(1, 12, 1, Some(7)), 14, 1).breaks(&[]);
+    count(link(SAFE), 14, 1).breaks(&[]);
+    count(link(SAFE).read(1, 12, 1, Some(7)), 14, 1).breaks(&[Linearizable]);
     count(link(SAFE), 21, 2).breaks(&[]);
     count(link(SAFE), 21, 1).breaks(&[Linearizable]);
     count(link(SAFE), 14, 2).read(1, 16, 1, None).breaks(&[Linearizable]);
     count(link(Exists).call(0, 3..4, Make(1), EARLY), 14, 2).breaks(&[Linearizable]);
     let unlink = || link(SAFE).call(0, 30..40, Remove(1), SAFE).read(1, 32, 1, None);
-    count(unlink(), 34, 2).breaks(&[]);
+    count(unlink(), 34, 1).breaks(&[]);
+    count(unlink(), 34, 2).breaks(&[Linearizable]);
     count(unlink(), 41, 2).breaks(&[Linearizable]);
 }
 

@@ -1,6 +1,11 @@
 //! How a lasting file holds its value. A new one, empty and owned by root, holds none.
 
+use std::ops::Range;
+
 use crate::chaos::layout::Slot;
+
+/// Within one page, so that a read is one step, and past the byte that mounts rewrite.
+pub const LENGTHS: Range<usize> = 2..4096;
 
 /// Half of the files are small enough to be kept by their rank, and half need a block.
 pub fn encode(slot: Slot, value: u64) -> Vec<u8> {
@@ -10,6 +15,10 @@ pub fn encode(slot: Slot, value: u64) -> Vec<u8> {
 /// Bytes that nobody wrote come out as a value that nobody set.
 pub fn decode(start: &[u8]) -> Option<u64> {
     (!start.is_empty()).then(|| start.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes)))
+}
+
+pub fn length(bytes: usize) -> Option<u64> {
+    (bytes >= LENGTHS.start).then_some(bytes as u64)
 }
 
 pub fn owner(uid: u32) -> Option<u64> {

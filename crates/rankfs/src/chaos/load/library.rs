@@ -100,6 +100,10 @@ impl Library {
                 let set = SetAttr { uid: Some(value as u32), ..SetAttr::default() };
                 done(paths.setattr(path(slot), set).await?, None)
             }
+            (Op::Set(slot, value), Use::Lengths) => {
+                let set = SetAttr { size: Some(value), ..SetAttr::default() };
+                done(paths.setattr(path(slot), set).await?, None)
+            }
             (Op::Set(slot, value), _) => {
                 let file = self.open(&path(slot), Access { write: true, ..Access::default() }).await?;
                 file.write(0, &contents::encode(slot, value)).await?;
@@ -117,12 +121,13 @@ impl Library {
                 found => Ok(Some(found?.handle.ino.0)),
             },
             Use::Owners => Ok(contents::owner(self.paths.lstat(path).await?.core.uid)),
-            Use::Contents => {
-                let file = self.open(path, Access { read: true, ..Access::default() }).await?;
-                let start: Bytes = file.read(0, size_of::<u64>()).await?;
-                Ok(contents::decode(&start))
-            }
+            Use::Contents => Ok(contents::decode(&self.start_of(path, size_of::<u64>()).await?)),
+            Use::Lengths => Ok(contents::length(self.start_of(path, contents::LENGTHS.end).await?.len())),
         }
+    }
+
+    async fn start_of(&self, path: &str, length: usize) -> Result<Bytes> {
+        Ok(self.open(path, Access { read: true, ..Access::default() }).await?.read(0, length).await?)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     os::{
         fd::{AsRawFd, IntoRawFd},
-        unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt, chown},
+        unix::fs::{DirEntryExt, FileExt, MetadataExt, OpenOptionsExt, chown},
     },
     path::PathBuf,
 };
@@ -18,6 +18,15 @@ use crate::chaos::{
     history::{Answer, Op},
     layout::{Cell, Layout, Seat, Slot, Use},
 };
+
+const REWRITES: usize = 50;
+
+#[derive(Clone, Copy)]
+pub enum Disturbance {
+    Write,
+    Unlink,
+    Lock,
+}
 
 pub struct Posix {
     pub mount: PathBuf,
@@ -56,6 +65,29 @@ impl Posix {
     pub fn try_lock(&self, slot: Slot) -> Option<File> {
         let file = File::open(self.mount.join(self.layout.lock_file(slot))).ok()?;
         flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok().then_some(file)
+    }
+
+    /// A descriptor for `length_under_lock`, later on.
+    pub fn open(&self, cell: Cell, slot: Slot) -> Option<File> {
+        File::open(self.path(cell, slot)).ok()
+    }
+
+    /// Does one of the things that make the kernel drop a size that it is being told. None changes the length.
+    pub fn disturb(&self, slot: Slot, seat: Seat, way: Disturbance) -> io::Result<()> {
+        let path = self.path(Cell::Resized, slot);
+        match way {
+            Disturbance::Write => {
+                let file = File::options().write(true).open(path)?;
+                (0..REWRITES).try_for_each(|_| file.write_all_at(&[1], 0))
+            }
+            Disturbance::Unlink => {
+                let spare = path.with_extension(seat.to_string());
+                // A client that was killed may have left it there.
+                _ = fs::hard_link(path, &spare);
+                fs::remove_file(spare)
+            }
+            Disturbance::Lock => Ok(flock(File::open(path)?, FlockOperation::LockShared)?),
+        }
     }
 
     fn path(&self, cell: Cell, slot: Slot) -> PathBuf {
@@ -106,7 +138,17 @@ fn read(path: PathBuf, usage: Use) -> io::Result<Option<u64>> {
             let length = File::open(path)?.read(&mut start)?;
             Ok(contents::decode(&start[..length]))
         }
+        Use::Lengths => length(&File::open(path)?),
     }
+}
+
+pub fn length_under_lock(file: &File) -> Answer {
+    let locked = flock(file, FlockOperation::LockShared).map_err(io::Error::from);
+    locked.and_then(|()| length(file)).map_or_else(refusal, Answer::Found)
+}
+
+fn length(file: &File) -> io::Result<Option<u64>> {
+    file.read_at(&mut [0; contents::LENGTHS.end], 0).map(contents::length)
 }
 
 fn count(path: PathBuf) -> io::Result<Answer> {

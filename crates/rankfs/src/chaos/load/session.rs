@@ -9,7 +9,7 @@ use tokio::{sync::Mutex, task::JoinHandle, time::sleep};
 
 use super::{
     library::{LOCK_OWNER, Library, Outcome},
-    posix::Posix,
+    posix::{Disturbance, Posix, length_under_lock},
 };
 use crate::chaos::{
     check::Promise,
@@ -83,6 +83,21 @@ impl Session {
                 self.record(cell, Op::Link(inode, to), link).await
             }
         }
+    }
+
+    /// Reads a resized file through a mount, by locking a descriptor of this age.
+    pub async fn read_under_lock(&self, slot: Slot, age: Duration) {
+        let Door::Mount(posix) = &self.door else { return };
+        let Some(file) = blocking(posix, move |p| p.open(Cell::Resized, slot)).await else { return };
+        sleep(age).await;
+        let read = async { (blocking(posix, move |_| length_under_lock(&file)).await, None) };
+        self.record(Cell::Resized, Op::Read(slot), read).await;
+    }
+
+    /// It is not recorded, since it changes no value.
+    pub async fn disturb(&self, slot: Slot, seat: Seat, way: Disturbance) {
+        let Door::Mount(posix) = &self.door else { return };
+        _ = blocking(posix, move |p| p.disturb(slot, seat, way)).await;
     }
 
     pub async fn sync(&self, seat: Seat) {

@@ -16,8 +16,9 @@ use rankfs_proto::ops::RenameMode;
 use tokio::time::{sleep, timeout};
 
 use super::{
+    contents::LENGTHS,
     library::Library,
-    posix::Posix,
+    posix::{Disturbance, Posix},
     session::{Door, Session, connect},
 };
 use crate::chaos::{
@@ -26,6 +27,8 @@ use crate::chaos::{
 };
 
 const WATCH_PATIENCE: Duration = Duration::from_millis(100);
+/// Time for the file to be resized between its opening and its lock.
+const DESCRIPTOR_AGE: Duration = Duration::from_millis(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,6 +56,11 @@ enum Job {
     Chown(Seat),
     /// Reads all of this seat's own names at each takeover, when some of its early replies may await their replay.
     Inspect(Seat),
+    Resize,
+    /// Reads a file that others resize, after an `open` or a lock.
+    Measure,
+    /// Writes, unlinks and locks those files on the same mount.
+    Disturb(Seat),
     Probe(Cell),
 }
 
@@ -62,9 +70,10 @@ impl Job {
         Duration::from_millis(match self {
             Job::WorkAlone(_) | Job::Chown(_) => 2,
             Job::Contend => 6,
-            Job::Count(_) | Job::Inspect(_) => 10,
+            Job::Count(_) | Job::Inspect(_) | Job::Measure | Job::Disturb(_) => 10,
             Job::Recount => 20,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
+            Job::Resize => 100,
             Job::Peek => 400,
             Job::Sync(_) => 1000,
         })
@@ -82,6 +91,7 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
             &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock, Job::Count(seat)],
             &[Job::Recount, Job::Chown(seat)],
             &(0..layout.seats).filter(|&other| other != seat).map(Job::Inspect).collect::<Vec<_>>(),
+            &if mount.is_some() { [Job::Measure, Job::Disturb(seat)].repeat(2) } else { vec![Job::Resize] },
         ]
         .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
@@ -147,6 +157,20 @@ impl Worker<'_> {
                 self.work(&[cell], 1.0).await;
             }
             Job::Inspect(seat) => self.inspect(seat).await,
+            Job::Resize => {
+                let length = self.random.random_range(LENGTHS) as u64;
+                self.session.call(Cell::Resized, Op::Set(slot, length)).await;
+            }
+            Job::Measure if self.random.random() => {
+                _ = self.session.call(Cell::Resized, Op::Read(slot)).await
+            }
+            Job::Measure => self.session.read_under_lock(slot, DESCRIPTOR_AGE).await,
+            Job::Disturb(seat) => {
+                let ways = [Disturbance::Write, Disturbance::Unlink, Disturbance::Lock];
+                self.session
+                    .disturb(slot, seat, *ways.choose(&mut self.random).expect("there are ways"))
+                    .await;
+            }
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {
                 self.session
