@@ -106,6 +106,14 @@ fn the_size_has_another_mounts_append_while_ours_is_buffered() {
 }
 
 #[test]
+fn what_is_never_closed_is_seen_all_the_same() {
+    let mounts = Mounts::start();
+    let file = open(mounts.a.join("file"));
+    file.write_all_at(b"unflushed", 0).unwrap();
+    eventually("the other mount reads it", || fs::read(mounts.b.join("file")).unwrap() == b"unflushed");
+}
+
+#[test]
 fn a_file_that_is_open_outlives_its_name_and_then_its_blocks_go() {
     let mounts = Mounts::start();
     let contents = noise(3, 5 * CHUNK + 1);
