@@ -57,3 +57,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 65 [Three waits for a client, and which could be ended](65-what-still-waits-for-a-client.md)
 - 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
 - 67 [The size that the kernel keeps](67-the-size-that-the-kernel-keeps.md)
+- 68 [The check of the final code](68-the-check-of-the-final-code.md)
