@@ -118,9 +118,6 @@ async fn read<M: Machine + Send + 'static>(
         }
         hold_back(conn, link, wire).await;
         wire.readable().await?;
-        if matches!(conn, Conn::Accepted(_)) && !link.urgent {
-            Box::pin(pace()).await;
-        }
         lanes::note_work();
         wire.receive(&mut plain)?;
         may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
@@ -184,14 +181,4 @@ async fn wait_for_room(link: &Link, wire: &Wire) -> io::Result<()> {
         }
     };
     timeout(STALL_TIMEOUT, room).await?
-}
-
-async fn pace() {
-    static GAP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PACE").map_or(0, |r| 1_000_000_000 / r.parse::<u64>().unwrap()));
-    static NEXT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-    if *GAP == 0 { return; }
-    let now = crate::clock::instant().0;
-    NEXT.fetch_max(now - 5_000_000, Relaxed);
-    let at = NEXT.fetch_add(*GAP, Relaxed);
-    if at > now { sleep(Duration::from_nanos(at - now)).await; }
 }
