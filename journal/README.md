@@ -53,6 +53,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
 - 60 [What deleting costs the others](60-what-deleting-costs.md)
 - 61 [The last check from outside](61-the-last-check.md)
+- 62 [The 15.6 s was TCP backing off](62-a-link-that-drops-packets.md)
+- 63 [Waits of a second with no fault: narrowed, and not found](63-waits-with-no-fault.md)
 - 64 [A name is not shown before its link is counted](64-names-wait-for-the-count.md)
 - 65 [Three waits for a client, and which could be ended](65-what-still-waits-for-a-client.md)
 - 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
