@@ -38,7 +38,7 @@ One run each unless two figures are given, with the kernel's settings changed fr
 | Linear timeouts, with Reno | 90,000 | 12 | They cover only six tries |
 | **Both, with Reno** | 90,000 | 8, 10 | |
 | The same, and a first timeout of 50 ms | 85,000 | 15 | 18% were dropped. Trying sooner does not make the queue longer |
-| The holder reads 29,000 times a second at most (`PACE`) | 85,000 | 32 | Still too fast. A healthy holder was deposed, presumably for lost beacons |
+| The holder reads 29,000 times a second at most (`51796e7`) | 85,000 | 32 | Still too fast. A healthy holder was deposed, presumably for lost beacons |
 | 25,000 times | 85,000 | 15 | Only 0.9 s later on, but it never caught up |
 
 Pacing was the design that we hoped for: keep the queue in the rank, where it is fair and loses nothing. But a request that waits 40 ms is acknowledged by a packet
