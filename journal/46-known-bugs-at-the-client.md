@@ -9,7 +9,8 @@ after an unlink, by when the kernel was assumed to have counted it.
   Attributes that the kernel wants for a read are never hidden, and carry a spare link instead.
 
 Hiding still made the kernel drop the size that another thread's read had asked for, so the `stat` now *waits* for that sign
-instead ([67](67-the-size-that-the-kernel-keeps.md)). A caller that the mount's `/proc` cannot see gives no sign, and is allowed one second.
+instead ([67](67-the-size-that-the-kernel-keeps.md)). A caller that the mount's `/proc` cannot see gives no sign, so there the `stat` is still hidden, but never while the
+size is being renewed. (I first allowed such a caller one second instead, and a review caught that this was the old bug again.)
 The late wake itself is tested without the kernel, since we cannot make it.
 
 **A revoked client hung once its rank had moved.** Monitors just closed its connections, so it never learnt of a holder that could refuse it.

@@ -10,7 +10,7 @@ all count, and bring no size of their own. After a truncation elsewhere, the rea
 Under record locks, a read-modify-write would put those wrong bytes back in the file.
 
 ## What we had caused
-A `stat` just after an unlink was hidden from the kernel by an invalidation. Now it waits until the unlinking thread has run.
+A `stat` just after an unlink was hidden from the kernel by an invalidation. Now it waits until the unlinking thread has run, if `/proc` can show that.
 Two threads that took shared locks each dropped the file's pages; now they take turns, and the second finds nothing to do.
 
 ## What the kernel causes

@@ -12,7 +12,7 @@ use rankfs_proto::Caller;
 use rustc_hash::FxHashMap;
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, sleep_until, timeout},
+    time::{sleep, timeout},
 };
 
 /// Only root can change its groups, so a thread with the same user and group rarely has.
@@ -22,8 +22,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
 const UNSEEN: u32 = 0;
-/// Nothing can show when such a thread runs, so this is a guess.
-const UNSEEN_RUNS_WITHIN: Duration = Duration::from_secs(1);
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
 const USER_TICKS: usize = 11;
@@ -83,28 +81,25 @@ fn exits_by_signal(stat: &str) -> bool {
 
 /// A thread that has been woken by an answer, and has a little left to do in the kernel.
 pub struct Woken {
-    pid: u32,
-    at: Instant,
+    pub pid: u32,
 }
 
 impl Woken {
-    pub fn now(pid: u32) -> Woken {
-        Woken { pid, at: Instant::now() }
-    }
-
-    /// Returns once it has surely done that: it is `asker`, or has gone, slept again, or run code of its own.
-    pub async fn has_run(&self, asker: u32) {
+    /// Waits until it has surely done that: it is `asker`, or has gone, slept again, or run code of its own.
+    /// False at once if nothing could show it.
+    pub async fn has_run(&self, asker: u32) -> bool {
         if self.pid == UNSEEN {
-            return sleep_until((self.at + UNSEEN_RUNS_WITHIN).into()).await;
+            return false;
         }
         let mut first = None;
         while self.pid != asker && field(&read(self.pid, "status"), "State:").starts_with('R') {
             // The last moments in the kernel may be rounded up to one tick.
             if self.user_ticks().await.is_some_and(|ticks| ticks > *first.get_or_insert(ticks) + 1) {
-                return;
+                break;
             }
             sleep(LOOK_EVERY).await;
         }
+        true
     }
 
     async fn user_ticks(&self) -> Option<u64> {

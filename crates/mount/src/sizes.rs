@@ -67,6 +67,10 @@ impl Size {
         self.seeker = pid;
     }
 
+    pub fn has_seeker(&self) -> bool {
+        self.seeker.is_some()
+    }
+
     pub fn is_seeker(&self, pid: u32) -> bool {
         self.seeker == Some(pid)
     }

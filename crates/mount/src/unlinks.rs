@@ -2,7 +2,8 @@
 //!
 //! When the thread that unlinked next runs, the kernel takes one from its own link count, and at zero it refuses
 //! to link to the file. If a `stat` has just told it the new count, a file that had two names ends with none.
-//! So until that thread is known to have run, such a `stat` waits.
+//! So until that thread is known to have run, such a `stat` waits. If that cannot be known, the kernel is made to
+//! pass each such `stat` on without keeping it.
 
 use std::{hash::BuildHasher, sync::Arc};
 
@@ -52,19 +53,22 @@ impl Unlink {
         (unlink, unanswered)
     }
 
-    pub async fn counted(self, asker: u32) {
+    /// Waits until the kernel has counted it. False if there is no telling.
+    pub async fn counted(self, asker: u32) -> bool {
         let mut uncounted = self.0.lock().await;
-        if let Some(thread) = &*uncounted {
-            thread.has_run(asker).await;
+        if let Some(thread) = &*uncounted
+            && thread.has_run(asker).await
+        {
+            *uncounted = None;
         }
-        *uncounted = None;
+        uncounted.is_none()
     }
 }
 
 impl Unanswered {
     /// Only once the reply is sent: before that, the thread's sleep would be taken for a later one.
     pub fn answered_to(mut self, pid: u32) {
-        *self.0 = Some(Woken::now(pid));
+        *self.0 = Some(Woken { pid });
     }
 }
 
@@ -75,7 +79,7 @@ pub fn with_spare_link(counts: Counts) -> Counts {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
+    use std::{process::Command, thread::sleep, time::Duration};
 
     use futures::FutureExt;
 
@@ -92,21 +96,24 @@ mod tests {
         let (unlink, unanswered) = Unlink::begin();
         assert!(unlink.clone().counted(1).now_or_never().is_none());
         drop(unanswered);
-        assert!(unlink.counted(1).now_or_never().is_some());
+        assert!(unlink.counted(1).now_or_never() == Some(true));
     }
 
     #[tokio::test]
-    async fn only_a_thread_that_can_be_told_apart_shows_by_asking_that_it_has_counted() {
-        assert!(answered_to(7).counted(7).now_or_never().is_some());
+    async fn time_alone_does_not_count_an_unlink() {
         // The kernel gives no number for a thread of another namespace.
-        assert!(answered_to(0).counted(0).now_or_never().is_none());
+        let unseen = answered_to(0);
+        assert!(!unseen.clone().counted(0).await);
+        sleep(Duration::from_millis(1100));
+        assert!(!unseen.counted(0).await);
     }
 
     #[tokio::test]
-    async fn a_thread_that_sleeps_or_computes_has_counted_its_unlink() {
+    async fn a_thread_that_asks_again_sleeps_or_computes_has_counted_its_unlink() {
+        assert_eq!(answered_to(7).counted(7).now_or_never(), Some(true));
         for script in ["exec sleep 60", "while ((SECONDS < 60)); do :; done"] {
             let mut child = Command::new("bash").args(["-c", script]).spawn().unwrap();
-            answered_to(child.id()).counted(1).await;
+            assert!(answered_to(child.id()).counted(1).await);
             assert!(child.try_wait().unwrap().is_none(), "it was known only once it had ended");
             child.kill().and_then(|()| child.wait()).unwrap();
         }

@@ -1,5 +1,7 @@
 //! Attributes, plain and extended.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::StatFs;
@@ -7,9 +9,11 @@ use rankfs_proto::{
     Attr, Errno, Name,
     ops::{SetAttr, XattrMode},
 };
+use tokio::time::sleep;
 
 use crate::{
     serve::{Call, Result},
+    sizes::Size,
     unlinks::with_spare_link,
 };
 
@@ -36,10 +40,27 @@ impl Call {
         }
         if attr.counts.links == 1
             && let Some(unlink) = self.mount.inodes.latest_unlink(id)
+            && !unlink.counted(self.pid).await
         {
-            unlink.counted(self.pid).await;
+            self.have_answer_dropped(id).await;
         }
         Ok(attr)
+    }
+
+    /// The kernel keeps no attributes that it asked for before the latest invalidation, so a seeker goes first.
+    async fn have_answer_dropped(&self, id: INodeNo) {
+        let must_wait = |size: &mut Size| {
+            if !size.has_seeker()
+                && let Some(notifier) = self.mount.notifier.get()
+            {
+                // A negative offset leaves the pages alone, and so waits for nothing.
+                _ = notifier.inval_inode(id, -1, 0);
+            }
+            size.has_seeker()
+        };
+        while self.mount.inodes.size(id, must_wait) {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
