@@ -100,6 +100,6 @@ breach and the verdict demanded are the same, and the old load showed the breach
 | The simulator's judge of counts | A seen name ends the excuse (63404c9) | Stricter: it only ever lowers a deadline |
 | `frequent_takeovers_…`, `seeds.rs`, `library/posix.rs` | A shared function; two more seeds; relative paths (1d1d247) | Nothing was removed |
 | Chaos's load and faults | Three jobs, a kind of fault and its verdict (d662f0a, 363608f) | Only additions. The new fault excuses no error, eviction or deposal. For the few seconds that it lasts it excuses a slow takeover, as every fault does |
-| `time_alone_does_not_count_an_unlink` | Replaced (a69c56a) | **Weaker, and the old test was not wrong.** It demanded that the unlink of a thread in an unseen PID namespace never be taken as counted. The mount now takes it so after 1 s, since a `stat` waits for it, and the new test demands only that it is not at once. Such a thread that takes over 1 s to wake can again make a `link` fail |
-| `a_thread_that_asks_again_…` | Split in two (a69c56a) | Its three cases remain, and a wait for the answer is new |
+| `time_alone_does_not_count_an_unlink` | Replaced (a69c56a) | **Weaker, and the old test was not wrong.** The mount had begun to take the unlink of a thread that it cannot see as counted after 1 s. The system was mended, and the test **is back** with its 1.1 s (34be4f6) |
+| `a_thread_that_asks_again_…` | Waits, where it polled (a69c56a, 34be4f6) | Its three cases remain, and a wait for the answer is new |
 | The job of [the guide's run](57-the-guide-and-the-big-directory.md) | An unlocked `tail` may see a cut line, and one under a lock may not | The old job asked for more than close-to-open. But the new one is **weaker**, and passed with a real bug that the old one may have met. That was mended later (587dcdb), with a test of its own; the job was not run again |

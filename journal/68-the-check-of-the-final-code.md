@@ -18,3 +18,10 @@ clients resize four files. Each mount reads them after an `open`, or after locki
 
 A length is a register, so the judge needed nothing new. The files stay within one page, where a read is one step. The mounts rewrite only the first byte, so
 that their writes need no record. With the seeker taken out, a run of 10 s with no fault failed. The files change size only by truncation; appends are left to `mount/contents.rs`.
+
+## What it found at `0c953bb`
+**Seed 2011: a mount read a file to its old length.** The file had been safe at 1,482 bytes for 32 ms when the reader opened or locked it, and it got 1,083, the length before.
+No change overlapped the read, and the seeker logged no failure. Of 39 runs on machines of their own, only this one showed it.
+
+**Seed 2020: a holder lost its rank 29 s after its pause had ended.** It was paused for 3.5 s, and the store for 30 s from just after that began. The monitors
+replaced it as silent when the store came back. The judge excuses a deposal for 10 s after a fault.
