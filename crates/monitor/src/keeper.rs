@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{MAP_OBJECT, Takeover},
+    control::MAP_OBJECT,
     machine::{Effect, Job},
     mark,
 };
@@ -51,6 +51,8 @@ pub struct Keeper {
     failures: Option<Failures>,
     /// A swap has failed, and no read has ended since.
     unsure: bool,
+    /// A read has been answered since the last poll.
+    just_answered: bool,
 }
 
 impl Keeper {
@@ -65,6 +67,7 @@ impl Keeper {
             read_error: None,
             failures: None,
             unsure: false,
+            just_answered: false,
         }
     }
 
@@ -94,6 +97,14 @@ impl Keeper {
         self.record.as_ref().filter(|_| self.writing_since.is_none() && !self.unsure && !resting)
     }
 
+    /// Whether the store has answered just now. If not, it is asked at once.
+    pub fn check_store(&mut self, now: Instant) -> bool {
+        if !self.just_answered {
+            self.next_read = now;
+        }
+        self.just_answered
+    }
+
     /// Replaces the record that `next` was cloned from.
     pub fn write(&mut self, now: Instant, mut next: Record, out: &mut Out) {
         let expected = Guard { epoch: EPOCH, position: next.version };
@@ -104,6 +115,7 @@ impl Keeper {
     }
 
     pub fn poll(&mut self, now: Instant, out: &mut Out) {
+        self.just_answered = false;
         if self.reading_since.is_none() && now >= self.next_read {
             let known = self.record.as_ref().map(|record| record.version);
             let read = read(self.store.clone(), known, self.first.clone());
@@ -119,6 +131,7 @@ impl Keeper {
             Outcome::Read(result) => {
                 self.reading_since = None;
                 self.unsure &= result.is_err();
+                self.just_answered = result.is_ok();
                 self.read_error = result.as_ref().err().cloned();
                 if let Ok(Some(record)) = result {
                     self.adopt(Arc::new(record));
@@ -138,11 +151,7 @@ impl Keeper {
     }
 
     fn succeeded(&mut self, record: Record) {
-        let news = |takeover: &&Takeover| {
-            let slot = self.record.as_ref().and_then(|old| old.map.ranks.get(usize::from(takeover.rank)));
-            slot.is_none_or(|slot| slot.epoch < takeover.epoch)
-        };
-        for takeover in record.takeovers.iter().filter(news) {
+        for takeover in record.takeovers_since(self.record.as_deref()) {
             tracing::info!(
                 rank = takeover.rank,
                 epoch = takeover.epoch,

@@ -142,7 +142,9 @@ impl Monitor {
         // Even a request that changes nothing is answered by a swap, which proves the record current.
         let asked = self.requests.decide(|action| draft.act(action));
         let next = draft.finish();
-        if asked || next != **record {
+        let (changed, deposes) = (next != **record, next.deposes_since(record));
+        // A swap cannot be recalled. Sent into a stall, it would land long after the holder had come back.
+        if asked || (changed && (!deposes || self.keeper.check_store(now.instant))) {
             self.keeper.write(now.instant, next, out);
         }
     }

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use rankfs_proto::{
     RankId,
-    control::{MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
+    control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
     ids::MAX_RANKS,
 };
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,20 @@ impl Record {
 
     pub fn holders(&self) -> impl Iterator<Item = &ServerId> {
         self.map.ranks.iter().filter_map(|slot| slot.holder.as_ref())
+    }
+
+    pub fn takeovers_since<'a>(&'a self, before: Option<&'a Record>) -> impl Iterator<Item = &'a Takeover> {
+        self.takeovers.iter().filter(move |takeover| {
+            let slot = before.and_then(|old| old.map.ranks.get(usize::from(takeover.rank)));
+            slot.is_none_or(|slot| slot.epoch < takeover.epoch)
+        })
+    }
+
+    /// Whether it takes a rank from a holder that may yet turn out to be well.
+    pub fn deposes_since(&self, before: &Record) -> bool {
+        use Cause::{Deaf, Exited, Silent, StoreUnreachable};
+        self.takeovers_since(Some(before))
+            .any(|it| matches!(it.cause, Exited | Silent | StoreUnreachable | Deaf))
     }
 
     pub fn orders_for(&self, server: &ServerId) -> Orders {

@@ -101,14 +101,14 @@ impl Answer<u32> for ReplyWrite {
 
 impl Answer<OpenFile> for ReplyOpen {
     fn answer(self, mount: &Shared, file: OpenFile) {
-        let flags = file.announce(mount);
+        let flags = file.flags(mount);
         self.opened(mount.open_files.insert(file), flags);
     }
 }
 
 impl Answer<(Found, OpenFile)> for ReplyCreate {
     fn answer(self, mount: &Shared, (found, file): (Found, OpenFile)) {
-        let (attr, flags) = (remember(mount, found), file.announce(mount));
+        let (attr, flags) = (remember(mount, found), file.flags(mount));
         self.created(&NO_CACHING, &attr, GENERATION, mount.open_files.insert(file), flags);
     }
 }

@@ -120,10 +120,7 @@ impl Inodes {
     }
 
     pub fn note_unlink(&self, id: INodeNo, unlink: Unlink) {
-        self.with(id, |known| {
-            known.unlink = Some(unlink);
-            known.size.disturb();
-        });
+        self.with(id, |known| known.unlink = Some(unlink));
     }
 
     pub fn latest_unlink(&self, id: INodeNo) -> Option<Unlink> {

@@ -24,29 +24,19 @@ const NAME_PREFIX: &str = ".rankfs-seek-";
 
 /// What is known of the size that the kernel has for one file.
 pub struct Size {
+    /// Every answer that the kernel may have kept has had this size.
     sure: Option<u64>,
-    /// Whether this mount has done anything to the file that makes the kernel drop answers.
-    disturbed: bool,
     seeker: Option<u32>,
 }
 
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), disturbed: false, seeker: None }
+        Size { sure: Some(size), seeker: None }
     }
 
     pub fn is(&self, size: u64) -> bool {
-        self.sure == Some(size)
-    }
-
-    /// Whether an `open` may follow a look-up whose answer was dropped.
-    pub fn is_disturbed(&self) -> bool {
-        self.disturbed
-    }
-
-    pub fn disturb(&mut self) {
-        self.disturbed = true;
+        self.sure == Some(size) && !self.has_seeker()
     }
 
     /// For an answer that the kernel cannot drop.
@@ -63,8 +53,14 @@ impl Size {
         self.sure = self.sure.map(|sure| sure.max(end));
     }
 
-    pub fn set_seeker(&mut self, pid: Option<u32>) {
-        self.seeker = pid;
+    /// For the seeker's look-up, which makes the kernel drop all earlier answers. Its seek may still be beaten by
+    /// a later one, so that proves a size only if they all agree.
+    pub fn begin_seek(&mut self, pid: u32, size: u64) {
+        (self.seeker, self.sure) = (Some(pid), Some(size));
+    }
+
+    pub fn end_seek(&mut self, succeeded: bool) {
+        (self.seeker, self.sure) = (None, self.sure.filter(|_| succeeded));
     }
 
     pub fn has_seeker(&self) -> bool {
@@ -97,4 +93,20 @@ pub async fn run_seeker(mount_point: &Path, id: INodeNo) -> io::Result<()> {
 /// All that a seeker does.
 pub fn seek_end(path: &Path) -> io::Result<()> {
     File::open(path)?.seek(SeekFrom::End(0)).map(drop)
+}
+
+#[test]
+fn a_seek_proves_a_size_only_once_it_has_ended_and_if_no_other_was_told_meanwhile() {
+    let after = |answers: &[u64], succeeded| {
+        let mut size = Size::new(1);
+        size.begin_seek(7, answers[0]);
+        answers.iter().for_each(|&answer| size.offer(answer));
+        assert!(!size.is(3));
+        size.end_seek(succeeded);
+        size.is(3)
+    };
+    assert!(after(&[3, 3], true));
+    assert!(!after(&[3, 3], false));
+    assert!(!after(&[2, 2, 3], true));
+    assert!(!after(&[3, 2, 3], true));
 }

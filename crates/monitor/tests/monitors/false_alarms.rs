@@ -148,6 +148,19 @@ fn a_store_that_stalls_for_thirty_seconds_and_answers_the_holders_last() {
 }
 
 #[test]
+fn a_holder_that_pauses_just_before_the_store_stalls_and_is_back_long_before_it() {
+    moves_no_rank(|world| {
+        world.paused.insert(Server(0));
+        world.run(800);
+        world.stalled.extend(MONITORS);
+        world.run(2700);
+        world.paused.clear();
+        world.run(27_000);
+        world.stalled.clear();
+    });
+}
+
+#[test]
 fn a_long_replay() {
     let mut world = World::new(1, 3);
     world.servers.values_mut().for_each(|server| server.slow = true);

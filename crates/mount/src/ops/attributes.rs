@@ -32,9 +32,7 @@ impl Call {
             Err(Errno::Stale) => return self.mount.inodes.remains(id).ok_or(Errno::Stale),
             attr => self.mount.inodes.update(id, attr?),
         };
-        self.mount.inodes.size(id, |size| {
-            if size.is_seeker(self.pid) { size.set(attr.core.size) } else { size.offer(attr.core.size) }
-        });
+        self.mount.inodes.size(id, |size| size.offer(attr.core.size));
         if for_opening {
             return Ok(Attr { counts: with_spare_link(attr.counts), ..attr });
         }

@@ -12,7 +12,6 @@ use super::Found;
 use crate::{
     pages::Version,
     serve::{Call, Result, Shared},
-    sizes::Size,
 };
 
 /// Linux sets this among the flags when `execve` opens a program.
@@ -21,7 +20,6 @@ const FMODE_EXEC: i32 = 0x20;
 pub struct OpenFile {
     pub(super) file: File,
     pub(super) id: INodeNo,
-    writable: bool,
     /// The version of the contents when it was opened.
     version: Version,
     /// Those who locked the file through this opening, and have not closed it since.
@@ -29,16 +27,12 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    fn new(mount: &Shared, file: File, access: Access, version: Version) -> OpenFile {
+    fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
         let id = mount.inodes.id(file.handle().ino);
-        OpenFile { id, file, writable: access.write, version, lock_owners: Mutex::default() }
+        OpenFile { id, file, version, lock_owners: Mutex::default() }
     }
 
-    /// Notes that it is about to be answered, and returns what to tell the kernel.
-    pub fn announce(&self, mount: &Shared) -> FopenFlags {
-        if self.writable {
-            mount.inodes.size(self.id, Size::disturb);
-        }
+    pub fn flags(&self, mount: &Shared) -> FopenFlags {
         let unchanged = mount.inodes.pages(self.id, |pages| pages.are_of(self.version));
         if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
     }
@@ -56,7 +50,7 @@ impl Call {
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => Ok((
                 Found::new(dir, name, attr),
-                OpenFile::new(&self.mount, file, access, Version { losses, file: attr.core.version }),
+                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }),
             )),
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
@@ -73,13 +67,10 @@ impl Call {
         };
         let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let open = OpenFile::new(&self.mount, file, access, Version { losses, file: core.version });
+        let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version });
         if access.truncate {
             self.mount.inodes.size(id, |size| size.set(0));
-        } else if access.read
-            && self.mount.inodes.size(id, |size| size.is_disturbed())
-            && !self.kernel_has_size(&open, core)
-        {
+        } else if access.read && !self.kernel_has_size(&open, core) {
             let _turn = self.mount.inodes.turn_to_refresh(id).await;
             self.refresh_size(&open, core).await;
         }

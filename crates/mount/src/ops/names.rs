@@ -60,8 +60,8 @@ impl Call {
     async fn lookup_for_seeker(self, id: INodeNo, name: Name) -> Result<Found> {
         let handle = self.handle(id)?;
         let core = self.mount.client.core(&self.caller, handle).await?;
-        self.mount.inodes.size(id, |size| size.set_seeker(Some(self.pid)));
         let core = self.mount.files.core_with_own_writes(handle.ino, core);
+        self.mount.inodes.size(id, |size| size.begin_seek(self.pid, core.size));
         Ok(Found { dir: INodeNo::ROOT, name, handle, core, counts: None })
     }
 

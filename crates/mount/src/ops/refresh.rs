@@ -6,7 +6,7 @@ use super::OpenFile;
 use crate::{
     pages::Version,
     serve::{Call, Result},
-    sizes::{self, Size},
+    sizes,
 };
 
 impl Call {
@@ -25,7 +25,6 @@ impl Call {
         if !self.mount.inodes.pages(id, |pages| pages.are_of(version))
             && let Some(notifier) = self.mount.notifier.get().cloned()
         {
-            self.mount.inodes.size(id, Size::disturb);
             // It waits for reads of those pages, which this runtime must answer.
             let dropped = tokio::task::spawn_blocking(move || notifier.inval_inode(id, 0, 0)).await;
             dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)?;
@@ -44,11 +43,12 @@ impl Call {
         if self.kernel_has_size(open, core) {
             return;
         }
-        if let Err(error) = sizes::run_seeker(&self.mount.mount_point, open.id).await {
+        let sought = sizes::run_seeker(&self.mount.mount_point, open.id).await;
+        self.mount.inodes.size(open.id, |size| size.end_seek(sought.is_ok()));
+        if let Err(error) = sought {
             tracing::warn!(
                 "the kernel may keep a file's old size while it is written here. Has the mount been moved? {error}"
             );
         }
-        self.mount.inodes.size(open.id, |size| size.set_seeker(None));
     }
 }
