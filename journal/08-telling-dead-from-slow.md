@@ -50,6 +50,11 @@ signal until the leader's decision, three runs each: `kill -9` 27 to 28 ms; with
 34 ms; `SIGSTOP` 1,096 to 1,165 ms; `SIGTERM`, which hands over, 7, 10 and 105 ms. Stopping all monitors, and
 then every process, for 6 s moved no rank.
 
+## A verdict that lands half a minute late
+Chaos seed 2020 paused a holder for 3.5 s, and the store 0.2 s after it for 30 s. The leader rightly found the holder silent and sent its swap, which landed
+when the store came back, 27 s after the holder had. A swap cannot be recalled, and giving the rank back would be a second takeover. So the leader
+now deposes only straight after the store has answered a read. That costs each takeover one round trip. A stall that begins between that answer and the swap still has the old effect.
+
 ## A holder without the store
 The obvious sign is a journal that makes no progress. But one silent OSD machine stalled writes for 28 s, and
 only to the objects on it, so some holders would look cut off while no successor could do better. Instead

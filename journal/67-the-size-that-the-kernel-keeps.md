@@ -38,15 +38,22 @@ What each costs, three runs in turn, on a machine with a load of 35:
 | The same on two mounts in turn | 6.4, 5.9, 6.7 ms | **11.7, 11.8, 12.6 ms** |
 
 **Choice: the seeker.** Bypassing is far simpler, but it leaves a wrong answer, needs Linux 6.6 for shared mappings, and would ruin a large database on
-one node. The seeker runs only when another client has changed the size: at a lock, or at an `open` of a file that this mount has written, unlinked or locked.
+one node. The seeker runs only at a lock or an `open` for reading, and only if another client has changed the size since the kernel surely had it.
 It is a process and not a thread, since a mount that is killed while it waits for its own answer could never be reaped.
 
-**A wrong guess.** I first trusted a look-up to have given the kernel the size whenever nobody was writing. But another thread's lock can drop that answer
+**Two wrong guesses.** I first trusted a look-up to have given the kernel the size whenever nobody was writing. But another thread's lock can drop that answer
 too: 8 of 2,900 seeks were wrong. Now only an inode's first answer, a truncation and a seeker count as sure.
 Then 15 mixes of readers, writers, unlinks and stats, side by side for a minute, made 87,847 reads and none was wrong.
 
+I still trusted the seeker's own answer, and [the outside check](68-the-check-of-the-final-code.md) caught that in one run of 39. If the file changes *while* a seeker runs,
+a `stat` can be told the old size and the seeker the new. The kernel keeps whichever thread wakes first and drops the other. So a seek now proves a size only if every answer since
+its look-up agreed. An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
+Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 4 of 106,000 reads were wrong
+before the change, and none of 106,000 after it.
+
 **Its limits.** The seeker finds the mount by its path, so it fails, with a warning in the log, once that is moved, covered or lazily unmounted. Its look-up waits behind
-any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left.
+any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left. And the kernel takes the size in a `link`'s
+answer unasked, so a file that is resized and resized back during that one call could show the size between; we have not seen it.
 
 ## A size that lacked another client's append
 [The guide's job](57-the-guide-and-the-big-directory.md) showed a second wrong size, our own. While a mount had appends buffered, it showed the end that it had seen plus those,
