@@ -48,8 +48,8 @@ Then 15 mixes of readers, writers, unlinks and stats, side by side for a minute,
 I still trusted the seeker's own answer, and [the outside check](68-the-check-of-the-final-code.md) caught that in one run of 39. If the file changes *while* a seeker runs,
 a `stat` can be told the old size and the seeker the new. The kernel keeps whichever thread wakes first and drops the other. So a seek now proves a size only if every answer since
 its look-up agreed. An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
-Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 4 of 106,000 reads were wrong
-before the change, and none of 106,000 after it.
+Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 19 of 421,000 reads were wrong
+before the change, and none of 383,000 after it.
 
 **Its limits.** The seeker finds the mount by its path, so it fails, with a warning in the log, once that is moved, covered or lazily unmounted. Its look-up waits behind
 any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left. And the kernel takes the size in a `link`'s
