@@ -25,3 +25,26 @@ No change overlapped the read, and the seeker logged no failure. Of 39 runs on m
 
 **Seed 2020: a holder lost its rank 29 s after its pause had ended.** It was paused for 3.5 s, and the store for 30 s from just after that began. The monitors
 replaced it as silent when the store came back. The judge excuses a deposal for 10 s after a fault.
+
+That check was then cut short. Its fuzzers, its simulator run and its last planted breaches have no result.
+
+## The whole check again, at `3b55c22`
+`434f870` changed the system for both failures ([67](67-the-size-that-the-kernel-keeps.md), [08](08-telling-dead-from-slow.md)), and no check. Then 20 new seeds, the runs on separate machines, the planted
+breaches and the fuzzers all passed: [docs/chaos.md](../docs/chaos.md) has the figures. Directories were now also pinned back and forth on the separate machines. The documents had gained no promise but one of speed.
+
+**These runs say little about the two fixes.** Each failure had come once in 39 runs, so 27 clean ones with every fault would be an even bet without any fix. The evidence for
+the first is the run with delays in 67, which is not in the suite: its test covers only the bookkeeping. The second has a test that stages the stall.
+
+Reading the fixes left these doubts, none of them seen in a run:
+- The leader skips its look at the store when an administrator's request falls in the same round. Nor does a read show that a write will be answered.
+- A seek forgets the answers given before its look-up, trusting that look-up to void them. If the kernel drops the look-up's own answer, one of them might survive.
+- A mount that only reads now starts a process at each `open` of a file that is growing elsewhere. That was not timed.
+
+### The simulator found a needless wait
+**Seed 21,096,196, one in 110,000: a `stat` had no answer in 30 s, with every rank active.** A file had moved to another rank and left a stub. The client that had made it was
+cut off by an administrator, and closed; the holder was killed before it had evicted it. So the successor had an absent session, with no write grant.
+
+A rank that does not find an inode waits for any absent session whose range has that number, since its making may yet be replayed. `respect_inherited` took a stub for such a
+missing inode, and so would have waited for the eviction. Nothing was lost and no answer was wrong, but an absent client should block only its grants. Neither of the two fixes touched that code.
+
+In a scratch copy that does not wait at a stub, the same call was sent on at once and the seed passed. That confirms the cause; it is not in `3b55c22`.
