@@ -47,7 +47,7 @@ Then 15 mixes of readers, writers, unlinks and stats, side by side for a minute,
 
 I still trusted the seeker's own answer, and [the outside check](68-the-check-of-the-final-code.md) caught that in one run of 39. If the file changes *while* a seeker runs,
 a `stat` can be told the old size and the seeker the new. The kernel keeps whichever thread wakes first and drops the other. So a seek now proves a size only if every answer since
-its look-up agreed. An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
+it was started agreed. (Counting from its look-up left a gap, which a review saw.) An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
 Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 19 of 421,000 reads were wrong
 before the change, and none of 383,000 after it.
 

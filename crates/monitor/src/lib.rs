@@ -144,7 +144,9 @@ impl Monitor {
         let next = draft.finish();
         let (changed, deposes) = (next != **record, next.deposes_since(record));
         // A swap cannot be recalled. Sent into a stall, it would land long after the holder had come back.
-        if asked || (changed && (!deposes || self.keeper.check_store(now.instant))) {
+        if deposes && !self.keeper.check_store(now.instant) {
+            self.requests.settle(false);
+        } else if asked || changed {
             self.keeper.write(now.instant, next, out);
         }
     }

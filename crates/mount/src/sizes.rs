@@ -26,17 +26,19 @@ const NAME_PREFIX: &str = ".rankfs-seek-";
 pub struct Size {
     /// Every answer that the kernel may have kept has had this size.
     sure: Option<u64>,
+    seeking: bool,
+    /// Known from its look-up on.
     seeker: Option<u32>,
 }
 
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), seeker: None }
+        Size { sure: Some(size), seeking: false, seeker: None }
     }
 
     pub fn is(&self, size: u64) -> bool {
-        self.sure == Some(size) && !self.has_seeker()
+        self.sure == Some(size) && !self.seeking
     }
 
     /// For an answer that the kernel cannot drop.
@@ -53,14 +55,18 @@ impl Size {
         self.sure = self.sure.map(|sure| sure.max(end));
     }
 
-    /// For the seeker's look-up, which makes the kernel drop all earlier answers. Its seek may still be beaten by
+    /// The seeker's look-up will make the kernel drop all answers so far. Its seek may still be beaten by
     /// a later one, so that proves a size only if they all agree.
-    pub fn begin_seek(&mut self, pid: u32, size: u64) {
-        (self.seeker, self.sure) = (Some(pid), Some(size));
+    pub fn begin_seek(&mut self, size: u64) {
+        (self.seeking, self.sure) = (true, Some(size));
+    }
+
+    pub fn meet_seeker(&mut self, pid: u32) {
+        self.seeker = Some(pid);
     }
 
     pub fn end_seek(&mut self, succeeded: bool) {
-        (self.seeker, self.sure) = (None, self.sure.filter(|_| succeeded));
+        *self = Size { sure: self.sure.filter(|_| succeeded), seeking: false, seeker: None };
     }
 
     pub fn has_seeker(&self) -> bool {
@@ -99,7 +105,7 @@ pub fn seek_end(path: &Path) -> io::Result<()> {
 fn a_seek_proves_a_size_only_once_it_has_ended_and_if_no_other_was_told_meanwhile() {
     let after = |answers: &[u64], succeeded| {
         let mut size = Size::new(1);
-        size.begin_seek(7, answers[0]);
+        size.begin_seek(answers[0]);
         answers.iter().for_each(|&answer| size.offer(answer));
         assert!(!size.is(3));
         size.end_seek(succeeded);

@@ -61,7 +61,7 @@ impl Call {
         let handle = self.handle(id)?;
         let core = self.mount.client.core(&self.caller, handle).await?;
         let core = self.mount.files.core_with_own_writes(handle.ino, core);
-        self.mount.inodes.size(id, |size| size.begin_seek(self.pid, core.size));
+        self.mount.inodes.size(id, |size| size.meet_seeker(self.pid));
         Ok(Found { dir: INodeNo::ROOT, name, handle, core, counts: None })
     }
 

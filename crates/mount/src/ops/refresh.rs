@@ -34,8 +34,12 @@ impl Call {
     }
 
     pub(super) fn kernel_has_size(&self, open: &OpenFile, core: Core) -> bool {
-        let core = self.mount.files.core_with_own_writes(open.file.handle().ino, core);
-        self.mount.inodes.size(open.id, |size| size.is(core.size))
+        let now = self.size_with_own_writes(open, core);
+        self.mount.inodes.size(open.id, |size| size.is(now))
+    }
+
+    fn size_with_own_writes(&self, open: &OpenFile, core: Core) -> u64 {
+        self.mount.files.core_with_own_writes(open.file.handle().ino, core).size
     }
 
     /// The caller has the file's turn.
@@ -43,6 +47,8 @@ impl Call {
         if self.kernel_has_size(open, core) {
             return;
         }
+        let expected = self.size_with_own_writes(open, core);
+        self.mount.inodes.size(open.id, |size| size.begin_seek(expected));
         let sought = sizes::run_seeker(&self.mount.mount_point, open.id).await;
         self.mount.inodes.size(open.id, |size| size.end_seek(sought.is_ok()));
         if let Err(error) = sought {

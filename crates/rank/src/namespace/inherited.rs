@@ -71,6 +71,8 @@ impl View<'_> {
             },
             Key::Inode(ino) => match self.whereabouts(ino)? {
                 Some(found) => (found.parent, found.scope),
+                // A stub. Only an inode with no row at all may be one whose making awaits its replay.
+                None if value.is_some() => return Ok(()),
                 None => return self.wait_for(self.inherited.maker_of(self.db.ledger(), self.rank, ino)),
             },
             _ => match self.scope(key)? {

@@ -302,3 +302,17 @@ fn a_swamped_successor_evicts_no_live_client() {
     );
     scene.end();
 }
+
+#[test]
+fn an_old_handle_is_forwarded_although_the_files_maker_is_absent() {
+    let mut scene = Scene::new(2, 1);
+    let (from, to) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(A).make(from, "f", Kind::File);
+    scene.own_dir(A, 0);
+    scene.by(B).change(rename((from, "f"), (to, "f")));
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    scene.promptly(C, chmod(file, 0o600), seconds(1));
+    scene.end();
+}
