@@ -39,7 +39,7 @@ What each costs, three runs in turn, on a machine with a load of 35:
 
 **Choice: the seeker.** Bypassing is far simpler, but it leaves a wrong answer, needs Linux 6.6 for shared mappings, and would ruin a large database on
 one node. The seeker runs only at a lock or an `open` for reading, and only if another client has changed the size since the kernel surely had it.
-It is a process and not a thread, since a mount that is killed while it waits for its own answer could never be reaped.
+Such an `open` takes 2.5 ms where another takes 0.05 (medians of 200, twice, at `2f754e5`). It is a process and not a thread, since a mount that is killed while it waits for its own answer could never be reaped.
 
 **Two wrong guesses.** I first trusted a look-up to have given the kernel the size whenever nobody was writing. But another thread's lock can drop that answer
 too: 8 of 2,900 seeks were wrong. Now only an inode's first answer, a truncation and a seeker count as sure.
@@ -49,7 +49,7 @@ I still trusted the seeker's own answer, and [the outside check](68-the-check-of
 a `stat` can be told the old size and the seeker the new. The kernel keeps whichever thread wakes first and drops the other. So a seek now proves a size only if every answer since
 it was started agreed. (Counting from its look-up left a gap, which a review saw.) An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
 Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 19 of 421,000 reads were wrong
-before the change, and none of 383,000 after it.
+before the change, and none of 383,000 after it, nor of 97,000 at `2f754e5`. That rig is not in the suite, whose tests cover the bookkeeping and the common races.
 
 **Its limits.** The seeker finds the mount by its path, so it fails, with a warning in the log, once that is moved, covered or lazily unmounted. Its look-up waits behind
 any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left. And the kernel takes the size in a `link`'s
