@@ -90,10 +90,15 @@ fn fate(view: &mut View, top: Ino) -> Step<Reply> {
     if view.get_raw(view.rank, Key::Arrival(top))?.is_some() {
         return Ok(Reply::Pending);
     }
-    Ok(match existing(view.node(Handle { ino: top, rank: view.rank }))? {
-        Some(top) => Reply::Attached { parent: top.inode.parent, name: top.directory()?.name.clone() },
-        None => Reply::Lost,
-    })
+    let Some(top) = existing(view.node(Handle { ino: top, rank: view.rank }))? else {
+        return Ok(Reply::Lost);
+    };
+    let name = top.directory()?.name.clone();
+    // The name is locked until the parent's rank has applied it, and counted it.
+    if let Some(parent) = existing(view.node(top.parent()))? {
+        view.entry(&parent, &name)?;
+    }
+    Ok(Reply::Attached { parent: top.inode.parent, name })
 }
 
 /// Gives an imported tree its name. It is too late to fail, so if the place is gone it takes another.

@@ -67,12 +67,14 @@ fn seeds_that_found_bugs_pass() {
     let goodbye_on_an_old_map = 64_006_226;
     let wait_for_a_retired_rank = 64_224_800;
     let stub_of_an_absent_maker = 21_096_196;
+    let import_answered_before_its_parent_counted = 22_074_646;
     for seed in exports_that_wait_for_each_others_sweeps.into_iter().chain([
         early_chmod_under_an_undurable_parent_grant,
         import_to_a_retired_rank,
         goodbye_on_an_old_map,
         wait_for_a_retired_rank,
         stub_of_an_absent_maker,
+        import_answered_before_its_parent_counted,
     ]) {
         run_one(seed, Jobs::Mixed, Trace::OFF).map(drop).unwrap();
     }
