@@ -48,3 +48,38 @@ A rank that does not find an inode waits for any absent session whose range has 
 missing inode, and so would have waited for the eviction. Nothing was lost and no answer was wrong, but an absent client should block only its grants. Neither of the two fixes touched that code.
 
 In a scratch copy that does not wait at a stub, the same call was sent on at once and the seed passed. That confirms the cause; it is not in `3b55c22`.
+
+## And again, at `2f754e5`
+That commit waits at no stub, and closes the first two doubts above, except that a read still does not prove a write. It changes no check. The whole check ran again with new seeds, and
+neither the needless wait nor the two failures of `0c953bb` came back. It found two other bugs, both in code that the commit did not touch.
+
+### A call that waits outlives its file's stub
+**Seed 2201: two `link`s by library clients waited 60 and 73 s, and were then told that their files were gone.** Each file had a name throughout, and the audit found both.
+A directory had migrated 18 s into the run.
+
+A file that changes rank leaves a stub, which is purged some seconds later unless a census finds the file open. A call that is still waiting does not count as having it open. So it
+arrives with a handle that leads nowhere, and gets ESTALE. The library's `link` and `setattr` by path pass that on. In a mount, the kernel should walk the path again.
+
+The record does not say which rank a handle named, so the cause was staged in the simulator: hold up a `link`, and meanwhile rename its file to a third rank.
+
+| | Held up for 1 s | For 20 s |
+|---|---|---|
+| `2f754e5` | Linked | **ESTALE** |
+| A scratch copy whose census also lists the files of unanswered changes | Linked | Linked |
+
+**No number of simulator seeds could have found this.** Its judge [excuses](14-the-simulator.md) a stale handle 3.8 s after a move, and does not ask whether the call was sent before that.
+The excuse describes the code, and no promise allows it. The scratch copy only confirms the cause: it does nothing for reads, or for the time between finding a handle and sending it.
+
+### An import is answered too soon
+**Seed 22,074,646: after an import had been reported done, two `stat`s of its parent did not count it.** The tree was on rank 1 and its parent on rank 0, and the
+decision to commit was slow to arrive there. The `stat`s came 2 ms after the report, and rank 0 had applied the change 35 ms later.
+
+An ordinary reply is withheld until every participant has applied the change. An importer polls instead, and `import::fate` says `Attached` once the coordinator has committed. The name itself
+stays locked meanwhile, so by our reading only the parent's counts and times can be behind. No fix was tried to confirm this.
+
+### What reading the commit left in doubt
+Neither was seen in a run.
+- The monitor's change has no test of its own. While a deposal waits for the store, administrators' requests now wait too, and give up after 3 s.
+- The seeker's test covers `Size`, but not the place where a seek begins, which is what changed. Moving it back would not fail that test.
+
+Each of the last four checks found something that the one before had not, so another would probably find more.
