@@ -82,4 +82,22 @@ Neither was seen in a run.
 - The monitor's change has no test of its own. While a deposal waits for the store, administrators' requests now wait too, and give up after 3 s.
 - The seeker's test covers `Size`, but not the place where a seek begins, which is what changed. Moving it back would not fail that test.
 
-Each of the last four checks found something that the one before had not, so another would probably find more.
+## Part of it once more, at `18e9206`
+That commit lists the files of waiting links in a census, resolves a `link`'s path again on ESTALE, and has an importer wait for the name's lock. It changes no check. There was time only for the runs on one machine and the
+simulator. The simulator's 110,000 seeds passed, and two of the 26 other runs failed.
+
+### Readers are let in before an eviction is durable
+**Seed 2305: readers saw a name that had been removed 51 s before, and two old owners.** The client that made those changes had early replies, and was then paused, and its rank's holder changed.
+Others waited at its directory, as they should. At last a holder evicted it and answered them. But an OSD was down, and 52 ms later that holder was replaced. The successor still had the
+session, so the eviction cannot have been durable. The client came back, replayed its changes and was told that they were safe.
+
+`end_session` lifts an absent session's grants at once, and hides only the session's own row until the record is durable. An answer that the eviction sets free does not wait for that record, and it
+must. This is read from the logs and the code, and was not staged. The simulator has not met it.
+
+### A mount's link still loses its file
+**Seed 2316: a mount's `link` of an `O_PATH` descriptor waited 39 s, and was told that the file was gone.** Meanwhile the file had been renamed, and a rank drained. It still had a name.
+
+This looks like the expired stub of seed 2201. The census lists a link only once the client has it, and this one may have waited in the kernel, where walking the path again finds the same
+inode. That is a guess. Nor does the fix cover other calls that wait with a handle, such as `setattr`, and the simulator still excuses them all.
+
+Each of the last five checks found something that the one before had not, so another would probably find more.
