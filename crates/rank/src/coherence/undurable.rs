@@ -17,6 +17,8 @@ pub enum Grant {
 pub struct Undurable {
     topics: FxHashMap<Topic, Hidden>,
     grants: FxHashMap<Grant, Seq>,
+    /// The last record that could bear on any topic.
+    everything: Seq,
 }
 
 #[derive(Default)]
@@ -39,12 +41,17 @@ impl Undurable {
         *hidden = Hidden { seq, author: early_for.map(|author| (author, hidden.until(early_for))) };
     }
 
+    pub fn hide_everything(&mut self, seq: Seq) {
+        self.everything = seq;
+    }
+
     /// The record that must be durable before `reader` learns anything of this topic.
     pub fn hidden_until(&self, topic: Topic, reader: Option<SessionNo>) -> Seq {
         self.topics
             .get(&topic)
             .filter(|_| !Breach::NoHiding.planted())
             .map_or(0, |hidden| hidden.until(reader))
+            .max(self.everything)
     }
 
     pub fn granted(&mut self, grant: Grant, seq: Seq) {

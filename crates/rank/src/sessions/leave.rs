@@ -67,11 +67,15 @@ impl Rank {
         if let Some(session) = self.sessions.remove(&no) {
             self.capabilities.close_cache(session.cache);
         }
+        let (key, seq) = (Key::Session(self.id, no), self.db.submitted() + 1);
+        if self.inherited.contains(no) {
+            // Until this is durable, a successor could still take the session back, and replay what readers have missed.
+            self.undurable.hide_everything(seq);
+        }
         self.inherited.remove(no);
         self.chores.purge.excuse(no);
         self.tasks.wake(Wait::Session(no));
 
-        let (key, seq) = (Key::Session(self.id, no), self.db.submitted() + 1);
         let unused = self.db.ledger().sessions.get(&no).into_iter().flat_map(|record| &record.blocks);
         let purges = (0..)
             .zip(unused)

@@ -332,3 +332,35 @@ fn a_link_that_waits_long_still_finds_a_file_that_has_moved() {
     assert!(matches!(scene.answer(call), Ok(Value::Changed { outcome: Outcome::Node(_), .. })));
     scene.end();
 }
+
+#[test]
+fn a_reader_is_not_let_past_an_absent_writer_until_its_eviction_is_durable() {
+    let stage = || {
+        let mut scene = Scene::new(1, 2);
+        let own = scene.own_dir(B, 0);
+        scene.stall_journal(0);
+        scene.early(B, create(own, "early"));
+        let away = scene.cut_off(B);
+        scene.fail_over(0);
+        // The answer must need no block from the store.
+        for dir in [Handle::ROOT, scene.dirs[0]] {
+            scene.exists(C, dir, "early");
+        }
+        let read = scene.begin_lookup(C, own, "early");
+        (scene, read, away)
+    };
+    let (mut rehearsal, read, _) = stage();
+    rehearsal.run_for(seconds(30));
+    rehearsal.finish(read);
+
+    let (mut scene, read, away) = stage();
+    let until_just_before = rehearsal.now() - scene.now() - millis(150);
+    scene.stays_blocked(read, until_just_before);
+    // After an append, the holder may answer for half a second without its journal.
+    scene.by(C).make(Handle::ROOT, "appended", Kind::File);
+    scene.stall_journal(0);
+    scene.stays_blocked(read, millis(600));
+    scene.fail_over(0);
+    scene.lift(away);
+    scene.end();
+}
