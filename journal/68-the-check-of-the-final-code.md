@@ -94,6 +94,9 @@ session, so the eviction cannot have been durable. The client came back, replaye
 `end_session` lifts an absent session's grants at once, and hides only the session's own row until the record is durable. An answer that the eviction sets free does not wait for that record, and it
 must. This is read from the logs and the code, and was not staged. The simulator has not met it.
 
+`6f340b5` hides *every* topic until such an eviction is durable, since what the absent client may have touched includes files that no grant names. That holds a rank's reads for one commit, once
+for each eviction. A script in `sim/absent_clients.rs` fails without it. Five earlier versions of that script passed with the bug in: at least the last ones because the reader also needed a block from the store, which was stalled.
+
 ### A mount's link still loses its file
 **Seed 2316: a mount's `link` of an `O_PATH` descriptor waited 39 s, and was told that the file was gone.** Meanwhile the file had been renamed, and a rank drained. It still had a name.
 
