@@ -83,8 +83,9 @@ Neither was seen in a run.
 - The seeker's test covers `Size`, but not the place where a seek begins, which is what changed. Moving it back would not fail that test.
 
 ## Part of it once more, at `18e9206`
-That commit lists the files of waiting links in a census, resolves a `link`'s path again on ESTALE, and has an importer wait for the name's lock. It changes no check. There was time only for the runs on one machine and the
-simulator. The simulator's 110,000 seeds passed, and two of the 26 other runs failed.
+That commit lists the files of waiting links in a census, resolves a `link`'s path again on ESTALE, and has an importer wait for the name's lock. It changes no check. The run with only pauses of the store was left out.
+The simulator's 110,000 seeds passed, and two of the 26 runs on one machine failed, as did one of the 18 tests of planted breaches. The nine fuzzers and the local store's eight power losses passed.
+The runs on twelve machines have no result yet.
 
 ### Readers are let in before an eviction is durable
 **Seed 2305: readers saw a name that had been removed 51 s before, and two old owners.** The client that made those changes had early replies, and was then paused, and its rank's holder changed.
@@ -102,5 +103,12 @@ for each eviction. A script in `sim/absent_clients.rs` fails without it. Five ea
 
 This looks like the expired stub of seed 2201. The census lists a link only once the client has it, and this one may have waited in the kernel, where walking the path again finds the same
 inode. That is a guess. Nor does the fix cover other calls that wait with a handle, such as `setattr`, and the simulator still excuses them all.
+
+### A planted breach got the wrong verdict
+**`a_zombies_commit_is_noticed` failed, and was not run again.** With `NoFence` planted, the clients were left waiting for ever and no audit could be made, so the run was condemned as `Takeover` and `Checked`.
+An earlier run of that breach had those verdicts too, but also `Linearizable`, which the test demands. None of this run's 41,171 calls was found out of order.
+
+Perhaps the missing fence stopped the ranks before a client could see a lost change. That is a guess, since the test deletes its history and logs. It shows no bug in a build that has the fence, but
+this test does not reliably show that the check of promise 8 works. It is not mended.
 
 Each of the last five checks found something that the one before had not, so another would probably find more.
