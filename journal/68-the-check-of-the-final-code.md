@@ -85,7 +85,7 @@ Neither was seen in a run.
 ## Part of it once more, at `18e9206`
 That commit lists the files of waiting links in a census, resolves a `link`'s path again on ESTALE, and has an importer wait for the name's lock. It changes no check. The run with only pauses of the store was left out.
 The simulator's 110,000 seeds passed, and two of the 26 runs on one machine failed, as did one of the 18 tests of planted breaches. The nine fuzzers and the local store's eight power losses passed.
-The runs on twelve machines have no result yet.
+So did both runs on twelve machines.
 
 ### Readers are let in before an eviction is durable
 **Seed 2305: readers saw a name that had been removed 51 s before, and two old owners.** The client that made those changes had early replies, and was then paused, and its rank's holder changed.
