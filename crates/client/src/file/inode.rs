@@ -55,6 +55,13 @@ struct Summary {
     last_failure: Option<Errno>,
 }
 
+impl Summary {
+    /// The outcome of our last commit, if `core` was read before it.
+    fn newer_than(&self, core: Core) -> Option<Attr> {
+        self.committed.filter(|ours| ours.core.version > core.version)
+    }
+}
+
 impl Inode {
     pub fn new(shared: Arc<Shared>, handle: Handle) -> Inode {
         let _held = shared.client.hold(handle.ino);
@@ -68,9 +75,7 @@ impl Inode {
 
     pub fn with_own_writes(&self, mut attr: Attr) -> Attr {
         let summary = self.summary.lock();
-        if let Some(newer) = summary.committed.filter(|ours| ours.core.version > attr.core.version) {
-            attr = newer;
-        }
+        attr = summary.newer_than(attr.core).unwrap_or(attr);
         if let Some((end, time)) = summary.written {
             attr.core.size = attr.core.size.max(end);
             attr.counts.mtime = time;
@@ -87,8 +92,8 @@ impl Inode {
     pub async fn commit_if_overtaken(&self, core: Core) {
         let overtaken = {
             let summary = self.summary.lock();
-            let known = summary.committed.map(|ours| ours.core).filter(|ours| ours.version > core.version);
-            summary.appended_at.is_some_and(|at| at != known.unwrap_or(core).size)
+            let end = summary.newer_than(core).map_or(core.size, |ours| ours.core.size);
+            summary.appended_at.is_some_and(|at| at != end)
         };
         if overtaken {
             self.commit().await;
