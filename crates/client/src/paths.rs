@@ -125,19 +125,9 @@ impl Paths {
 
     /// Gives `existing` another name. If it is a symbolic link, the link itself gets it.
     pub async fn link(&self, existing: impl AsRef<[u8]>, new: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
-        let mut file = self.resolve(existing.as_ref(), false).await?;
+        let file = self.resolve(existing, false).await?;
         let place = self.new_place(new.as_ref(), file.kind).await?;
-        loop {
-            // Finding the place can take so long that the file has moved, and its old handle has expired.
-            let linked = self.client.link(&self.caller, file.handle, place.dir, place.name).await;
-            if !linked.as_ref().is_err_and(|error| error.errno() == Errno::Stale) {
-                return linked;
-            }
-            let tried = std::mem::replace(&mut file, self.resolve(existing.as_ref(), false).await?);
-            if tried.handle == file.handle {
-                return linked;
-            }
-        }
+        self.client.link(&self.caller, file.handle, place.dir, place.name).await
     }
 
     pub async fn unlink(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {

@@ -135,20 +135,6 @@ impl ClientMachine {
         !self.resting.is_empty() || self.sessions.values().any(|session| session.has_changes())
     }
 
-    /// A link waits at its directory's rank. If its file moves meanwhile, the old handle must go on leading there.
-    pub(super) fn files_being_linked(&mut self) -> Vec<Ino> {
-        let placed = self.sessions.values_mut().flat_map(|session| {
-            session.unsent.iter().chain(session.window.unanswered().map(|(_, sent)| &sent.order))
-        });
-        placed
-            .chain(self.resting.iter().map(|(_, order)| order))
-            .filter_map(|order| match &order.change {
-                Change::Link { file, .. } => Some(file.ino),
-                _ => None,
-            })
-            .collect()
-    }
-
     fn send_on(&mut self, mut order: Order, to: RankId) {
         mark!("client: a change was sent on");
         match &mut order.change {

@@ -253,9 +253,7 @@ impl ClientMachine {
             ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}
             ToClient::Revoke { serial, topics } => session.on_revoke(serial, &topics, env),
             ToClient::Census(census) => {
-                let mut open = self.files_being_linked();
-                open.extend(self.held.keys());
-                self.env.send(conn, ToRank::Holding { census, open });
+                env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
             }
             ToClient::Leave => {
                 session.leaving = true;

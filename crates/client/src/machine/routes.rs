@@ -43,8 +43,8 @@ impl Routes {
         }
     }
 
-    /// A note has led to a rank that no longer knows the inode. Ranks forward a file's handles for a
-    /// while only, so the handle itself may know better.
+    /// A note has led to a rank that no longer knows the inode. Once a file has no name, each rank drops
+    /// its stub in its own time, so the handle itself may know better.
     pub fn forget(&mut self, ino: Ino) {
         mark!("client: an old forward led nowhere");
         self.moved.remove(ino);

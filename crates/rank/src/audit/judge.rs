@@ -96,6 +96,10 @@ impl Dossier {
                 format!("is on rank {owner}, and has a name that leads to rank {at}")
             });
         }
+        let astray = self.stubs.iter().map(|&(rank, _)| rank).find(|&rank| !self.leads_to(rank, owner, map));
+        self.wrong.extend(
+            astray.map(|rank| format!("is on rank {owner}, and its stub on rank {rank} leads elsewhere")),
+        );
         self.require(self.contents_end <= inode.core.size, || "has contents beyond its size".into());
         let Some((links, entries)) = self.counts else { return self.wrong.push("has no counts".into()) };
         let (names, found) = (self.names, self.entries);

@@ -139,6 +139,13 @@ fn wrong_names() {
 }
 
 #[test]
+fn a_stub_that_leads_nowhere() {
+    finds("its stub on rank 0 leads elsewhere", |rows| {
+        rows.put(0, Key::Inode(FILE.ino), &Place::Moved { to: 2, expires: None })
+    });
+}
+
+#[test]
 fn a_stale_shadow() {
     let (directory, stale) = (Directory::default(), inode(Kind::Directory, Ino::ROOT, None));
     finds("differs from its shadows", |rows| {

@@ -197,7 +197,7 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
             if view.exact_counts(&node)?.links == 0 {
                 view.part(heir).purges.push(Purge::Orphan(ino));
             }
-            view.relocate(&mut node, heir, None)?;
+            view.relocate(&mut node, heir)?;
         }
     }
     Ok(())
@@ -211,19 +211,14 @@ pub fn bequeath(view: &mut View, sessions: &[SessionNo], heir: RankId) {
 
 /// The heir's stub must point straight at the inode: a chain that led back through this rank would be a loop.
 fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
-    let node = match view.node(Handle { ino, rank: view.rank }) {
+    let stub = match view.node(Handle { ino, rank: view.rank }) {
         Ok(node) if node.rank == heir => return Ok(()),
-        Ok(node) => Some(node),
+        Ok(node) => Some(Place::Moved { to: node.rank, expires: None }),
         Err(Stop::Fail(_)) => None,
         Err(stop) => return Err(stop),
     };
     if let Some(Place::Here(_)) = view.get(heir, Key::Inode(ino))? {
         return Ok(());
     }
-    // A file's stub is what keeps it from being purged while one of this rank's clients has it open.
-    let stub = match node {
-        Some(node) => Some(Place::Moved { to: node.rank, expires: view.expiry_unless_named(heir, &node)? }),
-        None => None,
-    };
     view.write(heir, Key::Inode(ino), stub.as_ref().map(rows::encode))
 }

@@ -106,7 +106,7 @@ fn hand_over(view: &mut View, mut dir: Node, to: RankId, last_names: Vec<Name>) 
     view.plan.vacates = Some(dir.ino);
 
     let parent = view.node(dir.parent())?;
-    view.relocate(&mut dir, to, None)?;
+    view.relocate(&mut dir, to)?;
     shadows::settle(view, &mut dir, parent.handle())?;
     view.set_entry(&parent, &dir.directory()?.name, Some(dir.entry()))
 }

@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 
 use super::{Node, Step, View};
-use crate::rows::{self, Expiry, Key, Place, Purge};
+use crate::rows::{self, Key, Place, Purge};
 
 /// A point read can skip tables by their filters, and a scan cannot.
 const MAX_POINT_READS: u64 = 4;
@@ -83,15 +83,13 @@ impl View<'_> {
     /// A popular file follows the directory where it was made, however many names it has. The jobs that link
     /// it are likely to be near there, and would otherwise keep the old rank busy.
     pub fn move_with_directory(&mut self, file: &mut Node, dir: Ino, to: RankId) -> Step<()> {
-        if file.inode.parent == dir && self.is_popular(file)? {
+        if file.inode.parent == dir
+            && self.stored_counts(file.handle())?.is_of_a_popular_file(file.is_directory())
+        {
             mark!("rank: moves a popular file with its directory");
             return self.move_unless_large(file, to);
         }
         self.move_with_name(file, to)
-    }
-
-    fn is_popular(&mut self, node: &Node) -> Step<bool> {
-        Ok(self.stored_counts(node.handle())?.is_of_a_popular_file(node.is_directory()))
     }
 
     fn move_unless_large(&mut self, file: &mut Node, to: RankId) -> Step<()> {
@@ -99,24 +97,11 @@ impl View<'_> {
         if more.is_some() || rows::encode(&chunks).len() > MAX_MOVED_BYTES {
             return Ok(());
         }
-        let expiry = self.expiry_unless_named(self.rank, file)?;
-        self.relocate(file, to, expiry)
-    }
-
-    /// The stubs of a directory or a popular file last as long as it has a name, since names may lead to them.
-    pub fn expiry_unless_named(&mut self, rank: RankId, node: &Node) -> Step<Option<Expiry>> {
-        Ok((!node.is_directory() && !self.is_popular(node)?).then(|| self.expiry(rank, node)))
-    }
-
-    /// Queues the purge of a stub for `file` that is about to be written on `rank`.
-    pub fn expiry(&mut self, rank: RankId, file: &Node) -> Expiry {
-        let stamp = (self.rank, self.db.submitted());
-        self.part(rank).purges.push(Purge::Stub(file.ino, stamp));
-        Expiry { stamp, came_from: file.inode.came_from.clone() }
+        self.relocate(file, to)
     }
 
     /// Moves a local inode's rows, and leaves a stub.
-    pub fn relocate(&mut self, node: &mut Node, to: RankId, expires: Option<Expiry>) -> Step<()> {
+    pub fn relocate(&mut self, node: &mut Node, to: RankId) -> Step<()> {
         let (chunks, _) = self.chunks(node, 0, usize::MAX)?;
         let chunks =
             chunks.iter().map(|(index, extents)| (Key::Chunk(node.ino, *index), rows::encode(extents)));
@@ -124,7 +109,7 @@ impl View<'_> {
             self.delete(self.rank, key.clone())?;
             self.write(to, key, Some(value))?;
         }
-        self.put(self.rank, Key::Inode(node.ino), &Place::Moved { to, expires })?;
+        self.put(self.rank, Key::Inode(node.ino), &Place::Moved { to, expires: None })?;
         self.plan.local.inodes_added -= 1;
         self.part(to).inodes_added += 1;
         node.inode.came_from.retain(|rank| ![self.rank, to].contains(rank));

@@ -23,22 +23,16 @@ pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
     Here(Inode),
-    /// A stub that forwards old handles. One that `expires` is purged once nobody has the inode open.
+    /// A stub, which forwards old handles for as long as the inode has a name. After that it `expires`:
+    /// it is purged once none of this rank's clients has the inode open.
     Moved {
         to: RankId,
-        expires: Option<Expiry>,
+        expires: Option<Stamp>,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expiry {
-    /// Tells the stub from one that the inode left here earlier, whose purge may still be queued.
-    pub stamp: Stamp,
-    /// Ranks whose stubs may lead here. Their clients may have no session with this rank.
-    pub came_from: SmallVec<[RankId; 2]>,
-}
-
-/// The rank that wrote a stub, and how far its journal had come.
+/// The rank that made a stub expire, and how far its journal had come. It tells that stub from an earlier
+/// one, whose purge may still be queued.
 pub type Stamp = (RankId, Seq);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +42,7 @@ pub struct Inode {
     pub parent: Ino,
     /// Where the parent was last seen.
     pub parent_rank: RankId,
-    /// Ranks that may still forward an open handle here.
+    /// Ranks that forward old handles here.
     pub came_from: SmallVec<[RankId; 2]>,
     pub directory: Option<Box<Directory>>,
 }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::machine::{Call, Read, Value};
 use rankfs_proto::{
-    Handle, Kind, Name, RankId,
+    Handle, Ino, Kind, Name, RankId,
     content::Data,
     control::Service,
     ops::{Answer, Query},
 };
+use rankfs_rank::rows::{Key, Place, decode};
 use rankfs_store::Store;
 
 use super::{history::ClientId, linearize};
@@ -110,10 +111,23 @@ fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
     let all =
         stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
     let mut found: Vec<_> =
-        rankfs_rank::audit::check(all, cluster.map()).iter().map(ToString::to_string).collect();
+        rankfs_rank::audit::check(all.clone(), cluster.map()).iter().map(ToString::to_string).collect();
+    found.extend(leaked_stubs(all).iter().map(|ino| format!("inode {ino} is gone, and has a stub left")));
     let busy = ranks.into_iter().filter(|&rank| cluster.open_transactions(rank) != Some(0));
     found.extend(busy.map(|rank| format!("rank {rank} has transactions left")));
     if found.is_empty() { Ok(()) } else { Err(format!("the stored rows are damaged: {}", found.join("\n"))) }
+}
+
+/// Only a cluster at rest can be asked: an inode goes some seconds after its stubs.
+fn leaked_stubs<'a>(stored: impl Iterator<Item = (RankId, &'a [u8], &'a [u8])>) -> BTreeSet<Ino> {
+    let (mut stubs, mut inodes) = (BTreeSet::new(), BTreeSet::new());
+    for (_, key, value) in stored {
+        if let Some(Key::Inode(ino)) = Key::decode(key) {
+            let is_stub = matches!(decode(value), Some(Place::Moved { .. }));
+            if is_stub { &mut stubs } else { &mut inodes }.insert(ino);
+        }
+    }
+    &stubs - &inodes
 }
 
 fn rows(cluster: &mut Cluster, auditor: ClientId, rank: RankId) -> Vec<(Bytes, Bytes)> {

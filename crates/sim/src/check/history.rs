@@ -27,8 +27,6 @@ pub struct Record {
     pub reply: Option<(Moment, Result<Value, Error>)>,
     /// What became of an early reply.
     pub settled: Option<(Moment, Result<Outcome, Lost>)>,
-    /// It was rightly told that its handle is too old, which says nothing about the file.
-    pub expired: bool,
 }
 
 #[derive(Default)]
@@ -82,7 +80,7 @@ impl History {
     pub fn begin(&mut self, time: Instant, client: ClientId, call: Call) -> CallId {
         let began = self.moment(time);
         self.unfinished.push(self.records.len());
-        self.records.push(Record { client, call, began, reply: None, settled: None, expired: false });
+        self.records.push(Record { client, call, began, reply: None, settled: None });
         self.records.len() - 1
     }
 

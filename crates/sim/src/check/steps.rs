@@ -37,9 +37,7 @@ fn steps(history: &History) -> Vec<Step> {
     let lost: Vec<_> =
         history.records.iter().filter(|record| record.is_lost() && record.was_early()).collect();
     let mut steps = Vec::new();
-    for (call, record) in
-        history.records.iter().enumerate().filter(|(_, record)| !record.is_lost() && !record.expired)
-    {
+    for (call, record) in history.records.iter().enumerate().filter(|(_, record)| !record.is_lost()) {
         let (Call::Read { caller, .. } | Call::Change { caller, .. }) = &record.call else { continue };
         let Some((answered, _)) = record.reply else { continue };
         let (from, until) = (record.began.tick, answered.tick);

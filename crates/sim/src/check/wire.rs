@@ -1,18 +1,15 @@
 //! Listens to the network and the store, for the promises that no client's caller can see, and for
 //! the moments at which a fault would hurt.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_proto::{
-    Epoch, Handle, Instant, Message, RankId,
+    Epoch, Instant, Message, RankId,
     control::{Control, Phase, RankMap},
     ops::Outcome,
     session::{RequestId, SessionToken, ToClient, ToRank},
 };
-use rankfs_rank::{
-    PeerMessage,
-    rows::{self, Key, Place},
-};
+use rankfs_rank::PeerMessage;
 use rankfs_store::Guard;
 use rustc_hash::FxHashMap;
 
@@ -20,8 +17,6 @@ use crate::{
     promise,
     world::{NodeId, Route, STORE, Verb, Watcher},
 };
-
-const FORWARDED_FOR: Duration = Duration::from_millis(3800);
 
 /// A step of some protocol, between two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +51,6 @@ pub struct Wiretap {
     pub deleted: BTreeMap<String, Instant>,
     /// For each rank, the newest epoch that has written its journal or manifest.
     writers: FxHashMap<RankId, Epoch>,
-    /// Files that a rank has tried to send to another.
-    departures: Vec<(Instant, Handle)>,
     /// By connection.
     sessions: FxHashMap<usize, (RankId, SessionToken)>,
     results: FxHashMap<(SessionToken, RequestId), Outcome>,
@@ -78,28 +71,6 @@ impl Wiretap {
         );
     }
 
-    fn see_departures(&mut self, time: Instant, message: &[u8]) {
-        let Some(PeerMessage::Prepare { txn, part, .. }) = PeerMessage::decode(message) else { return };
-        for (key, value) in &part.writes {
-            if let (&Key::Inode(ino), Some(Place::Here(inode))) =
-                (key, value.as_deref().and_then(rows::decode))
-                && inode.directory.is_none()
-                && part.writes.contains_key(&Key::Counts(ino))
-            {
-                self.departures.push((time, Handle { ino, rank: txn.coordinator }));
-            }
-        }
-    }
-
-    /// A rank forwards the handles of a file that has left it only while some client has the file open,
-    /// and for a few seconds in any case. Whether this handle's time may be up.
-    pub fn may_have_expired(&self, handle: Handle, time: Instant) -> bool {
-        let same = |old: Handle| {
-            old.ino == handle.ino && self.map.resolve(old.rank) == self.map.resolve(handle.rank)
-        };
-        self.departures.iter().any(|&(left, old)| same(old) && left + FORWARDED_FOR < time)
-    }
-
     fn see_map(&mut self, map: &Arc<RankMap>) {
         if map.version > self.map.version {
             self.map = map.clone();
@@ -108,7 +79,7 @@ impl Wiretap {
 }
 
 impl Watcher for Wiretap {
-    fn sent(&mut self, time: Instant, route: Route, message: &Message) {
+    fn sent(&mut self, _: Instant, route: Route, message: &Message) {
         match message {
             Message::ToRank(ToRank::Hello(hello)) => {
                 self.sessions.insert(route.2, (hello.rank, hello.token));
@@ -123,10 +94,7 @@ impl Watcher for Wiretap {
                 results.iter().for_each(|&(id, outcome)| self.result(route.2, id, outcome));
             }
             Message::ToClient(ToClient::Revoke { .. }) => self.cue(CueKind::Revoke, route),
-            Message::Peer(bytes) => {
-                self.see_departures(time, bytes);
-                self.cue(CueKind::PeerSends, route);
-            }
+            Message::Peer(_) => self.cue(CueKind::PeerSends, route),
             Message::Control(control) => match &**control {
                 Control::Map(map) => self.see_map(map),
                 Control::Orders(orders) => self.see_map(&orders.map),

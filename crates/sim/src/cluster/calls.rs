@@ -118,8 +118,8 @@ impl Cluster {
         self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.let_go(ino));
     }
 
-    /// An open file's handle and blocks must last. Any other handle of a file that has moved may expire.
-    fn check_handle(&mut self, client: ClientId, id: CallId) {
+    /// An open file's handle and blocks must last.
+    fn check_handle(&self, client: ClientId, id: CallId) {
         let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
         let Some(file) = file_handle(&record.call) else { return };
         let deleted = |block: BlockId| {
@@ -137,7 +137,6 @@ impl Cluster {
         {
             promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
         }
-        self.history.records[id].expired = stale && wiretap.may_have_expired(file, self.world.now());
     }
 
     /// Waits for the call's answer, early or safe.

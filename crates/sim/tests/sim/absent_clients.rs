@@ -318,22 +318,6 @@ fn an_old_handle_is_forwarded_although_the_files_maker_is_absent() {
 }
 
 #[test]
-fn a_link_that_waits_long_still_finds_a_file_that_has_moved() {
-    let mut scene = Scene::new(3, 1);
-    let (from, to, other) = (scene.dirs[0], scene.dirs[1], scene.dirs[2]);
-    let file = scene.by(A).make(from, "f", Kind::File);
-    scene.by(A).change(create(other, "first"));
-    let (client, server) = (scene.clients[A], scene.server(2));
-    let block = scene.block(client, &[server]);
-    let call = scene.begin(A, link(file, other, "g"));
-    scene.by(B).change(rename((from, "f"), (to, "f")));
-    scene.run_for(seconds(20));
-    scene.lift(block);
-    assert!(matches!(scene.answer(call), Ok(Value::Changed { outcome: Outcome::Node(_), .. })));
-    scene.end();
-}
-
-#[test]
 fn a_reader_is_not_let_past_an_absent_writer_until_its_eviction_is_durable() {
     let stage = || {
         let mut scene = Scene::new(1, 2);

@@ -215,64 +215,6 @@ fn a_client_that_leaves_a_draining_rank_says_goodbye_however_late() {
     scene.end();
 }
 
-fn stays_open(mut scene: Scene, file: Handle) {
-    scene.run_for(seconds(30));
-    scene.promptly(A, chmod(file, 0o600), seconds(1));
-    scene.end();
-}
-
-/// `A` has a session with the first rank only, so no census at the second hears of the file.
-#[test]
-fn an_open_file_can_be_followed_through_two_moves() {
-    let mut scene = Scene::new(3, 0);
-    let [d0, d1, d2] = scene.dirs[..] else { unreachable!() };
-    let file = scene.by(B).make(d0, "f", Kind::File);
-    let file = scene.by(A).open(file);
-    scene.by(B).change(rename((d0, "f"), (d1, "f")));
-    scene.by(B).change(rename((d1, "f"), (d2, "f")));
-    stays_open(scene, file);
-}
-
-/// `A` answers the census that the first departure calls for, and only then opens the file.
-#[test]
-fn the_purge_of_an_old_forward_spares_a_new_one() {
-    let mut scene = Scene::new(2, 0);
-    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
-    let file = scene.by(B).make(d0, "f", Kind::File);
-    [A, C].into_iter().for_each(|client| _ = scene.exists(client, Handle::ROOT, "opens the session"));
-    let slow = scene.cut_off(C);
-    scene.by(B).change(rename((d0, "f"), (d1, "f")));
-    scene.run_for(seconds(10));
-    scene.by(B).change(rename((d1, "f"), (d0, "f")));
-    let file = scene.by(A).open(file);
-    scene.by(B).change(rename((d0, "f"), (d1, "f")));
-    scene.lift(slow);
-    stays_open(scene, file);
-}
-
-/// `A` has never had a session with the heir, nor with the rank that the file may have moved on to.
-#[test]
-fn an_open_file_outlives_its_name_and_the_rank_where_it_was_opened() {
-    for moves_on in [false, true] {
-        let mut scene = Scene::new(4, 0);
-        let (mut dir, d3) = (scene.dirs[1], scene.dirs[3]);
-        let file = scene.by(B).make(dir, "f", Kind::File);
-        scene.exists(A, Handle::ROOT, "opens a session");
-        let file = scene.by(A).open(file);
-        if moves_on {
-            scene.by(B).change(rename((dir, "f"), (d3, "f")));
-            dir = d3;
-        }
-        scene.by(B).change(unlink(dir, "f"));
-        let away = scene.cut_off(A);
-        scene.order(Action::Drain { rank: 1, heir: 2 });
-        scene.run_for(seconds(35));
-        scene.lift(away);
-        scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&1));
-        stays_open(scene, file);
-    }
-}
-
 /// The last step waits for `A`'s cache. Meanwhile all that was copied is deleted, and its rank retires,
 /// or would but for a file lock.
 #[test]
@@ -337,19 +279,6 @@ fn a_files_last_name_stays_until_a_link_in_flight_is_decided() {
     scene.begin_read(C, Read::GetAttr { node: d1 });
     scene.run_for(millis(100));
     scene.end();
-}
-
-/// As a job's working directory might be. `A` has no session with the rank that it goes to.
-#[test]
-fn an_open_directory_outlives_a_migration_and_its_name() {
-    let mut scene = Scene::new(2, 0);
-    let dir = scene.own_dir(B, 0);
-    let open = scene.by(A).open(dir);
-    scene.by(B).change(Change::Move { dir, to: 1, pinned: true });
-    scene.by(B).await_move(dir, 1);
-    let parent = scene.dirs[0];
-    assert_eq!(scene.by(B).change(Change::Rmdir { dir: parent, name: Name::new("own1") }), Outcome::Done);
-    stays_open(scene, open);
 }
 
 /// The link is a transaction, as its name goes to a half-moved directory. Another link comes meanwhile.

@@ -1,5 +1,7 @@
 //! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
 
+use std::collections::BTreeSet;
+
 use rankfs_proto::{Ino, RankId, control::Service, mark};
 
 use crate::{
@@ -35,35 +37,52 @@ pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> S
     orphans.sort_unstable_by_key(|orphan| orphan.ino);
     orphans.dedup_by_key(|orphan| orphan.ino);
     for orphan in &orphans {
-        former_ranks(view, &orphan.inode.came_from)
-            .into_iter()
-            .for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
+        former_ranks(view, orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
     }
     orphans.iter().try_for_each(|orphan| purge_orphan(view, orphan))
 }
 
-fn former_ranks(view: &View, came_from: &[RankId]) -> Vec<RankId> {
-    came_from.iter().map(|&rank| view.map.resolve(rank)).filter(|&rank| rank != view.rank).collect()
+fn former_ranks(view: &View, node: &Node) -> BTreeSet<RankId> {
+    node.inode
+        .came_from
+        .iter()
+        .map(|&rank| view.map.resolve(rank))
+        .filter(|&rank| rank != view.rank)
+        .collect()
 }
 
 fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
-    let (here, key) = (view.rank, Key::Inode(ino));
-    let Some(Place::Moved { expires: Some(expiry), .. }) = view.get(here, key.clone())? else {
-        return Ok(());
-    };
-    if expiry.stamp != stamp {
-        mark!("rank: spares a stub that is newer than its purge");
-        return Ok(());
-    }
-    for rank in former_ranks(view, &expiry.came_from) {
-        if let Some(Place::Moved { to, expires: Some(_) }) = view.peek(rank, &key)?
-            && view.map.resolve(to) == here
-        {
-            view.plan.local.purges.push(Purge::Stub(ino, stamp));
-            return Ok(());
+    match view.get(view.rank, Key::Inode(ino))? {
+        Some(Place::Moved { expires, .. }) if expires == Some(stamp) => {
+            view.delete(view.rank, Key::Inode(ino))
+        }
+        _ => {
+            mark!("rank: spares a stub that is newer than its purge");
+            Ok(())
         }
     }
-    view.delete(here, key)
+}
+
+/// Has each former rank drop the orphan's stub once its own clients let go, and says whether any stub is left.
+/// They are all pointed straight here in the same step, so that no rank's going breaks another's trail.
+fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
+    let (here, key) = (view.rank, Key::Inode(orphan.ino));
+    let mut stubs = Vec::new();
+    for rank in former_ranks(view, orphan) {
+        if let Some(Place::Moved { to, expires }) = view.peek(rank, &key)? {
+            stubs.push((rank, expires.is_some() && view.map.resolve(to) == here));
+        }
+    }
+    // A rank that is draining passes its stub to its heir first.
+    if stubs.iter().all(|&(rank, _)| view.map.service(rank) == Some(Service::Serving)) {
+        let stamp = (here, view.db.submitted());
+        for &(rank, _) in stubs.iter().filter(|(_, expiring)| !expiring) {
+            view.rely_on(rank, key.clone())?;
+            view.put(rank, key.clone(), &Place::Moved { to: here, expires: Some(stamp) })?;
+            view.part(rank).purges.push(Purge::Stub(orphan.ino, stamp));
+        }
+    }
+    Ok(!stubs.is_empty())
 }
 
 fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
@@ -71,15 +90,8 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
     if view.exact_counts(orphan)?.links > 0 {
         return Ok(());
     }
-    // A client that opened it on another rank may have no session here. That rank's stub lasts until it lets go.
-    for rank in former_ranks(view, &orphan.inode.came_from) {
-        let Some(Place::Moved { to, expires }) = view.peek(rank, &Key::Inode(ino))? else { continue };
-        if expires.is_none() && view.map.service(rank) == Some(Service::Serving) {
-            // The stub of a directory or a popular file is kept for as long as that has a name.
-            view.rely_on(rank, Key::Inode(ino))?;
-            let expires = Some(view.expiry(rank, orphan));
-            view.put(rank, Key::Inode(ino), &Place::Moved { to, expires })?;
-        }
+    // A client that opened it on another rank may have no session here.
+    if expire_stubs(view, orphan)? {
         view.plan.local.purges.push(Purge::Orphan(ino));
         return Ok(());
     }

@@ -1,0 +1,154 @@
+//! A handle leads to its file for as long as that has a name or is open, wherever it goes.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Handle, Kind, Name, RankId,
+    control::Action,
+    ops::{Change, Outcome},
+};
+use rankfs_sim::dice::seconds;
+
+use crate::scene::*;
+
+#[test]
+fn a_handle_that_nobody_has_open_outlasts_a_rename_a_migration_and_a_drain() {
+    let mut scene = Scene::new(4, 0);
+    let [d0, d1, d2, _] = scene.dirs[..] else { unreachable!() };
+    let file = scene.by(B).make(d1, "f", Kind::File);
+    scene.by(B).change(rename((d1, "f"), (d2, "f")));
+    scene.by(B).change(Change::Move { dir: d2, to: 3, pinned: true });
+    scene.by(B).await_move(d2, 3);
+    retire(&mut scene, 1, 0);
+    scene.run_for(seconds(60));
+
+    assert!(matches!(scene.by(C).read(Read::GetAttr { node: file }), Ok(Value::Attr(_))));
+    scene.promptly(A, link(file, d0, "g"), seconds(1));
+    scene.promptly(A, chmod(file, 0o600), seconds(1));
+    scene.end();
+}
+
+#[test]
+fn a_link_that_waits_long_still_finds_a_file_that_has_moved() {
+    let mut scene = Scene::new(3, 1);
+    let (from, to, other) = (scene.dirs[0], scene.dirs[1], scene.dirs[2]);
+    let file = scene.by(A).make(from, "f", Kind::File);
+    scene.by(A).change(create(other, "first"));
+    let (client, server) = (scene.clients[A], scene.server(2));
+    let block = scene.block(client, &[server]);
+    let call = scene.begin(A, link(file, other, "g"));
+    scene.by(B).change(rename((from, "f"), (to, "f")));
+    scene.run_for(seconds(20));
+    scene.lift(block);
+    assert!(matches!(scene.answer(call), Ok(Value::Changed { outcome: Outcome::Node(_), .. })));
+    scene.end();
+}
+
+fn stays_open(mut scene: Scene, file: Handle) {
+    scene.run_for(seconds(30));
+    scene.promptly(A, chmod(file, 0o600), seconds(1));
+    scene.end();
+}
+
+/// `A` has a session with the first rank only, so no census at the second hears of the file.
+#[test]
+fn an_open_file_can_be_followed_through_two_moves() {
+    let mut scene = Scene::new(3, 0);
+    let [d0, d1, d2] = scene.dirs[..] else { unreachable!() };
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.by(B).change(rename((d1, "f"), (d2, "f")));
+    stays_open(scene, file);
+}
+
+/// `A` answers the census that the first departure calls for, and only then opens the file.
+#[test]
+fn the_purge_of_an_old_forward_spares_a_new_one() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    [A, C].into_iter().for_each(|client| _ = scene.exists(client, Handle::ROOT, "opens the session"));
+    let slow = scene.cut_off(C);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.run_for(seconds(10));
+    scene.by(B).change(rename((d1, "f"), (d0, "f")));
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d0, "f"), (d1, "f")));
+    scene.lift(slow);
+    stays_open(scene, file);
+}
+
+/// `A` has never had a session with the heir, nor with the rank that the file may have moved on to.
+#[test]
+fn an_open_file_outlives_its_name_and_the_rank_where_it_was_opened() {
+    for moves_on in [false, true] {
+        let mut scene = Scene::new(4, 0);
+        let (mut dir, d3) = (scene.dirs[1], scene.dirs[3]);
+        let file = scene.by(B).make(dir, "f", Kind::File);
+        scene.exists(A, Handle::ROOT, "opens a session");
+        let file = scene.by(A).open(file);
+        if moves_on {
+            scene.by(B).change(rename((dir, "f"), (d3, "f")));
+            dir = d3;
+        }
+        scene.by(B).change(unlink(dir, "f"));
+        let away = scene.cut_off(A);
+        scene.order(Action::Drain { rank: 1, heir: 2 });
+        scene.run_for(seconds(35));
+        scene.lift(away);
+        scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&1));
+        stays_open(scene, file);
+    }
+}
+
+/// As a job's working directory might be. `A` has no session with the rank that it goes to.
+#[test]
+fn an_open_directory_outlives_a_migration_and_its_name() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.own_dir(B, 0);
+    let open = scene.by(A).open(dir);
+    scene.by(B).change(Change::Move { dir, to: 1, pinned: true });
+    scene.by(B).await_move(dir, 1);
+    let parent = scene.dirs[0];
+    assert_eq!(scene.by(B).change(Change::Rmdir { dir: parent, name: Name::new("own1") }), Outcome::Done);
+    stays_open(scene, open);
+}
+
+/// The drain turns the trail round: the stub where `A` opened the file then leads through an older one.
+#[test]
+fn an_unlinked_files_stubs_do_not_depend_on_each_other() {
+    let mut scene = Scene::new(5, 0);
+    let dirs = scene.dirs.clone();
+    let file = scene.by(B).make(dirs[1], "f", Kind::File);
+    scene.by(B).change(rename((dirs[1], "f"), (dirs[2], "f")));
+    let file = scene.by(A).open(Handle { rank: 2, ..file });
+    scene.by(B).change(rename((dirs[2], "f"), (dirs[3], "f")));
+    scene.by(B).change(rename((dirs[3], "f"), (dirs[4], "f")));
+    retire(&mut scene, 3, 1);
+    scene.by(B).change(unlink(dirs[4], "f"));
+    stays_open(scene, file);
+}
+
+/// The heir's census began before `A` came to it, and ends only after it has inherited `A`'s stub.
+#[test]
+fn a_census_from_before_a_drain_does_not_purge_an_inherited_stub() {
+    let mut scene = Scene::new(4, 0);
+    let [_, d1, d2, d3] = scene.dirs[..] else { unreachable!() };
+    let file = scene.by(B).make(d1, "f", Kind::File);
+    scene.by(B).change(rename((d1, "f"), (d2, "f")));
+    let file = scene.by(A).open(Handle { rank: 2, ..file });
+    scene.by(B).change(rename((d2, "f"), (d3, "f")));
+    scene.exists(C, d1, "opens a session");
+    let slow = scene.cut_off(C);
+    scene.by(B).change(unlink(d3, "f"));
+    scene.run_for(seconds(20));
+    retire(&mut scene, 2, 1);
+    scene.run_for(seconds(15));
+    scene.lift(slow);
+    stays_open(scene, file);
+}
+
+fn retire(scene: &mut Scene, rank: RankId, heir: RankId) {
+    scene.order(Action::Drain { rank, heir });
+    scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&rank));
+}
