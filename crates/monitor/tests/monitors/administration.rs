@@ -130,6 +130,43 @@ fn without_the_store_actions_time_out_and_status_still_answers() {
     assert!(matches!(world.ask(2, Role::Client, AdminRequest::Status), AdminResponse::Status(_)));
 }
 
+/// Returns once the leader has found the holder silent, but not yet the store slow.
+fn with_a_deposal_waiting_for_the_store() -> World {
+    let mut world = World::new(1, 2);
+    world.paused.insert(Server(0));
+    world.run(800);
+    world.stalled.extend(MONITORS);
+    world.run(500);
+    world
+}
+
+#[test]
+fn a_request_takes_no_deposal_with_it_into_a_stalled_store() {
+    let mut world = with_a_deposal_waiting_for_the_store();
+    assert!(matches!(world.act(Action::Balancer { on: true }), AdminResponse::Unavailable(_)));
+    world.paused.clear();
+    world.run(27_000);
+    world.stalled.clear();
+    world.run(10_000);
+    assert_eq!(world.epochs(), [1]);
+}
+
+#[test]
+fn a_request_that_waited_with_a_deposal_is_carried_out_with_it() {
+    let mut world = with_a_deposal_waiting_for_the_store();
+    let end = world.visit(world.leader(), Role::Admin, "visitor");
+    world.send(
+        end,
+        Control::AdminRequest { id: 9, request: AdminRequest::Act(Action::Balancer { on: true }) },
+    );
+    world.run(200);
+    assert_eq!(world.inbox, []);
+    world.stalled.clear();
+    world.run_until(|world| !world.inbox.is_empty());
+    assert_eq!(world.inbox[0].2, Some(Control::AdminResponse { id: 9, response: AdminResponse::Done }));
+    assert_eq!((world.epochs(), world.status().balancer), (vec![2], true));
+}
+
 #[test]
 fn each_role_may_say_only_its_own_part() {
     let mut world = World::new(1, 2);
