@@ -44,10 +44,11 @@ impl Call {
 
     /// The caller has the file's turn.
     pub(super) async fn refresh_size(&self, open: &OpenFile, core: Core) {
-        if self.kernel_has_size(open, core) {
+        // A write may outdate this at once. That costs a second seek at worst, since the seeker's answers must agree.
+        let expected = self.size_with_own_writes(open, core);
+        if self.mount.inodes.size(open.id, |size| size.is(expected)) {
             return;
         }
-        let expected = self.size_with_own_writes(open, core);
         self.mount.inodes.size(open.id, |size| size.begin_seek(expected));
         let sought = sizes::run_seeker(&self.mount.mount_point, open.id).await;
         self.mount.inodes.size(open.id, |size| size.end_seek(sought.is_ok()));

@@ -2,16 +2,17 @@
 
 use std::{
     fs::{self, File},
-    io::{Seek, SeekFrom},
+    io::{Read, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
 
-use rustix::fs::{FlockOperation, flock};
+use rankfs_mount::SEEK_COMMAND;
+use rustix::fs::{FlockOperation, flock, inotify};
 
-use super::Mounts;
+use super::{Mounts, eventually};
 
 /// Grows and shrinks the file on `b`, and each time has `measure` find its length on `a`, where `busy` is repeated.
 fn resize_and_measure(rounds: u64, busy: &[fn(&Path, &File)], measure: impl Fn(&Path, &File) -> u64 + Sync) {
@@ -92,4 +93,43 @@ fn after_a_lock_while_the_rank_of_the_top_directory_is_down() {
     there.set_len(5).unwrap();
     assert_eq!(under_lock(&here, read_through), 5);
     mounts.start_missing();
+}
+
+/// The kernel may keep that answer and drop both of the seeker's, so the next lock must seek again.
+#[test]
+fn a_seek_proves_nothing_if_another_size_was_told_before_its_look_up() {
+    let mounts = Mounts::start();
+    let (path, there) = (mounts.a.join("one/file"), File::create(mounts.b.join("one/file")).unwrap());
+    let here = File::open(&path).unwrap();
+    mounts.take_down(0);
+    thread::scope(|scope| {
+        // While this waits for its rank it has the top directory's lock, which the seeker's look-up needs.
+        let mut mkdir = mounts.shell("exec mkdir a/new").spawn().unwrap();
+        let state = format!("/proc/{}/stat", mkdir.id());
+        eventually("mkdir waits", || fs::read_to_string(&state).unwrap().contains("(mkdir) S"));
+        there.set_len(5).unwrap();
+        scope.spawn(|| under_lock(&here, |_| 0));
+        eventually("a seeker has started", || has_seeker(&mounts.a));
+        for length in [7, 5] {
+            there.set_len(length).unwrap();
+            assert_eq!(here.metadata().unwrap().len(), length);
+        }
+        mounts.start_missing();
+        assert!(mkdir.wait().unwrap().success());
+    });
+    assert_eq!([(); 2].map(|()| lock_runs_a_seeker(&path, &here)), [true, false]);
+}
+
+fn has_seeker(mount: &Path) -> bool {
+    let words = format!("{SEEK_COMMAND}\0{}/", mount.display());
+    let command = |process: fs::DirEntry| fs::read_to_string(process.path().join("cmdline")).ok();
+    fs::read_dir("/proc").unwrap().flatten().filter_map(command).any(|command| command.contains(&words))
+}
+
+/// Nobody else opens the file.
+fn lock_runs_a_seeker(path: &Path, file: &File) -> bool {
+    let openings = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&openings, path, inotify::WatchFlags::OPEN).unwrap();
+    under_lock(file, |_| 0);
+    File::from(openings).read(&mut [0; 256]).is_ok()
 }
