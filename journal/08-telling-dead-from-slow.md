@@ -55,6 +55,22 @@ Chaos seed 2020 paused a holder for 3.5 s, and the store 0.2 s after it for 30 s
 when the store came back, 27 s after the holder had. A swap cannot be recalled, and giving the rank back would be a second takeover. So the leader
 now deposes only straight after the store has answered a read. That costs each takeover one round trip. A stall that begins between that answer and the swap still has the old effect.
 
+Administrators' requests wait with the deposal, since their swap would carry it. One test fails if they do not, and another if they are then answered without being carried out.
+
+**That last gap stays.** Of 400 moments at which a stall began, a millisecond apart on the tests' clock, the deposal landed late in 333 without the read, and in one with it.
+These ways to close it were thought through, and none was built:
+
+| Way | Why not |
+|---|---|
+| After a slow swap, give the rank back at the old epoch | **Unsafe.** The other monitors' reads come back from the same stall, so they pass the deposal on before the leader can write again. By then the successor may have sealed the journal and served. The next takeover would give its epoch to a second server, and the fence cannot tell two holders of one epoch apart |
+| Give it back at a new epoch | That is a second takeover |
+| Write an accusation, and confirm it if that was quick | The confirmation has the same gap |
+| Let the swap only reserve an epoch, and tell the successor if that was quick | Then the seal has the gap, and fences the holder just as late |
+| Race the swap with one that deposes nobody | Safe, but it queues behind the first |
+| Have the store refuse a swap after a deadline | The only one that goes to the root. But our guard has no time in it, RADOS would need an expiring lock, and a write that stalls after that check would still land late |
+
+Some write is the point of no return, and it can be held up after its sender's last look. The price is one needless takeover, of a holder that did fall silent, and no wrong answer.
+
 ## A holder without the store
 The obvious sign is a journal that makes no progress. But one silent OSD machine stalled writes for 28 s, and
 only to the objects on it, so some holders would look cut off while no successor could do better. Instead

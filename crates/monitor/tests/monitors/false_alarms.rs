@@ -160,6 +160,25 @@ fn a_holder_that_pauses_just_before_the_store_stalls_and_is_back_long_before_it(
     });
 }
 
+/// The gap that no order of writes can close: see journal 08.
+#[test]
+fn a_stall_makes_a_deposal_late_only_if_it_begins_between_the_look_and_the_swap() {
+    let is_late = |&stall_begins: &u64| {
+        let mut world = World::new(1, 2);
+        world.paused.insert(Server(0));
+        world.run(stall_begins);
+        let before = world.epochs();
+        world.stalled.extend(MONITORS);
+        world.run(2500);
+        world.paused.clear();
+        world.run(2500);
+        world.stalled.clear();
+        world.run(1000);
+        world.epochs() != before
+    };
+    assert_eq!((800..1200).filter(is_late).count(), 1, "each job takes one millisecond");
+}
+
 #[test]
 fn a_long_replay() {
     let mut world = World::new(1, 3);
