@@ -50,6 +50,10 @@ a `stat` can be told the old size and the seeker the new. The kernel keeps which
 it was started agreed. (Counting from its look-up left a gap, which a review saw.) An `open` also used to skip the seeker if this mount had never written the file; the same race could defeat that, and it is gone.
 Plain load would not show the bug again, in 65,000 reads. Delaying the mount's requests and replies at random by up to 6 ms did: 19 of 421,000 reads were wrong
 before the change, and none of 383,000 after it, nor of 97,000 at `2f754e5`. That rig is not in the suite, whose tests cover the bookkeeping and the common races.
+One stages that gap: a `mkdir` that waits for its rank holds the seeker back before its look-up, while a `stat` is told another size. The next lock must then seek again, and does not if the count begins at the look-up.
+
+The size that a seek should prove was read twice, and a write could come between. That gave no wrong answer, since it is only a guess which each of the seeker's answers must confirm.
+A wrong guess costs one more seek. It is now read once.
 
 **Its limits.** The seeker finds the mount by its path, so it fails, with a warning in the log, once that is moved, covered or lazily unmounted. Its look-up waits behind
 any change that this mount is making in its own top directory. A seek with no `open` or lock before it can still get a size that an overlapping, older answer left. And the kernel takes the size in a `link`'s
