@@ -49,6 +49,8 @@ pub fn die_if_asked(mark: &str) {
 pub enum Breach {
     /// A successor does not seal the journal.
     NoFence,
+    /// A holder calls changes safe although the fence refused them. That renews no lease, and spoils no journal.
+    IgnoredFence,
     /// A holder answers without its lease, and a successor does not outwait it.
     NoLease,
     /// A retry runs again.

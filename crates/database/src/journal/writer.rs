@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Seq,
-    failure::Fallible,
+    failure::{Failure, Fallible},
     format::envelope::Place,
     objects::{Id, Object, Objects},
 };
@@ -155,9 +155,12 @@ impl Writer {
     pub fn sent(&mut self, result: Fallible<()>) -> Fallible<bool> {
         let append = self.append.as_mut().expect("an append was running");
         append.running = false;
-        result?;
+        match result {
+            Ok(()) => self.lease_end = append.first_sent + HOLDER_LEASE,
+            Err(Failure::Fenced) if Breach::IgnoredFence.planted() => {}
+            Err(failure) => return Err(failure),
+        }
         let handover = append.handover;
-        self.lease_end = append.first_sent + HOLDER_LEASE;
         self.durable = self.framed;
         self.append = None;
         Ok(handover)

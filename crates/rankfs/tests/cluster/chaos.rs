@@ -6,9 +6,11 @@ use serde_json::Value;
 
 use crate::harness::BINARY;
 
-/// Whether the run passed, and its report, which a second check of the saved history must repeat.
-fn chaos(breach: &str, words: &str) -> (bool, Value) {
-    let folder = tempfile::tempdir().unwrap();
+/// `is_right` gets whether the run passed, and its report, which a second check of the saved history must repeat.
+/// A failure leaves the history and the logs behind.
+fn chaos(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value) -> bool) {
+    let mut folder = tempfile::Builder::new().disable_cleanup(true).tempdir().unwrap();
+    println!("The run's files are in {}", folder.path().display());
     let rankfs = |command: &mut Command| {
         let output = command.args(["--json", "--starved"]).env("RANKFS_BREACH", breach).output().unwrap();
         let report = serde_json::from_slice::<Value>(&output.stdout);
@@ -23,7 +25,9 @@ fn chaos(breach: &str, words: &str) -> (bool, Value) {
         rankfs(Command::new(BINARY).args(["chaos", "check"]).arg(folder.path().join("history"))),
         verdict
     );
-    verdict
+    let (kept, report) = verdict;
+    assert!(is_right(kept, &report), "{report:#}");
+    folder.disable_cleanup(false);
 }
 
 #[test]
@@ -31,9 +35,8 @@ fn a_short_run_on_rados_keeps_every_promise() {
     // Without those that take half a minute or more.
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
                   partition,one-way-partition,zombie,jump-clock";
-    let (kept, report) =
-        chaos("", &format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}"));
-    assert!(kept && report["faults"].as_u64() > Some(0), "{report:#}");
+    let words = format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}");
+    chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
 }
 
 /// Makes a test of each planted breach, which must get this verdict from a run with these options.
@@ -43,8 +46,7 @@ macro_rules! is_noticed {
         #[test]
         $(#[$attribute])*
         fn $test() {
-            let (_, report) = chaos(stringify!($breach), $words);
-            assert!(report["broken"].get(stringify!($promise)).is_some(), "{report:#}");
+            chaos(stringify!($breach), $words, |_, report| report["broken"].get(stringify!($promise)).is_some());
         }
     )+};
 }
@@ -61,7 +63,7 @@ is_noticed! {
     #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
     #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 60 --store rados --faults partition,one-way-partition,kill-holder";
     #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
-    #[ignore = "slow"] a_zombies_commit_is_noticed: NoFence => Linearizable, "--seconds 40 --faults zombie";
+    #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
     #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
