@@ -64,6 +64,7 @@ pub struct Rank {
     pub(crate) sessions: FxHashMap<SessionNo, Session>,
     /// When a client was last heard that may have been kept waiting.
     pub(crate) last_straggler: Instant,
+    pub(crate) hears_monitors: bool,
     pub(crate) tasks: Tasks,
     pub(crate) chores: Chores,
     pub(crate) outbox: Outbox,
@@ -114,6 +115,7 @@ impl Rank {
             links: FxHashMap::default(),
             sessions: sessions.collect(),
             last_straggler: now.instant,
+            hears_monitors: true,
             tasks: Tasks::default(),
             chores: Chores::new(now.instant, epoch),
             outbox: Outbox::default(),
@@ -204,6 +206,8 @@ impl Rank {
         let late = self.now.instant - self.next_tick;
         if late > PAUSE {
             self.excuse_silence(late);
+        } else {
+            self.excuse_isolation(late + TICK);
         }
         self.next_tick = self.now.instant + TICK;
         self.ticks += 1;

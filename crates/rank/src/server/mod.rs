@@ -208,7 +208,7 @@ impl Machine for Server {
         if self.rank().is_some() {
             self.lobby.feed(|event| self.post.deliver(now, event, out));
         }
-        let wake = self.post.poll(now, out);
+        let wake = self.post.poll(now, self.monitors.any_heard(self.awake), out);
         self.lobby.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
         let feeding = self.rank().is_some() && self.lobby.has_backlog();

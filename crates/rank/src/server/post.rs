@@ -153,7 +153,7 @@ impl Post {
         }
     }
 
-    pub fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+    pub fn poll(&mut self, now: Now, hears_monitors: bool, out: &mut Out) -> Instant {
         let wake = match &mut self.state {
             State::Idle | State::Released { .. } => Instant::NEVER,
             State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
@@ -163,7 +163,10 @@ impl Post {
                 out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(wrap))));
                 wake
             }
-            State::Holding { rank, .. } => rank.poll(now, &mut self.effects),
+            State::Holding { rank, .. } => {
+                rank.hears_monitors = hears_monitors;
+                rank.poll(now, &mut self.effects)
+            }
         };
         self.pass_on(out);
         if self.move_on(now, out) { now.instant } else { wake }

@@ -1,6 +1,6 @@
 //! Telling a dead client from one that this rank has not got round to.
 //!
-//! An eviction can lose early replies, so silence is held against nobody while the rank is paused or behind.
+//! An eviction can lose early replies, so silence is held against nobody while the rank is paused, behind or cut off.
 //! It is journaled as it grows, so that takeovers do not keep a dead client's locks for ever.
 
 use std::time::Duration;
@@ -69,6 +69,18 @@ impl Rank {
         self.last_straggler = self.now.instant;
         for session in self.sessions.values_mut() {
             session.heard = (session.heard + pause).min(self.now.instant);
+        }
+    }
+
+    /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves
+    /// nobody anyway, and without the monitors, a client that has not found it yet never could.
+    pub(crate) fn excuse_isolation(&mut self, time: Duration) {
+        let (now, has_store) = (self.now.instant, self.now.instant < self.db.lease_end());
+        if has_store && self.hears_monitors {
+            return;
+        }
+        for session in self.sessions.values_mut().filter(|it| !has_store || it.inherited_silence.is_some()) {
+            session.heard = (session.heard + time).min(now);
         }
     }
 

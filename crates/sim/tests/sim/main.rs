@@ -11,6 +11,7 @@ mod exactly_once;
 mod fencing;
 mod handles;
 mod monitors;
+mod outages;
 mod regressions;
 mod scene;
 mod seeds;

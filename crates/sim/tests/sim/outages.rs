@@ -1,0 +1,41 @@
+//! Faults that outlast the time to an eviction, and are none of the client's.
+
+use rankfs_sim::{
+    cluster::{Fault, Ways},
+    dice::seconds,
+};
+
+use crate::scene::*;
+
+#[test]
+fn a_holder_that_was_cut_off_from_everything_has_evicted_nobody() {
+    let mut scene = Scene::new(1, 0);
+    let (own, node) = (scene.own_dir(A, 0), scene.server(0));
+    let from = scene.others(node, true);
+    let cut = scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    let made = scene.begin(A, create(own, "f"));
+    scene.run_for(seconds(70));
+    scene.lift(cut);
+    scene.finish(made);
+    assert!(!scene.is_lost(made));
+    scene.end();
+}
+
+#[test]
+fn a_successor_that_no_monitor_can_name_evicts_nobody() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(A, 0);
+    scene.stall_journal(0);
+    let made = scene.early(A, create(own, "f"));
+    let (node, from) = (scene.clients[A], scene.monitors.clone());
+    let deaf = scene.inflict(Fault::Isolate { node, from: from.clone(), ways: Ways::In });
+    scene.fail_over(0);
+    from.iter().for_each(|&monitor| _ = scene.inflict(Fault::PowerCut(monitor)));
+    scene.inflict(Fault::Reset { node, with: from });
+    scene.lift(deaf);
+    scene.run_for(seconds(70));
+    scene.heal();
+    scene.finish(made);
+    assert!(!scene.is_lost(made));
+    scene.end();
+}
