@@ -44,6 +44,11 @@ impl Rank {
         self.db.ledger().prepared.len()
     }
 
+    /// How many sessions this holder has evicted, and the clients that have yet to read a tombstone here.
+    pub fn evictions(&self) -> (u64, impl Iterator<Item = u64>) {
+        (self.counters.evictions_total, self.db.ledger().tombstones.values().map(|record| record.client))
+    }
+
     /// Prepared, or decided and not yet forgotten.
     pub fn open_transactions(&self) -> usize {
         self.db.ledger().open_transactions()

@@ -37,6 +37,11 @@ pub enum CueKind {
     PeerReceives,
     Stored(Verb),
     Enters(Phase),
+    Evicts,
+    /// To a client, that it was evicted.
+    BreaksTheNews,
+    Census,
+    GoodbyeArrives,
 }
 
 #[derive(Default)]
@@ -92,7 +97,9 @@ impl Watcher for Wiretap {
             }
             Message::ToClient(ToClient::Evicted { committed: Some(results) }) => {
                 results.iter().for_each(|&(id, outcome)| self.result(route.2, id, outcome));
+                self.cue(CueKind::BreaksTheNews, route);
             }
+            Message::ToClient(ToClient::Census(_)) => self.cue(CueKind::Census, route),
             Message::ToClient(ToClient::Revoke { .. }) => self.cue(CueKind::Revoke, route),
             Message::Peer(_) => self.cue(CueKind::PeerSends, route),
             Message::Control(control) => match &**control {
@@ -108,6 +115,7 @@ impl Watcher for Wiretap {
         match message {
             Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),
+            Message::ToRank(ToRank::Goodbye) => self.cue(CueKind::GoodbyeArrives, route),
             Message::Peer(_) => self.cue(CueKind::PeerReceives, route),
             _ => {}
         }

@@ -8,7 +8,7 @@ use rankfs_proto::Instant;
 use super::Cluster;
 use crate::{
     dice::seconds,
-    world::{NodeId, STORE},
+    world::{NodeId, Objects, STORE},
 };
 
 /// A client that has been out of touch for no longer than this, in all, must keep its sessions.
@@ -50,6 +50,8 @@ pub enum Fault {
     Death(NodeId),
     /// For everyone alike.
     StorePause(Ways),
+    /// The same for only some objects.
+    StoreStall(Objects),
     StoreFull,
     /// An object's bytes rot, which any of these servers may trip over. Lifting it repairs them.
     Rot {
@@ -82,8 +84,9 @@ impl Fault {
                 vec![*node]
             }
             Fault::Isolate { node, .. } | Fault::Reset { node, .. } => vec![*node],
+            Fault::StoreStall(Objects::JournalsFrom(node)) => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
-            Fault::StorePause(_) | Fault::StoreFull => vec![STORE],
+            Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFull => vec![STORE],
             Fault::Rot { readers, .. } => readers.clone(),
         }
     }
@@ -154,6 +157,7 @@ impl Cluster {
                 self.world.break_connections(*node, |_| true);
             }
             Fault::Reset { node, with } => self.world.break_connections(*node, |peer| with.contains(&peer)),
+            Fault::StoreStall(objects) => self.world.stick(*objects),
             Fault::StoreFull => self.metadata.set_capacity(0),
             Fault::Rot { object, .. } => {
                 _ = self.metadata.tamper(object, |bytes| {
@@ -181,6 +185,7 @@ impl Cluster {
                 self.world.resume(node);
                 self.inspect(node);
             }
+            Fault::StoreStall(objects) => self.world.unstick(objects),
             Fault::StoreFull
                 if !self.faults.active.values().any(|other| matches!(other, Fault::StoreFull)) =>
             {
@@ -202,6 +207,12 @@ impl Cluster {
         while let Some((&id, _)) = self.faults.active.first_key_value() {
             self.lift(id);
         }
+    }
+
+    /// The faults that harm any of these nodes now.
+    pub fn faults_of(&self, nodes: &[NodeId]) -> Vec<FaultId> {
+        let harms = |fault: &Fault| fault.victims().iter().any(|victim| nodes.contains(victim));
+        self.faults.active.iter().filter(|(_, fault)| harms(fault)).map(|(&id, _)| id).collect()
     }
 
     fn end_harm(&mut self, node: NodeId) {

@@ -28,6 +28,8 @@ pub struct Holders {
     claims: BTreeMap<NodeId, Holding>,
     /// Prepared transactions, by rank and epoch. A dead holder's count stands until its successor's is known.
     prepared: BTreeMap<(RankId, Epoch), u32>,
+    /// How many sessions each holder has evicted.
+    evictions: BTreeMap<(RankId, Epoch), u64>,
     checked: Arc<RankMap>,
     /// An administrator asked for these to end.
     excused: Vec<(RankId, Epoch)>,
@@ -88,6 +90,15 @@ impl Cluster {
         }
         if let Some(count) = prepared {
             self.count_prepared(rank, epoch, count);
+        }
+        self.notice_evictions(node, rank, epoch);
+    }
+
+    fn notice_evictions(&mut self, node: NodeId, rank: RankId, epoch: Epoch) {
+        let Some(holder) = self.world.machine(node).and_then(Server::rank) else { return };
+        let (count, _) = holder.evictions();
+        if count > 0 && self.holders.evictions.insert((rank, epoch), count) != Some(count) {
+            self.world.watcher.cues.push(Cue { kind: CueKind::Evicts, from: node, to: node });
         }
     }
 

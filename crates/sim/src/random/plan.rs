@@ -13,7 +13,7 @@ use crate::{
     world::Weather,
 };
 
-/// The kinds of workload. A seed draws the same cluster and the same kinds of fault under each.
+/// The kinds of workload. A seed draws the same cluster under each, and the same kinds of fault or more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Jobs {
     /// Any call, anywhere
@@ -21,6 +21,8 @@ pub enum Jobs {
     Mixed,
     /// Every worker mostly keeps to files of its own in a shared directory, and so earns prefix grants
     Sharing,
+    /// Either of those, through faults that last about as long as an eviction takes
+    Outages,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Plan {
     /// Each is a burst of calls, with faults aimed into it.
     pub episodes: usize,
     pub most_blows_at_once: usize,
+    /// The chance that a fault lasts for most of a minute. If there is any, more lie in wait for what that leads to.
+    pub outages: f64,
     /// How many calls each worker makes in a burst, at most, and its longest pause between two.
     pub burst: usize,
     pub think: Duration,
@@ -61,7 +65,14 @@ impl Plan {
         match jobs {
             Jobs::Mixed => plan,
             Jobs::Sharing => plan.sharing(dice),
+            Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
+            Jobs::Outages => plan.outages(dice),
         }
+    }
+
+    fn outages(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(swarm(dice, Blow::IN_OUTAGES));
+        Plan { outages: dice.one_of(&[0.05, 0.3, 0.6]), ..self }
     }
 
     /// The calls that a prefix grant covers come often, and the others now and then cut across them.
@@ -100,6 +111,7 @@ impl Plan {
             blows: swarm(dice, Blow::WEIGHTS),
             episodes: dice.within(1..=6) as usize,
             most_blows_at_once: dice.one_of(&[1, 1, 2, 3, 6]),
+            outages: 0.0,
             burst: dice.one_of(&[8, 20, 50]),
             think: dice.one_of(&[micros(100), millis(2), millis(30)]),
             names: dice.one_of(&[2, 3, 4, 8, 24]),

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use rankfs_client::machine::{Call, Read, SessionId, Value};
 use rankfs_proto::{
     BlockId, Caller, Handle, Instant, Kind as NodeKind,
+    control::Phase,
     ops::{Change, Outcome, SetAttr},
 };
 use rankfs_store::Store;
@@ -17,7 +18,10 @@ use super::{
     known::{Choices, Known},
 };
 use crate::{
-    check::history::{CallId, ClientId},
+    check::{
+        history::{CallId, ClientId},
+        wire::CueKind,
+    },
     cluster::{Cluster, change, make},
     dice::{Dice, micros, seconds},
     world::Agenda,
@@ -134,6 +138,11 @@ impl Workload {
 
     /// Call after every step.
     pub fn poll(&mut self, cluster: &mut Cluster) {
+        if self.plan.outages > 0.0
+            && cluster.cues().iter().any(|cue| cue.kind == CueKind::Enters(Phase::Active))
+        {
+            self.look_at_unsafe_changes(cluster);
+        }
         while let Some((_, index)) = self.wakeups.take(cluster.now()) {
             self.workers[index].state = self.call(cluster, index);
         }
@@ -227,6 +236,23 @@ impl Workload {
                             .submit(id, Call::Read { caller: Caller::root(), read: Read::GetAttr { node } }),
                     );
                 }
+            }
+        }
+    }
+
+    /// A new holder may not know of them, and must keep these readers waiting until it does.
+    fn look_at_unsafe_changes(&mut self, cluster: &mut Cluster) {
+        let records = cluster.history.unfinished().iter().map(|&id| &cluster.history.records[id]);
+        let changed: Vec<_> = records
+            .filter_map(|record| match &record.call {
+                Call::Change { change, .. } if record.was_early() => Some(change.home()),
+                _ => None,
+            })
+            .filter(|node| cluster.history.is_public(node.ino))
+            .collect();
+        for client in 0..self.clients.len() {
+            if let Some(node) = self.dice.pick(&changed) {
+                cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::GetAttr { node } });
             }
         }
     }

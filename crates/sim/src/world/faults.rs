@@ -1,6 +1,6 @@
-//! Crashes, pauses, jumps of a wall clock and cuts in the network.
+//! Crashes, pauses, jumps of a wall clock, cuts in the network and stalls in the store.
 
-use super::{Due, MAX_NODES, NodeId, Watcher, World};
+use super::{Due, MAX_NODES, NodeId, Objects, STORE, Watcher, World};
 
 impl<W: Watcher> World<W> {
     /// Ends the process. `silently`, as in a power cut, it closes no connection.
@@ -42,10 +42,23 @@ impl<W: Watcher> World<W> {
     pub fn mend(&mut self, from: NodeId, to: NodeId) {
         self.cuts[from * MAX_NODES + to] -= 1;
         if !self.is_cut(from, to) {
-            let freed = self.stalled.extract_if(.., |stalled| (stalled.0, stalled.1) == (from, to));
-            for (_, _, due) in freed {
-                self.agenda.add(self.now + self.weather.network_delay(&mut self.dice), due);
-            }
+            self.free(from, to);
+        }
+    }
+
+    /// Holds up every operation on these objects, until `unstick`.
+    pub fn stick(&mut self, objects: Objects) {
+        self.stuck.push(objects);
+    }
+
+    pub fn unstick(&mut self, objects: Objects) {
+        self.stuck.remove(self.stuck.iter().position(|&stuck| stuck == objects).expect("they were stuck"));
+        self.free(STORE, STORE);
+    }
+
+    fn free(&mut self, from: NodeId, to: NodeId) {
+        for (_, _, due) in self.stalled.extract_if(.., |stalled| (stalled.0, stalled.1) == (from, to)) {
+            self.agenda.add(self.now + self.weather.network_delay(&mut self.dice), due);
         }
     }
 

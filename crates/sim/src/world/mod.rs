@@ -21,8 +21,8 @@ use rankfs_proto::{
 };
 use rankfs_store::{Guard, MemoryStore};
 use rustc_hash::FxHashMap;
+pub use store::{Objects, SimStore, Verb};
 use store::{Operation, Outbox, Request, Sender, Wakeup};
-pub use store::{SimStore, Verb};
 pub use trace::{Seconds, Trace};
 pub use weather::Weather;
 
@@ -91,6 +91,8 @@ pub struct World<W> {
     links: Vec<[Socket; 2]>,
     /// For each sender and receiver, how many partitions lie between them.
     cuts: Vec<u8>,
+    /// The store does nothing with these for now.
+    stuck: Vec<Objects>,
     stalled: Vec<(NodeId, NodeId, Due)>,
     outbox: Outbox,
     ran: Option<NodeId>,
@@ -101,7 +103,7 @@ pub struct World<W> {
 
 impl<W: Watcher> World<W> {
     pub fn new(dice: Dice, weather: Weather, watcher: W, trace: Trace) -> World<W> {
-        let (now, agenda, nodes, links, stalled, outbox, ran, requests, outputs) = Default::default();
+        let (now, agenda, nodes, links, stuck, stalled, outbox, ran, requests, outputs) = Default::default();
         let cuts = vec![0; MAX_NODES * MAX_NODES];
         World {
             watcher,
@@ -113,6 +115,7 @@ impl<W: Watcher> World<W> {
             nodes,
             links,
             cuts,
+            stuck,
             stalled,
             outbox,
             ran,

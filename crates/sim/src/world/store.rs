@@ -3,12 +3,13 @@
 //! An operation is handed to the world when it is first polled. From then on it no longer depends on
 //! its sender, so it can land after that has died, or been told that there was no answer.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, hash::BuildHasher, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
 use rankfs_store::{Guard, MemoryStore, Pending, Space, Store, StoreError};
+use rustc_hash::FxBuildHasher;
 
 use super::{Due, NodeId, STORE, Watcher, World, process::Input};
 use crate::dice::{millis, seconds};
@@ -33,6 +34,27 @@ pub enum Verb {
 impl Verb {
     pub fn writes(self) -> bool {
         matches!(self, Verb::Create | Verb::Append | Verb::Swap | Verb::Seal | Verb::Delete)
+    }
+}
+
+/// Some of the store's objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objects {
+    /// Those with this in their names.
+    Named(&'static str),
+    /// A third of them, as on one disk of three.
+    OnDisk(u64),
+    /// The journals, but only as this node reaches them.
+    JournalsFrom(NodeId),
+}
+
+impl Objects {
+    fn include(self, name: &str, from: NodeId) -> bool {
+        match self {
+            Objects::Named(part) => name.contains(part),
+            Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
+            Objects::JournalsFrom(node) => node == from && name.contains("journal"),
+        }
     }
 }
 
@@ -206,12 +228,14 @@ impl<W: Watcher> World<W> {
     }
 
     pub(super) fn apply_operation(&mut self, sender: Sender, mut operation: Box<Operation>) {
-        if self.is_cut(sender.node, STORE) {
+        let stuck = self.stuck.iter().any(|objects| objects.include(&operation.name, sender.node));
+        if stuck || self.is_cut(sender.node, STORE) {
             if self.dice.chance(self.weather.store_gives_up) {
                 let patience = self.dice.any_scale(millis(20), seconds(3));
                 self.after(patience, Due::Wakeup(sender, operation.work.give_up()));
             }
-            return self.stall(sender.node, STORE, Due::StoreOperation(sender, operation));
+            let from = if stuck { STORE } else { sender.node };
+            return self.stall(from, STORE, Due::StoreOperation(sender, operation));
         }
         let text = if self.trace.is_on() { operation.to_string() } else { String::new() };
         let Operation { verb, name, guard, work } = *operation;

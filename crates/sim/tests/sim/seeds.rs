@@ -38,6 +38,12 @@ fn sixty_seeds_of_jobs_that_share_a_directory_pass() {
 }
 
 #[test]
+fn thirty_seeds_of_long_outages_pass() {
+    let total = all_pass(0..30, Jobs::Outages);
+    assert!(total.evictions > 15 && total.lost_changes > 0, "too tame: {total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let trace = Trace::on();

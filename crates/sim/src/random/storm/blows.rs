@@ -8,7 +8,7 @@ use super::{Due, Storm};
 use crate::{
     cluster::{Cluster, Fault, Ways},
     dice::{millis, seconds},
-    world::{NodeId, STORE},
+    world::{NodeId, Objects, STORE},
 };
 
 /// Enough to make every cache lease end, and every session.
@@ -31,6 +31,8 @@ pub enum ToServer {
     Kill,
     /// Its journal stalls first, so that it dies with many early replies unsafe.
     StallAndKill,
+    /// The same, but it can still read its tables, and so answer more.
+    JamAndKill,
     PowerCut,
     Pause,
     WallJump,
@@ -55,6 +57,8 @@ pub enum ToNetwork {
 pub enum ToStore {
     Unreachable,
     Pause,
+    /// Only some objects, so that journals may stall while reads work, or the reverse.
+    Stall,
     Full,
     /// A manifest is unreadable just when it is needed, until an administrator repairs it.
     Rot,
@@ -64,6 +68,8 @@ pub enum ToStore {
 pub enum ToMonitor {
     Kill,
     Upset,
+    /// All of them, just as they have replaced a holder.
+    KillAll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +77,10 @@ pub enum ToClient {
     Pause,
     ReturnsLate,
     Dies,
+    /// Just before a holder whose journal has jammed.
+    DiesWithEarlyReplies,
+    /// Every absent one is back in a moment.
+    Returns,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +126,29 @@ impl Blow {
         (Blow::Admin(ByAdmin::Evict), 3),
         (Blow::Admin(ByAdmin::Revoke), 1),
     ];
+
+    /// Besides those.
+    pub const IN_OUTAGES: &[(Blow, u32)] = &[
+        (Blow::Server(ToServer::JamAndKill), 20),
+        (Blow::Store(ToStore::Stall), 40),
+        (Blow::Monitor(ToMonitor::KillAll), 10),
+        (Blow::Client(ToClient::Dies), 30),
+        (Blow::Client(ToClient::DiesWithEarlyReplies), 100),
+        (Blow::Admin(ByAdmin::Drain), 15),
+        (Blow::Admin(ByAdmin::Evict), 10),
+    ];
+
+    /// What can make a holder's latest record come to nothing, after it has acted on it.
+    pub const UNDOING: &[&[Blow]] = &[
+        &[Blow::Server(ToServer::JamAndKill)],
+        &[Blow::Server(ToServer::JamAndKill)],
+        &[Blow::Server(ToServer::StallAndKill)],
+        &[Blow::Server(ToServer::Kill)],
+        &[Blow::Store(ToStore::Stall), Blow::Admin(ByAdmin::Fail)],
+        &[Blow::Store(ToStore::Unreachable), Blow::Admin(ByAdmin::Fail)],
+        &[Blow::Network(ToNetwork::Strand)],
+    ];
+    pub const RETURN: Blow = Blow::Client(ToClient::Returns);
 }
 
 /// Whom a blow hits if it needs a node of that kind, in which directions, and for how long.
@@ -138,13 +171,16 @@ impl Storm {
     /// `near` have just taken part in something.
     pub(super) fn strike(&mut self, cluster: &mut Cluster, blow: Blow, near: [NodeId; 2]) {
         let lengths = [self.dice.evenly(seconds(1), seconds(4)), self.dice.any_scale(millis(2), seconds(8))];
-        let target = Target {
+        let mut target = Target {
             server: self.victim(&cluster.servers, near),
             client: self.victim(&cluster.clients, near),
             monitor: self.victim(&cluster.monitors, [cluster.leader().unwrap_or(STORE); 2]),
             ways: self.dice.one_of(&[Ways::Both, Ways::Both, Ways::Out, Ways::In]),
             lasts: self.dice.one_of(&lengths),
         };
+        if self.dice.chance(self.plan.outages) {
+            target.lasts = self.dice.evenly(PAST_CACHE_LEASE, PAST_EVICTION + seconds(10));
+        }
         match blow {
             Blow::Server(blow) => self.strike_server(cluster, blow, target),
             Blow::Network(blow) => self.strike_network(cluster, blow, target),
@@ -166,6 +202,7 @@ impl Storm {
                 self.inflict(cluster, target.cut(server, vec![STORE]), stall + lasts);
                 self.agenda.add(cluster.now() + stall, Due::Inflict(Fault::Kill(server), lasts));
             }
+            ToServer::JamAndKill => _ = self.jam_and_kill(cluster, target),
             ToServer::WallJump => {
                 cluster.world.jump_wall_clock(server, self.dice.one_of(&[-100_000, -30, -1, 1, 100_000]))
             }
@@ -178,14 +215,28 @@ impl Storm {
         }
     }
 
+    /// Returns when it dies.
+    fn jam_and_kill(&mut self, cluster: &mut Cluster, Target { server, lasts, .. }: Target) -> Instant {
+        let jam = self.dice.any_scale(millis(20), millis(600));
+        self.inflict(cluster, Fault::StoreStall(Objects::JournalsFrom(server)), jam + seconds(4));
+        self.agenda.add(cluster.now() + jam, Due::Inflict(Fault::Kill(server), lasts));
+        cluster.now() + jam
+    }
+
     fn strike_network(&mut self, cluster: &mut Cluster, blow: ToNetwork, target: Target) {
         let Target { server, client, monitor, ways, mut lasts } = target;
-        let (anyone, with_store) = (self.dice.one_of(&[server, server, client]), self.dice.chance(0.5));
+        // A holder that keeps the store may rightly evict the clients that it has lost for long.
+        let long = lasts >= PAST_CACHE_LEASE;
+        let (anyone, with_store) =
+            (self.dice.one_of(&[server, server, client]), self.dice.chance(0.5) || long);
         let fault = match blow {
             ToNetwork::Isolate => target.cut(anyone, cluster.others(anyone, with_store)),
             ToNetwork::Depose => {
                 let more = self.some_of(cluster.clients.iter().copied().chain([STORE]));
-                target.cut(server, [cluster.monitors.clone(), more].concat())
+                target.cut(
+                    server,
+                    [cluster.monitors.clone(), more, Vec::from_iter(long.then_some(STORE))].concat(),
+                )
             }
             ToNetwork::Strand => {
                 let target = Target { ways: Ways::Both, ..target };
@@ -229,6 +280,12 @@ impl Storm {
         let fault = match blow {
             ToStore::Unreachable => target.cut(self.dice.one_of(&[server, server, monitor]), vec![STORE]),
             ToStore::Pause => Fault::StorePause(ways),
+            ToStore::Stall => {
+                let named =
+                    Objects::Named(self.dice.one_of(&["journal", "journal", "table", "manifest", "map"]));
+                let disk = Objects::OnDisk(self.dice.any());
+                Fault::StoreStall(self.dice.one_of(&[named, disk]))
+            }
             ToStore::Full => Fault::StoreFull,
             ToStore::Rot => {
                 let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
@@ -247,6 +304,13 @@ impl Storm {
         let (monitor, with_store) = (target.monitor, self.dice.chance(0.5));
         let fault = self.dice.one_of(&match blow {
             ToMonitor::Kill => [Fault::Kill(monitor), Fault::PowerCut(monitor)],
+            ToMonitor::KillAll => {
+                let time = cluster.now() + self.dice.any_scale(millis(1), millis(1500));
+                for &monitor in &cluster.monitors {
+                    self.agenda.add(time, Due::Inflict(Fault::Kill(monitor), target.lasts));
+                }
+                return self.strike_server(cluster, ToServer::Kill, target);
+            }
             ToMonitor::Upset => {
                 [Fault::Pause(monitor), target.cut(monitor, cluster.others(monitor, with_store))]
             }
@@ -263,6 +327,15 @@ impl Storm {
             ToClient::Pause => self.dice.one_of(&[brief, brief, PAST_CACHE_LEASE]),
             ToClient::ReturnsLate => self.dice.one_of(&[seconds(40), seconds(44), seconds(46)]),
             ToClient::Dies => PAST_EVICTION,
+            ToClient::DiesWithEarlyReplies => {
+                let time = self.jam_and_kill(cluster, Target { lasts: brief.min(seconds(2)), ..target });
+                return self.agenda.add(time, Due::Inflict(fault, PAST_EVICTION));
+            }
+            ToClient::Returns => {
+                let time = cluster.now() + self.dice.any_scale(millis(1), seconds(2));
+                let faults = cluster.faults_of(&cluster.clients);
+                return faults.into_iter().for_each(|fault| self.agenda.add(time, Due::Lift(fault)));
+            }
         };
         let mut time = cluster.now();
         if let Some(blow) = self.dice.one_of(&[None, Some(ToServer::Kill), Some(ToServer::StallAndKill)]) {

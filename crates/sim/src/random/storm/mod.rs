@@ -45,6 +45,18 @@ const TAKEOVER_AIMS: &[(CueKind, usize)] = &[
     (CueKind::Enters(Phase::Active), 1),
 ];
 
+/// What comes only long after the fault that leads to it.
+const LATE_AIMS: &[(CueKind, usize)] = &[
+    (CueKind::Evicts, 1),
+    (CueKind::Evicts, 1),
+    (CueKind::Evicts, 3),
+    (CueKind::BreaksTheNews, 2),
+    (CueKind::Census, 10),
+    (CueKind::GoodbyeArrives, 3),
+    (CueKind::ReplayArrives, 6),
+];
+const LATEST: Duration = seconds(60);
+
 struct Ambush {
     blow: Blow,
     on: CueKind,
@@ -75,7 +87,8 @@ impl Storm {
         let (mut agenda, mut time) = (Agenda::default(), cluster.now());
         for _ in 0..plan.episodes {
             agenda.add(time, Due::Episode);
-            time = time + dice.any_scale(millis(50), seconds(3));
+            let longest = if dice.chance(plan.outages) { LATEST } else { seconds(3) };
+            time = time + dice.any_scale(longest / 60, longest);
         }
         Storm { plan: plan.clone(), dice, agenda, ambushes: Vec::new(), spared }
     }
@@ -88,11 +101,10 @@ impl Storm {
     /// Call after every step. Returns how many calls each worker should make now, at most.
     pub fn poll(&mut self, cluster: &mut Cluster) -> usize {
         let mut burst = 0;
-        for cue in cluster.cues() {
+        let raging = self.next_time() != Instant::NEVER;
+        for cue in cluster.cues().iter().filter(|_| raging) {
             self.spring(cluster.now(), cue);
-            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active))
-                && self.next_time() != Instant::NEVER
-            {
+            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active)) {
                 burst = self.plan.burst / 3;
             }
         }
@@ -101,6 +113,9 @@ impl Storm {
                 Due::Episode => {
                     burst = self.plan.burst;
                     self.lay_ambushes(now);
+                    if self.plan.outages > 0.0 {
+                        self.lay_late_ambushes();
+                    }
                 }
                 Due::Strike(blow, near) => self.strike(cluster, blow, near),
                 Due::Inflict(fault, lasts) => self.inflict(cluster, fault, lasts),
@@ -137,6 +152,16 @@ impl Storm {
                 skip = self.dice.below(most);
             }
         }
+    }
+
+    /// They keep nobody waiting: if their moment does not come while other faults last, they never strike.
+    fn lay_late_ambushes(&mut self) {
+        let (on, most) = self.dice.one_of(LATE_AIMS);
+        let skip = self.dice.below(most);
+        let mut blows = self.dice.one_of(Blow::UNDOING).to_vec();
+        blows.extend(self.dice.weighted(&self.plan.blows).filter(|_| self.dice.chance(0.3)));
+        blows.extend(self.dice.chance(0.7).then_some(Blow::RETURN));
+        self.ambushes.extend(blows.into_iter().map(|blow| Ambush { blow, on, skip, until: Instant::NEVER }));
     }
 
     fn spring(&mut self, now: Instant, cue: &Cue) {
