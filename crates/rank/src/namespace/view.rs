@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::{Database, Key as RawKey, Value};
-use rankfs_proto::{Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap};
+use rankfs_proto::{
+    Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, machine::Conn,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
@@ -23,6 +25,8 @@ const SHORT_SCAN_ROWS: usize = 256;
 pub struct RemoteRows {
     pub fetched: BTreeMap<(RankId, Key), Option<Value>>,
     pub wanted: BTreeSet<(RankId, Key)>,
+    /// The connections that it has asked on.
+    pub sources: Vec<(RankId, Conn)>,
 }
 
 pub struct View<'a> {

@@ -71,6 +71,9 @@ impl Rank {
         };
         let mut lessor = self.lessor(task.session);
         let mut view = self.view(Some(task.session), remote);
+        if let Query::Manage(Manage::Evict { .. }) = task.query {
+            view.plan.depends_on = view.db.submitted();
+        }
         let result = match report {
             Some(report) => Ok(report),
             None => allowed.and_then(|()| run(&mut view, &mut lessor, task)),

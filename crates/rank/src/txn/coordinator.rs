@@ -59,6 +59,11 @@ impl Rank {
         if let Some(&rank) = down.first() {
             return self.await_peer(rank, task);
         }
+        if task.remote.sources.iter().any(|&(rank, conn)| self.dial_peer(rank) != Some(conn)) {
+            // Rough counts are not checked again. Only a vote by the holder that gave them shows that they were real.
+            mark!("rank: fetches again what a former holder may have told it");
+            return self.retry(task);
+        }
         let locks = proposal.plan.locks();
         if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
             return self.tasks.park(Wait::Unlock(topic), task);

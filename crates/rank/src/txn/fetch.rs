@@ -25,16 +25,17 @@ pub struct PeerRead {
 
 impl Rank {
     pub(crate) fn fetch(&mut self, rank: RankId, mut task: Task) {
-        if !self.reach(rank) {
+        let Some(conn) = self.dial_peer(rank).filter(|_| self.peers.is_up(rank)) else {
             return self.await_peer(rank, task);
-        }
+        };
+        task.remote.sources.push((rank, conn));
         let mut keys = Vec::new();
         task.remote.wanted.retain(|(owner, key)| {
             keys.extend((*owner == rank).then(|| key.clone()));
             *owner != rank
         });
         let id = self.txns.next_serial();
-        self.send_to_peer(rank, PeerMessage::Read { id, keys: keys.clone() });
+        self.send(conn, PeerMessage::Read { id, keys: keys.clone() });
         self.txns.fetches.insert(id, Fetch { rank, task, keys });
     }
 
@@ -69,6 +70,10 @@ impl Rank {
                 if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };
         }
         drop(view);
+        if read.keys.iter().any(|key| matches!(key, Key::Session(..))) {
+            // No vote will confirm what a test of a file lock is told, and a successor may be serving already.
+            depends_on = self.db.commit([], []);
+        }
         self.send_after(depends_on, read.conn, PeerMessage::Rows { id: read.id, values });
         Ok(())
     }

@@ -18,3 +18,4 @@ mod seeds;
 mod shared_directories;
 mod store;
 mod takeover;
+mod undone;
