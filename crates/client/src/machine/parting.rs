@@ -1,5 +1,6 @@
 //! Saying goodbye to a rank. A session that the rank still has keeps its write grants through a takeover,
-//! and blocks others until it is evicted, so a goodbye that may have been lost is said again.
+//! and blocks others until it is evicted, so a goodbye that may have been lost is said again. No time is long
+//! enough to give that up, since a rank that is down evicts nobody.
 
 use rankfs_proto::{
     Instant, RankId,
@@ -7,7 +8,6 @@ use rankfs_proto::{
     machine::Conn,
     mark,
     session::{SessionToken, ToRank},
-    time::EVICT_AFTER,
 };
 
 use super::{env::Env, link::Link, session::OVERDUE};
@@ -39,7 +39,7 @@ impl Partings {
     }
 
     pub fn on_farewell(&mut self, conn: Conn, env: &mut Env) {
-        self.end(env, |parting, _| parting.link.is(conn));
+        self.end(env, |parting| parting.link.is(conn));
     }
 
     pub fn on_closed(&mut self, conn: Conn, env: &mut Env) {
@@ -50,9 +50,7 @@ impl Partings {
 
     /// Call when the map changes, too.
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
-        self.end(env, |parting, env| {
-            map.resolve(parting.rank) != parting.rank || env.is_due(parting.began + EVICT_AFTER)
-        });
+        self.end(env, |parting| map.resolve(parting.rank) != parting.rank);
         for Parting { rank, token, link, .. } in &mut self.0 {
             // It has nothing to renew, but must give up a connection that has gone silent.
             link.tick(env);
@@ -65,12 +63,12 @@ impl Partings {
     }
 
     pub fn give_up(&mut self, env: &mut Env) {
-        self.end(env, |_, _| true);
+        self.end(env, |_| true);
     }
 
-    fn end(&mut self, env: &mut Env, is_over: impl Fn(&Parting, &mut Env) -> bool) {
+    fn end(&mut self, env: &mut Env, is_over: impl Fn(&Parting) -> bool) {
         self.0.retain_mut(|parting| {
-            let over = is_over(parting, env);
+            let over = is_over(parting);
             if over {
                 parting.link.close(env);
             }

@@ -1,6 +1,8 @@
 //! Faults that outlast the time to an eviction, and are none of the client's.
 
+use rankfs_proto::control::Action;
 use rankfs_sim::{
+    check::wire::CueKind,
     cluster::{Fault, Ways},
     dice::seconds,
 };
@@ -37,5 +39,19 @@ fn a_successor_that_no_monitor_can_name_evicts_nobody() {
     scene.heal();
     scene.finish(made);
     assert!(!scene.is_lost(made));
+    scene.end();
+}
+
+#[test]
+fn a_goodbye_is_said_again_however_long_its_rank_was_down() {
+    let mut scene = Scene::new(2, 0);
+    scene.own_dir(A, 1);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.run_to_step(0, |cue| cue.kind == CueKind::GoodbyeArrives, |_| false);
+    scene.stall_journal(1);
+    scene.kill(1);
+    scene.run_for(seconds(60));
+    scene.add_server();
+    scene.expect("the rank retires", seconds(15), |cluster| cluster.live_ranks() == [0]);
     scene.end();
 }
