@@ -1,14 +1,14 @@
 //! All that the clients asked and were told, and the promises that can be checked as it is recorded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_client::{
     Error, Lost,
-    machine::{Call, Ending, Notice, SessionEnd, Value},
+    machine::{Call, Ending, Notice, SessionEnd, SessionId, Value},
 };
 use rankfs_proto::{Ino, Instant, RankId, ops::Outcome};
 
-use crate::{promise, world::Seconds};
+use crate::{promise, reference::Span, world::Seconds};
 
 pub type ClientId = usize;
 pub type CallId = usize;
@@ -37,9 +37,12 @@ pub struct History {
     unfinished: Vec<CallId>,
     /// For each rank, each change in the number of its prepared transactions.
     prepared: BTreeMap<RankId, Vec<(u64, u32)>>,
-    /// From when each client has been out of touch for long enough to be evicted.
-    evictable: BTreeMap<ClientId, Instant>,
-    pub evictions: Vec<(ClientId, RankId)>,
+    /// The ticks at which a holder, with good cause, evicted each client from each rank. Not all were durable.
+    just_evictions: BTreeMap<(ClientId, RankId), Vec<u64>>,
+    /// Those that the client has yet to hear of.
+    untold: BTreeSet<(ClientId, RankId)>,
+    /// As the clients heard of them, with the tick.
+    pub evictions: Vec<(ClientId, SessionId, u64)>,
     /// For each inode number, the call that made it, even if that was lost.
     makers: BTreeMap<Ino, CallId>,
 }
@@ -91,7 +94,7 @@ impl History {
             Notice::Done { ticket, result } => self.answer(ticket as CallId, moment, result),
             Notice::Settled { ticket, result } => self.settle(ticket as CallId, moment, result),
             Notice::SessionEnded(end) => {
-                self.end_session(time, client, &end);
+                self.end_session(client, &end);
                 return None;
             }
         };
@@ -146,10 +149,13 @@ impl History {
         id
     }
 
-    fn end_session(&mut self, time: Instant, client: ClientId, end: &SessionEnd) {
+    fn end_session(&mut self, client: ClientId, end: &SessionEnd) {
         if end.why == Ending::Evicted {
-            promise!(self.is_evictable(client, time), "client {client} was alive, but was evicted: {end:?}");
-            self.evictions.push((client, end.session.rank));
+            promise!(
+                self.untold.remove(&(client, end.session.rank)),
+                "client {client} was alive, but was evicted: {end:?}"
+            );
+            self.evictions.push((client, end.session, self.ticks));
         }
         for casualty in &end.changes {
             let id = casualty.ticket as CallId;
@@ -171,16 +177,24 @@ impl History {
             .is_none_or(|made| made.is_finished() && !made.is_lost())
     }
 
-    pub fn allow_eviction(&mut self, client: ClientId, from: Instant) {
-        self.evictable.entry(client).or_insert(from);
+    pub fn note_just_eviction(&mut self, client: ClientId, rank: RankId) {
+        self.just_evictions.entry((client, rank)).or_default().push(self.ticks);
+        self.untold.insert((client, rank));
     }
 
-    pub fn is_evictable(&self, client: ClientId, time: Instant) -> bool {
-        self.evictable.get(&client).is_some_and(|&from| from <= time)
+    pub fn was_ever_evicted(&self, client: ClientId) -> bool {
+        self.just_evictions.range((client, 0)..=(client, RankId::MAX)).next().is_some()
     }
 
-    pub(super) fn evictable_mask(&self, time: Instant) -> u64 {
-        self.evictable.iter().filter(|(_, from)| **from <= time).map(|(client, _)| 1 << client).sum()
+    /// The ticks between which the session that made this change was evicted, if it was.
+    pub(super) fn session_ends(&self, record: &Record) -> Span {
+        let Some(Ok(Value::Changed { session, .. })) = record.result() else { return Span::default() };
+        let mut evicted = self.just_evictions.get(&(record.client, session.rank)).into_iter().flatten();
+        let told = self.evictions.iter().find(|told| (told.0, told.1) == (record.client, *session));
+        Span {
+            from: evicted.find(|&&tick| tick >= record.began.tick).map_or(u64::MAX, |&tick| tick),
+            until: told.map_or(u64::MAX, |told| told.2),
+        }
     }
 
     pub fn set_prepared(&mut self, rank: RankId, transactions: u32) {

@@ -1,8 +1,8 @@
 //! Turns a history into the steps that must have an order, and explains a history that has none.
 //!
 //! Two things are left out, and nothing else. A change that its client was told it had lost must never
-//! have happened. And that client may have seen the change itself, so what it read or was refused
-//! between making the change and learning of the loss is not held against anyone.
+//! have happened. And that client may have seen the change itself, so what it read of the inodes
+//! concerned, between making the change and learning of the loss, is not held against anyone.
 
 use std::fmt::Write;
 
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     promise,
-    reference::{Context, Fact, FileSystem},
+    reference::{Context, Fact, FileSystem, Span, names_in},
 };
 
 /// Checks a history in which every change has finished, and returns the state that it leads to.
@@ -41,23 +41,39 @@ fn steps(history: &History) -> Vec<Step> {
         let (Call::Read { caller, .. } | Call::Change { caller, .. }) = &record.call else { continue };
         let Some((answered, _)) = record.reply else { continue };
         let (from, until) = (record.began.tick, answered.tick);
-        let saw_lost = lost.iter().any(|lost| {
-            let learned = lost.settled.map_or(u64::MAX, |settled| settled.0.tick);
-            lost.client == record.client && lost.began.tick < until && from < learned
-        });
+        let saw_lost = |fact: &Fact| {
+            lost.iter().any(|lost| {
+                let learned = lost.settled.map_or(u64::MAX, |settled| settled.0.tick);
+                lost.client == record.client
+                    && lost.began.tick < until
+                    && from < learned
+                    && bears_on(lost, fact)
+            })
+        };
         for (claim, rank) in claims(record) {
             let context = Context {
                 client: record.client,
                 caller: caller.clone(),
                 lags_from: rank.is_some_and(|rank| history.had_prepared(rank, from, until)).then_some(from),
-                evictable: history.evictable_mask(answered.time),
+                call: Span { from, until },
+                session_ends: history.session_ends(record),
             };
-            if !saw_lost || matches!(claim, Claim::Did(..)) {
+            if !matches!(&claim, Claim::Saw(fact) if saw_lost(fact)) {
                 steps.push(Step { call, from, until, context, claim });
             }
         }
     }
     steps
+}
+
+fn bears_on(lost: &Record, fact: &Fact) -> bool {
+    let Call::Change { change, .. } = &lost.call else { return false };
+    let made = if let Some(Outcome::Node(attr)) = lost.outcome() { Some(attr.handle) } else { None };
+    let names_subject =
+        [change.home()].into_iter().chain(change.other()).chain(made).any(|node| node.ino == fact.subject());
+    // The record does not say which inode lost a name.
+    let unnames = made.is_none() && !names_in(change).is_empty();
+    names_subject || (unnames && matches!(fact, Fact::Counts(..) | Fact::Refused(Query::Parent { .. }, _)))
 }
 
 /// Each with the rank whose counts it shows, if any.

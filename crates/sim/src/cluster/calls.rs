@@ -87,7 +87,6 @@ impl Cluster {
 
     fn record(&mut self, client: ClientId, notice: Notice) {
         self.world.note(self.clients[client], format_args!("NOTICE {notice:?}"));
-        self.note_long_absence(self.clients[client]);
         if let Some(id) = self.history.notice(self.now(), client, notice) {
             self.check_handle(client, id);
             self.news.push(id);
@@ -133,7 +132,7 @@ impl Cluster {
         let is_open = |handle| self.open.get(&(client, handle)).is_some_and(|&since| since <= id);
         if is_open(file)
             && second_handle(&record.call).is_none_or(is_open)
-            && !self.history.is_evictable(client, self.now())
+            && !self.history.was_ever_evicted(client)
         {
             promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
         }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankfs_proto::Instant;
+use rankfs_proto::{Instant, RankId};
 
 use super::Cluster;
 use crate::{
@@ -11,9 +11,9 @@ use crate::{
     world::{NodeId, Objects, STORE},
 };
 
-/// A client that has been out of touch for no longer than this, in all, must keep its sessions.
+/// A client that has been out of touch for no longer than this, since the last calm, must keep its sessions.
 const CLIENT_GRACE: Duration = seconds(40);
-/// After this long with no fault anywhere, a server's past troubles no longer justify replacing it.
+/// After this long a fault excuses nothing. With no other anywhere, that is a calm.
 const FORGIVEN_AFTER: Duration = seconds(10);
 
 pub type FaultId = usize;
@@ -66,6 +66,8 @@ pub struct Faults {
     active: BTreeMap<FaultId, Fault>,
     harm: BTreeMap<NodeId, Harm>,
     last_lifted: Instant,
+    /// An administrator asked for these clients' evictions.
+    pub(super) expelled: Vec<(NodeId, RankId)>,
     /// What each rotten object holds, and should hold.
     rotten: BTreeMap<FaultId, (Vec<u8>, Vec<u8>)>,
 }
@@ -75,6 +77,7 @@ struct Harm {
     faults: u32,
     since: Instant,
     before: Duration,
+    ended: Instant,
 }
 
 impl Fault {
@@ -110,8 +113,8 @@ impl Fault {
 }
 
 impl Faults {
-    pub fn has_troubled(&self, node: NodeId, now: Instant) -> bool {
-        self.harm.contains_key(&node) && (!self.active.is_empty() || now - self.last_lifted < FORGIVEN_AFTER)
+    fn is_calm(&self, now: Instant) -> bool {
+        self.active.is_empty() && now - self.last_lifted >= FORGIVEN_AFTER
     }
 }
 
@@ -134,8 +137,8 @@ impl Cluster {
         let (now, id) = (self.now(), self.faults.next);
         self.faults.next += 1;
         self.describe_fault("FAULT", id, &fault);
-        if self.faults.active.is_empty() && now - self.faults.last_lifted >= FORGIVEN_AFTER {
-            self.faults.harm.retain(|node, _| self.clients.contains(node));
+        if self.faults.is_calm(now) {
+            self.faults.harm.clear();
         }
         for node in fault.victims() {
             let harm = self.faults.harm.entry(node).or_default();
@@ -216,24 +219,32 @@ impl Cluster {
     }
 
     fn end_harm(&mut self, node: NodeId) {
-        self.note_long_absence(node);
         let now = self.now();
         let harm = self.faults.harm.get_mut(&node).expect("it was harmed");
         harm.faults -= 1;
         if harm.faults == 0 {
-            harm.before += now - harm.since;
+            (harm.before, harm.ended) = (harm.before + (now - harm.since), now);
         }
     }
 
-    /// Tells the history if this node is a client that the ranks have had the right to evict.
-    pub(super) fn note_long_absence(&mut self, node: NodeId) {
-        let Some(harm) = self.faults.harm.get(&node).filter(|harm| harm.faults > 0) else { return };
-        let from = harm.since + CLIENT_GRACE.saturating_sub(harm.before);
-        if let Some(client) =
-            self.clients.iter().position(|&client| client == node).filter(|_| from < self.now())
-        {
-            self.history.allow_eviction(client, from);
-        }
+    pub(super) fn may_evict(&self, client: NodeId, rank: RankId) -> bool {
+        let (now, harm) = (self.now(), self.faults.harm.get(&client));
+        let absent =
+            |harm: &Harm| harm.before + if harm.faults > 0 { now - harm.since } else { Duration::ZERO };
+        let expelled = |&(node, from): &(NodeId, RankId)| {
+            node == client && self.map().resolve(from) == self.map().resolve(rank)
+        };
+        (!self.faults.is_calm(now) && harm.is_some_and(|harm| absent(harm) > CLIENT_GRACE))
+            || self.faults.expelled.iter().any(expelled)
+    }
+
+    /// A verdict on a holder that was harmed may land late, if the monitors or the store were then harmed too.
+    pub(super) fn may_depose(&self, server: NodeId) -> bool {
+        let lately = |node: &NodeId| {
+            let harm = self.faults.harm.get(node);
+            harm.is_some_and(|harm| harm.faults > 0 || self.now() - harm.ended < FORGIVEN_AFTER)
+        };
+        self.faults.harm.contains_key(&server) && self.monitors.iter().chain(&[server, STORE]).any(lately)
     }
 
     fn describe_fault(&self, what: &str, id: FaultId, fault: &Fault) {

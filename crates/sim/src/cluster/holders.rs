@@ -1,4 +1,4 @@
-//! Follows who holds each rank, and checks that no healthy holder is replaced.
+//! Follows who holds each rank, and checks that no healthy holder is replaced, and notes whom they evict.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -96,10 +96,18 @@ impl Cluster {
 
     fn notice_evictions(&mut self, node: NodeId, rank: RankId, epoch: Epoch) {
         let Some(holder) = self.world.machine(node).and_then(Server::rank) else { return };
-        let (count, _) = holder.evictions();
-        if count > 0 && self.holders.evictions.insert((rank, epoch), count) != Some(count) {
-            self.world.watcher.cues.push(Cue { kind: CueKind::Evicts, from: node, to: node });
+        let (count, evicted) = holder.evictions();
+        if count == 0 || self.holders.evictions.insert((rank, epoch), count) == Some(count) {
+            return;
         }
+        let evicted: Vec<_> = evicted.collect();
+        for (client, &node) in self.clients.iter().enumerate() {
+            let id = self.world.watcher.client_ids.get(&node);
+            if id.is_some_and(|id| evicted.contains(id)) && self.may_evict(node, rank) {
+                self.history.note_just_eviction(client, rank);
+            }
+        }
+        self.world.watcher.cues.push(Cue { kind: CueKind::Evicts, from: node, to: node });
     }
 
     fn count_prepared(&mut self, rank: RankId, epoch: Epoch, count: u32) {
@@ -139,9 +147,10 @@ impl Cluster {
             let planned = after.service.is_retired()
                 || self.holders.excused.contains(&(rank, before.epoch))
                 || self.holders.stopping.contains(holder);
-            let troubled = self
-                .server_named(&holder.name)
-                .is_some_and(|node| self.faults.has_troubled(node, self.now()));
+            let troubled = self.server_named(&holder.name).is_some_and(|node| {
+                let lives = self.world.machine(node).is_some_and(|it: &Server| it.status().server == *holder);
+                !lives || self.may_depose(node)
+            });
             promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
         }
         // Whoever adds a rank provides a machine for it.

@@ -155,9 +155,8 @@ impl Cluster {
 
     /// Has the first client ask a rank to evict this one.
     pub fn expel(&mut self, node: NodeId, rank: RankId) {
-        let victim = self.clients.iter().position(|&client| client == node);
-        if let (Some(victim), Some(&client)) = (victim, self.world.watcher.client_ids.get(&node)) {
-            self.history.allow_eviction(victim, self.now());
+        if let Some(&client) = self.world.watcher.client_ids.get(&node) {
+            self.faults.expelled.push((node, rank));
             let read =
                 Read::Raw { rank, query: Query::Manage(Manage::Evict { client, up_to_session: u64::MAX }) };
             self.submit(0, Call::Read { caller: Caller::root(), read });

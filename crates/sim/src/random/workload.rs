@@ -205,7 +205,7 @@ impl Workload {
             }
             // An evicted client's late block would be beyond any rank's knowledge, and stay for good.
             (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. })))
-                if !cluster.history.is_evictable(worker.client, cluster.now()) =>
+                if !cluster.history.was_ever_evicted(worker.client) =>
             {
                 let stored = cluster.data.create(&first.object_name(), 0, Bytes::new()).now_or_never();
                 crate::promise!(stored == Some(Ok(())), "{first:?} was issued twice");
@@ -244,6 +244,7 @@ impl Workload {
     fn look_at_unsafe_changes(&mut self, cluster: &mut Cluster) {
         let records = cluster.history.unfinished().iter().map(|&id| &cluster.history.records[id]);
         let changed: Vec<_> = records
+            .filter(|record| record.client < self.clients.len())
             .filter_map(|record| match &record.call {
                 Call::Change { change, .. } if record.was_early() => Some(change.home()),
                 _ => None,

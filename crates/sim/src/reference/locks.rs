@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rankfs_proto::lock::{FileLock, LockFamily, LockMode};
 
-use super::Context;
+use super::{Context, Span};
 
 /// The last byte stands for all that follow.
 const LAST_BYTE: u64 = 3;
@@ -15,9 +15,9 @@ struct Byte {
     offset: u64,
 }
 
-/// For each locked byte and each client and owner: whether the lock is exclusive.
+/// For each locked byte and each client and owner: whether the lock is exclusive, and when its session ends.
 #[derive(Clone, Debug, Default, Hash)]
-pub struct Locks(BTreeMap<(Byte, usize, u64), bool>);
+pub struct Locks(BTreeMap<(Byte, usize, u64), (bool, Span)>);
 
 fn bytes(lock: &FileLock) -> impl Iterator<Item = Byte> {
     let flock = lock.family == LockFamily::Flock;
@@ -25,15 +25,15 @@ fn bytes(lock: &FileLock) -> impl Iterator<Item = Byte> {
 }
 
 impl Locks {
-    /// Whether a lock surely conflicts, and whether one does unless its client has been evicted.
+    /// Whether a lock surely conflicts, and whether one may. They differ while its session is being evicted.
     pub fn in_the_way(&self, context: &Context, lock: &FileLock) -> (bool, bool) {
         let (mut surely, mut maybe) = (false, false);
-        for (&(byte, client, owner), &exclusive) in &self.0 {
+        for (&(byte, client, owner), &(exclusive, ends)) in &self.0 {
             let clash = lock.mode == LockMode::Exclusive || (lock.mode == LockMode::Shared && exclusive);
             if clash && (client, owner) != (context.client, lock.owner) && bytes(lock).any(|own| own == byte)
             {
-                maybe = true;
-                surely |= context.evictable & (1 << client) == 0;
+                maybe |= context.call.from <= ends.until;
+                surely |= context.call.until <= ends.from;
             }
         }
         (surely, maybe)
@@ -44,7 +44,7 @@ impl Locks {
             let key = (byte, context.client, lock.owner);
             match lock.mode {
                 LockMode::Unlock => self.0.remove(&key),
-                mode => self.0.insert(key, mode == LockMode::Exclusive),
+                mode => self.0.insert(key, (mode == LockMode::Exclusive, context.session_ends)),
             };
         }
     }

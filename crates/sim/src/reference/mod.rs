@@ -34,8 +34,16 @@ pub struct Context {
     pub caller: Caller,
     /// When the call began, if the rank whose counts it shows had a transaction prepared during it.
     pub lags_from: Option<u64>,
-    /// A bit for each client that may have been evicted by now, and so have lost its file locks.
-    pub evictable: u64,
+    pub call: Span,
+    /// When a file lock that the call takes is lost with its session.
+    pub session_ends: Span,
+}
+
+/// Ticks of the history.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Span {
+    pub from: u64,
+    pub until: u64,
 }
 
 #[derive(Clone, Debug, Hash)]
