@@ -25,7 +25,8 @@ impl Rank {
             self.note(Note::End { session, tombstone: false });
         }
         self.links.insert(conn, Link::Ended(None));
-        self.send(conn, ToClient::Farewell);
+        // It may have come to say goodbye, and found an eviction that a successor would not know of.
+        self.send_after(self.db.submitted(), conn, ToClient::Farewell);
     }
 
     pub(super) fn tell_evicted(&mut self, conn: Conn, tombstone: Option<SessionNo>) {

@@ -72,6 +72,12 @@ impl Cluster {
             && self.map().living().all(|rank| self.phase(rank) == Some(Phase::Active))
     }
 
+    /// Whether some holder still keeps a predecessor's session as a lock.
+    pub fn awaits_a_client(&self) -> bool {
+        let mut ranks = self.servers.iter().filter_map(|&node| self.world.machine::<Server>(node)?.rank());
+        ranks.any(|rank| rank.status().counters.absent_sessions > 0)
+    }
+
     fn server_named(&self, name: &str) -> Option<NodeId> {
         self.servers.iter().copied().find(|&node| self.world.name(node) == name)
     }

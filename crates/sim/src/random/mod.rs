@@ -28,6 +28,8 @@ use crate::{
 
 /// Once the last fault has gone, the workers have this long to finish.
 const RECOVERY: Duration = seconds(40);
+/// And then the clients this long to find every holder. It is well short of what an eviction would take.
+const RETURN: Duration = seconds(15);
 
 /// Panics if a promise is broken.
 pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
@@ -63,6 +65,7 @@ pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
         importer.take_if(|importer| importer.is_done());
         workload.poll(&mut cluster);
     }
+    cluster.expect("every client is back, or has said goodbye", RETURN, |cluster| !cluster.awaits_a_client());
     workload.close_files(&mut cluster);
     audit::conclude(&mut cluster, plan.kill_all);
     cluster

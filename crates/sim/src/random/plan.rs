@@ -72,6 +72,7 @@ impl Plan {
 
     fn outages(mut self, dice: &mut Dice) -> Plan {
         self.blows.extend(swarm(dice, Blow::IN_OUTAGES));
+        self.shape.weather.paths_time_out = dice.chance(0.7);
         Plan { outages: dice.one_of(&[0.05, 0.3, 0.6]), ..self }
     }
 
@@ -145,5 +146,6 @@ fn weather(dice: &mut Dice) -> Weather {
         busy: dice.one_of(&[0.0, 0.02, 0.2]),
         slowest_job: dice.one_of(&[micros(100), millis(5), millis(60)]),
         drift: dice.chance(0.8),
+        paths_time_out: false,
     }
 }

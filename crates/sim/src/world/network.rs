@@ -67,7 +67,8 @@ impl<W: Watcher> World<W> {
         }
         self.watcher.sent(self.now, (from, to, end.link), &message);
         self.transmit(end.other(), Packet::Message(message));
-        if self.nodes[from].identity.role == Role::Client && !self.has_path(end) {
+        let is_client = matches!(self.nodes[from].identity.role, Role::Client | Role::Admin);
+        if is_client && self.weather.paths_time_out && !self.has_path(end) {
             self.after(PATH_TIMEOUT, Due::PathTimeout(end));
         }
     }

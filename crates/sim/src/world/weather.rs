@@ -20,6 +20,8 @@ pub struct Weather {
     pub busy: f64,
     pub slowest_job: Duration,
     pub drift: bool,
+    /// A client's kernel gives up a dead path. Behind a relay, it would not notice.
+    pub paths_time_out: bool,
 }
 
 impl Weather {
@@ -33,6 +35,7 @@ impl Weather {
         busy: 0.0,
         slowest_job: millis(2),
         drift: true,
+        paths_time_out: false,
     };
 
     pub(super) fn network_delay(&self, dice: &mut Dice) -> Duration {

@@ -94,3 +94,23 @@ fn an_administrator_hears_of_an_eviction_only_when_it_is_durable() {
     assert_eq!(left.len(), 1, "the successor still has the session");
     scene.end();
 }
+
+/// A goodbye follows its hello at once, and so finds a tombstone that its client has not been shown.
+#[test]
+fn a_client_that_has_had_its_farewell_leaves_no_session_behind() {
+    let mut scene = Scene::new(2, 1);
+    scene.own_dir(A, 1);
+    let (client, server) = (scene.clients[A], scene.server(1));
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    let paused = scene.inflict(Fault::Pause(client));
+    scene.expect("it is evicted", seconds(50), |cluster| {
+        cluster.cues().iter().any(|cue| cue.kind == CueKind::Evicts)
+    });
+    scene.stall_journal(1);
+    scene.lift(paused);
+    scene.run_for(millis(400));
+    scene.kill(1);
+    scene.await_successor(1, server);
+    scene.expect("nobody is absent", seconds(5), |cluster| !cluster.awaits_a_client());
+    scene.end();
+}
