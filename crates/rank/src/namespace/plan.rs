@@ -83,7 +83,7 @@ pub enum Mode {
     /// For adjustments, which commute with each other but not with an exact read.
     Intent,
     Exclusive,
-    /// For casting a shadow. That changes nothing that readers rely on, so they need not wait for it.
+    /// For casting or dropping a shadow. That changes nothing that readers rely on, so they need not wait for it.
     Casting,
 }
 

@@ -4,7 +4,7 @@
 
 use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark};
 
-use super::{Node, Step, View};
+use super::{Node, Step, Stop, View};
 use crate::rows::{self, Inode, Key, Place, Shadow};
 
 /// No real path is this deep, so a longer chain is a loop made of rows fetched at different times.
@@ -53,7 +53,7 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
         let mut node = view.node(dir)?;
         let missing: Vec<_> = wanted.iter().copied().filter(|rank| !ranks(&node).contains(rank)).collect();
         if missing.is_empty() {
-            return Ok(());
+            return require_parents(view);
         }
         missing.iter().try_for_each(|&rank| put(view, &node, rank))?;
         node.directory_mut()?.shadows.extend(missing);
@@ -63,17 +63,30 @@ pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
     Err(Errno::Loop.into())
 }
 
-/// Whether a write only makes a new shadow, or adds to a directory's list of them. It is judged from the
+/// A directory still lists a shadow for a moment after its rank has dropped it, and readers do not wait for that.
+/// So each rank checks for itself that the shadows which it is to keep hang on others.
+pub fn require_parents(view: &mut View) -> Step<()> {
+    let writes = &view.plan.local.writes;
+    for (key, _) in writes.iter().filter(|(_, value)| value.is_some()) {
+        let &Key::ShadowName(parent, _) = key else { continue };
+        let shadow = Key::Shadow(parent);
+        if parent != Ino(0) && !writes.contains_key(&shadow) && view.db.get(&shadow.encode())?.is_none() {
+            return Err(Stop::Retry);
+        }
+    }
+    Ok(())
+}
+
+/// Whether a write only makes a new shadow, or changes a directory's list of them. It is judged from the
 /// rows, because a transaction's participant sees nothing else.
 pub fn is_casting(view: &mut View, key: &Key, value: Option<&[u8]>) -> Step<bool> {
     let Some(value) = value else { return Ok(false) };
     match key {
         Key::Shadow(_) | Key::ShadowName(..) => Ok(view.db.get(&key.encode())?.is_none()),
-        Key::Inode(_) => {
-            let new = split_off_ranks(value).filter(|(_, ranks)| !ranks.is_empty());
-            let Some((new, after)) = new else { return Ok(false) };
+        &Key::Inode(ino) if view.scope(key)? == Some(ino) => {
+            let Some((new, after)) = split_off_ranks(value) else { return Ok(false) };
             let old = view.db.get(&key.encode())?.and_then(split_off_ranks);
-            Ok(old.is_some_and(|(old, before)| old == new && before != after && after.starts_with(&before)))
+            Ok(old.is_some_and(|(old, before)| old == new && before != after))
         }
         _ => Ok(false),
     }

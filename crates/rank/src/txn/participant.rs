@@ -9,7 +9,7 @@ use super::{PeerMessage, Pending, TxnId};
 use crate::{
     Rank,
     ledger::Note,
-    namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View},
+    namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View, shadows},
     rows::{Key, StoredCounts},
     tasks::{Goal, Wait},
 };
@@ -198,5 +198,6 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
         }
         view.adjust(rank, *adjust)?;
     }
-    part.writes.iter().try_for_each(|(key, value)| view.write(rank, key.clone(), value.clone()))
+    part.writes.iter().try_for_each(|(key, value)| view.write(rank, key.clone(), value.clone()))?;
+    shadows::require_parents(view)
 }

@@ -112,10 +112,29 @@ fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
         stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
     let mut found: Vec<_> =
         rankfs_rank::audit::check(all.clone(), cluster.map()).iter().map(ToString::to_string).collect();
+    found.extend(
+        missing_shadows(all.clone())
+            .iter()
+            .map(|(rank, ino)| format!("rank {rank} has shadows below inode {ino}, but none of it")),
+    );
     found.extend(leaked_stubs(all).iter().map(|ino| format!("inode {ino} is gone, and has a stub left")));
     let busy = ranks.into_iter().filter(|&rank| cluster.open_transactions(rank) != Some(0));
     found.extend(busy.map(|rank| format!("rank {rank} has transactions left")));
     if found.is_empty() { Ok(()) } else { Err(format!("the stored rows are damaged: {}", found.join("\n"))) }
+}
+
+fn missing_shadows<'a>(
+    stored: impl Iterator<Item = (RankId, &'a [u8], &'a [u8])>,
+) -> BTreeSet<(RankId, Ino)> {
+    let (mut needed, mut shadows) = (BTreeSet::new(), BTreeSet::new());
+    for (rank, key, _) in stored {
+        match Key::decode(key) {
+            Some(Key::ShadowName(parent, _)) if parent != Ino(0) => _ = needed.insert((rank, parent)),
+            Some(Key::Shadow(ino)) => _ = shadows.insert((rank, ino)),
+            _ => {}
+        }
+    }
+    &needed - &shadows
 }
 
 /// Only a cluster at rest can be asked: an inode goes some seconds after its stubs.

@@ -11,6 +11,7 @@ use rankfs_sim::{
     check::wire::CueKind,
     cluster::{Fault, Shape},
     dice::{millis, seconds},
+    world::Objects,
 };
 
 use crate::{absent_clients::lock, scene::*};
@@ -403,5 +404,33 @@ fn outlast_links(peers: u16, store_ms: u64, tick_ms: u64, ticks: [u32; 3]) {
     scene.begin(C, Change::Move { dir: home, to: 2, pinned: true });
     link_for(&mut scene, ticks[2]);
     assert_eq!(scene.by(C).lookup(home, "f").unwrap().handle.rank, 2);
+    scene.end();
+}
+
+/// Rank 0 has had a shadow of the directory since it was pinned there, and finds that it needs it no more.
+#[test]
+fn a_rank_that_dies_while_it_drops_a_shadow_holds_up_nobody_in_that_directory() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.dirs[1];
+    scene.expect("rank 1 prepares", seconds(30), |cluster| cluster.prepared(1) > 0);
+    scene.kill(0);
+    scene.promptly(A, create(dir, "f"), seconds(1));
+    scene.end();
+}
+
+#[test]
+fn nothing_is_hung_on_a_shadow_that_has_gone_although_its_directory_still_lists_it() {
+    let mut scene = Scene::new(2, 0);
+    let (dir, dropper) = (scene.dirs[1], scene.server(0));
+    let other = scene.dirs[0];
+    scene.by(A).make(other, "moved", Kind::Directory);
+    scene.expect("rank 1 prepares", seconds(30), |cluster| cluster.prepared(1) > 0);
+    scene.expect("rank 0 decides", seconds(1), |cluster| cluster.open_transactions(0) == Some(1));
+    // Its decision is not announced until it is durable.
+    let slow = scene.inflict(Fault::StoreStall(Objects::JournalsFrom(dropper)));
+    let call = scene.begin(A, rename((other, "moved"), (dir, "moved")));
+    scene.run_for(millis(200));
+    scene.lift(slow);
+    scene.finish(call);
     scene.end();
 }
