@@ -25,6 +25,25 @@ all 12 cells of shared files. In a run with no fault, the first came after 0.3 s
 
 Without a breach, those 20 seeds kept every promise. The other breaches that were tried again are [still caught](../docs/chaos.md).
 
+## A zombie's commit
+The test of `NoFence` [missed once](68-the-check-of-the-final-code.md#a-planted-breach-got-the-wrong-verdict). I ran it 30 times and kept the logs. It missed twice more, and the fault was in the breach.
+
+Without the seal, two holders append to one segment. A frame's checksum covers its offset, so their frames spoil each other's, and a later successor reports damage and stops, as it should.
+**In all 30 runs all three ranks were set aside,** in the miss that I read within 15 s. Nor does a zombie last: the manifest is still sealed, and an append can still lose a race. In that miss, the three first zombies gave up after 0.07, 0.13 and 1 s.
+So there were only a few short chances to lose a commit, and then nobody could read what had become of it.
+
+The test now plants `IgnoredFence`: the store refuses a zombie's append, and the zombie calls its changes safe anyway. The journal stays sound, so each zombie is another chance and the
+audit can read the result. A refusal renews no lease, which leaves stale reads to `NoLease`. The options and the verdict that the test demands are the same, and a failure now keeps its files.
+
+| 40 s of `zombie`, new seeds | `Linearizable` | Cells with no order | Audited | Takes |
+|---|---|---|---|---|
+| `NoFence`, at `42b294f` | 28 of 30 | 0 to 68; under 5 in six runs | 0 | 328 to 358 s |
+| **`IgnoredFence`,** at `f0cb28f` and just before | **28 of 28**, and twice as the test | 45 to 112 | 27 | 47 to 106 s; once 340 |
+| No breach, at `f0cb28f`, with 12 of those seeds | Every promise was kept | | 12 | |
+
+In the one long run the calls waited for ever although every rank was active. I took that for the work of a lost commit, and did not trace it. Its seed is among the 12, as is one of the two misses.
+`NoFence` remains for the tests of the database and the simulator. On real processes, `fencing.rs` fails within seconds when it is planted.
+
 ## Adding and draining a rank
 `add-and-drain` turns a standby into a rank, pins three directories there, and orders a drain. Other faults hit that rank like any other.
 

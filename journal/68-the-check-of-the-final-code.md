@@ -78,7 +78,7 @@ An ordinary reply is withheld until every participant has applied the change. An
 stays locked meanwhile, so by our reading only the parent's counts and times can be behind. No fix was tried to confirm this.
 
 ### What reading the commit left in doubt
-Neither was seen in a run.
+Neither was seen in a run, and both have tests now ([08](08-telling-dead-from-slow.md), [67](67-the-size-that-the-kernel-keeps.md)).
 - The monitor's change has no test of its own. While a deposal waits for the store, administrators' requests now wait too, and give up after 3 s.
 - The seeker's test covers `Size`, but not the place where a seek begins, which is what changed. Moving it back would not fail that test.
 
@@ -109,6 +109,6 @@ inode. That is a guess. Nor does the fix cover other calls that wait with a hand
 An earlier run of that breach had those verdicts too, but also `Linearizable`, which the test demands. None of this run's 41,171 calls was found out of order.
 
 Perhaps the missing fence stopped the ranks before a client could see a lost change. That is a guess, since the test deletes its history and logs. It shows no bug in a build that has the fence, but
-this test does not reliably show that the check of promise 8 works. It is not mended.
+this test does not reliably show that the check of promise 8 works. [Journal 66](66-aiming-the-load.md#a-zombies-commit) has since confirmed that guess, and replaced the breach.
 
 Each of the last five checks found something that the one before had not, so another would probably find more.
