@@ -55,7 +55,8 @@ impl Answer<()> for ReplyEmpty {
 }
 
 impl Answer<Unlinked> for ReplyEmpty {
-    fn answer(self, _: &Shared, Unlinked { victim, pid }: Unlinked) {
+    fn answer(self, _: &Shared, unlinked: Unlinked) {
+        let Unlinked::Yes { victim, pid } = unlinked else { return self.error(fuser::Errno::ESTALE) };
         self.ok();
         if let Some(victim) = victim {
             victim.answered_to(pid);
@@ -173,5 +174,5 @@ impl Answer<StatFs> for ReplyStatfs {
 
 fn remember(mount: &Shared, found: Found) -> FileAttr {
     let (id, counts) = mount.inodes.remember(&found);
-    convert::file_attr(id, &found.core, &found.counts.unwrap_or(with_spare_link(counts)))
+    convert::file_attr(id, &found.core, &with_spare_link(counts))
 }

@@ -30,14 +30,16 @@ impl Directories {
         let id = match self.by_inode.get(&(place.parent, place.ino)) {
             Some(&id) => id,
             None if !self.places.contains_key(&usual) => usual,
-            None => {
-                // Inode numbers count up from each rank's base, and never get this far.
-                self.spare_ids_used += 1;
-                INodeNo(u64::MAX - self.spare_ids_used)
-            }
+            None => self.spare_id(),
         };
         self.put(id, place);
         id
+    }
+
+    /// Inode numbers count up from each rank's base, and never get this far.
+    pub fn spare_id(&mut self) -> INodeNo {
+        self.spare_ids_used += 1;
+        INodeNo(u64::MAX - self.spare_ids_used)
     }
 
     /// Follows a rename that the kernel made, in which its entries keep their ids.

@@ -13,7 +13,7 @@ use crate::{
     ops::Found,
     pages::Pages,
     sizes::Size,
-    unlinks::Unlink,
+    unlinks::Links,
 };
 
 const SHARDS: usize = 64;
@@ -37,8 +37,7 @@ struct Known {
     pages: Pages,
     size: Size,
     refreshing: Option<Arc<Turn>>,
-    /// The kernel holds the file's lock until it has counted one, so only the latest can matter.
-    unlink: Option<Unlink>,
+    links: Links,
 }
 
 impl Inodes {
@@ -60,6 +59,9 @@ impl Inodes {
     /// Counts a lookup that is about to be answered, and returns the node id and the latest counts.
     pub fn remember(&self, found: &Found) -> (INodeNo, Counts) {
         let Found { handle, core, counts, .. } = *found;
+        if found.is_stand_in {
+            return (self.directories.lock().spare_id(), Counts::default());
+        }
         let usual = self.id(handle.ino);
         if core.kind != Kind::Directory {
             return (usual, self.count(usual, handle, Some(core), counts));
@@ -93,7 +95,7 @@ impl Inodes {
             pages: Pages::default(),
             size: Size::new(core.map_or(0, |core| core.size)),
             refreshing: None,
-            unlink: None,
+            links: Links::default(),
         };
         let known = shard.entry(id).or_insert(new);
         known.lookups += 1;
@@ -119,12 +121,8 @@ impl Inodes {
         }
     }
 
-    pub fn note_unlink(&self, id: INodeNo, unlink: Unlink) {
-        self.with(id, |known| known.unlink = Some(unlink));
-    }
-
-    pub fn latest_unlink(&self, id: INodeNo) -> Option<Unlink> {
-        self.with(id, |known| known.unlink.clone())?
+    pub fn links<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Links) -> T) -> T {
+        self.with(id, |known| act(&mut known.links)).unwrap_or_default()
     }
 
     /// The kernel forgets no file that is open.

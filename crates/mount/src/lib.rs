@@ -4,7 +4,7 @@
 //! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads stay awake.
 //!
 //! The kernel keeps things of its own that other clients can make wrong. [`inodes`] tracks them: a file's [`pages`],
-//! its size ([`sizes`]), its link count ([`unlinks`]), and a directory's one place ([`directories`]).
+//! its size ([`sizes`]), its link count ([`unlinks`], [`stand_ins`]), and a directory's one place ([`directories`]).
 
 mod answer;
 mod convert;
@@ -19,6 +19,7 @@ mod process;
 mod readers;
 mod serve;
 mod sizes;
+mod stand_ins;
 mod table;
 mod unlinks;
 

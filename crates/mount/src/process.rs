@@ -21,7 +21,7 @@ const MAX_REMEMBERED: usize = 4096;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
-const UNSEEN: u32 = 0;
+pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
 const USER_TICKS: usize = 11;
@@ -52,6 +52,10 @@ impl Callers {
         known.insert(pid, (Instant::now(), caller.clone()));
         caller
     }
+}
+
+pub fn exists(pid: u32) -> bool {
+    !read(pid, "status").is_empty()
 }
 
 pub fn is_our_child(pid: u32) -> bool {

@@ -25,6 +25,7 @@ use crate::{
     ops::{LockWaits, OpenDirectory, OpenFile},
     process::{self, Callers},
     readers::Readers,
+    stand_ins::StandIns,
     unlinks::LastLookups,
 };
 
@@ -48,6 +49,7 @@ pub struct Shared {
     pub open_directories: Handles<OpenDirectory>,
     pub lock_waits: LockWaits,
     pub last_lookups: LastLookups,
+    pub stand_ins: StandIns,
     pub notifier: OnceLock<Notifier>,
     pub readers: OnceLock<Readers>,
     callers: Callers,
@@ -81,6 +83,7 @@ impl Shared {
             open_directories: Handles::new(),
             lock_waits: LockWaits::default(),
             last_lookups: LastLookups::new(),
+            stand_ins: StandIns::default(),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
             callers: Callers::default(),
@@ -163,9 +166,21 @@ impl Shared {
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {
         match result {
             Ok(value) => reply.answer(self, value),
-            Err(Errno::Stale) => reply.fail(self.stale_or_gone(pid)),
-            Err(errno) => reply.fail(convert::errno(errno)),
+            Err(errno) => {
+                self.stand_ins.end(pid);
+                reply.fail(if errno == Errno::Stale {
+                    self.stale_or_gone(pid)
+                } else {
+                    convert::errno(errno)
+                });
+            }
         }
+    }
+
+    /// Whether the kernel would walk this thread's path again after ESTALE, and we would know it when it came.
+    pub fn can_repeat(&self, pid: u32) -> bool {
+        pid != process::UNSEEN
+            && self.told_stale.lock().get(&pid).is_none_or(|at| at.elapsed() >= REPEAT_WITHIN)
     }
 
     /// An inode was purged between a lookup and its use. ESTALE makes the kernel walk the path again,

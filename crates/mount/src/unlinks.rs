@@ -1,11 +1,18 @@
-//! Keeps the kernel from counting one unlink twice.
+//! Keeps the kernel's link count of a file above zero while the file has a name. At zero it refuses to link to it.
 //!
-//! When the thread that unlinked next runs, the kernel takes one from its own link count, and at zero it refuses
-//! to link to the file. If a `stat` has just told it the new count, a file that had two names ends with none.
-//! So until that thread is known to have run, such a `stat` waits. If that cannot be known, the kernel is made to
-//! pass each such `stat` on without keeping it.
+//! The kernel takes one from its count at each unlink, just after it has looked the name up. So every answer but a
+//! `stat`'s has a [spare link](with_spare_link). That leaves two ways for the count to be 1 when there are two names.
+//!
+//! - A `stat` shows the new count before the thread that unlinked has run again, and so it is taken twice. Such a
+//!   `stat` waits. If that cannot be known, the kernel is made to pass it on without keeping it.
+//! - The count was 1, and then another client linked the file. The look-up would mend that, but the kernel drops
+//!   its answer if another thread is busy with the file. Then the unlink gets a [stand-in](crate::stand_ins).
 
-use std::{hash::BuildHasher, sync::Arc};
+use std::{
+    hash::BuildHasher,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -16,26 +23,69 @@ use tokio::sync::OwnedMutexGuard;
 use crate::process::Woken;
 
 const SLOTS: usize = 4096;
+/// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
+const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 
 /// What each thread last looked up. An unlink names no inode, but comes right after the lookup of its victim.
-pub struct LastLookups(Box<[Mutex<(u64, Victim)>]>);
+pub struct LastLookups(Box<[Mutex<(u64, Option<Victim>)>]>);
 
-/// None: the name was absent.
-type Victim = Option<INodeNo>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Victim {
+    pub id: INodeNo,
+    /// When its look-up came, if that is known.
+    pub asked_at: Option<Instant>,
+}
 
 impl LastLookups {
     pub fn new() -> LastLookups {
         LastLookups((0..SLOTS).map(|_| Mutex::default()).collect())
     }
 
-    pub fn set(&self, pid: u32, place: (INodeNo, &[u8]), found: Victim) {
+    pub fn set(&self, pid: u32, place: (INodeNo, &[u8]), found: Option<Victim>) {
         *self.0[pid as usize % SLOTS].lock() = (FxBuildHasher.hash_one((pid, place)), found);
     }
 
     /// None if another thread has taken the slot since.
-    pub fn get(&self, pid: u32, place: (INodeNo, &[u8])) -> Option<Victim> {
+    pub fn get(&self, pid: u32, place: (INodeNo, &[u8])) -> Option<Option<Victim>> {
         let (of, found) = *self.0[pid as usize % SLOTS].lock();
         (of == FxBuildHasher.hash_one((pid, place))).then_some(found)
+    }
+}
+
+/// What is known of the link count that the kernel has for one file.
+#[derive(Default)]
+pub struct Links {
+    /// The kernel holds the file's lock until it has counted one, so only the latest can matter.
+    pub unlink: Option<Unlink>,
+    /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
+    latest: Option<(u32, Instant)>,
+    latest_of_the_others: Option<Instant>,
+}
+
+impl Links {
+    /// For a `stat` that shows one link, and for an unlink.
+    pub fn note_lowering(&mut self, pid: u32) {
+        if let Some((other, at)) = self.latest.replace((pid, Instant::now()))
+            && other != pid
+        {
+            self.latest_of_the_others = Some(at);
+        }
+    }
+
+    /// For what makes the kernel drop the answers that it is waiting for, and leaves the count as it is.
+    pub fn note_write(&mut self, pid: u32) {
+        if self.latest.is_some() {
+            self.note_lowering(pid);
+        }
+    }
+
+    /// Whether the count may be 1 in spite of this thread's look-up.
+    pub fn may_be_one(&self, pid: u32, asked_at: Option<Instant>) -> bool {
+        let by_another = match self.latest {
+            Some((other, at)) if other != pid => Some(at),
+            _ => self.latest_of_the_others,
+        };
+        by_another.is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
     }
 }
 
@@ -120,10 +170,23 @@ mod tests {
     }
 
     #[test]
+    fn only_another_threads_recent_answer_puts_a_lookup_in_doubt() {
+        let (mut links, before) = (Links::default(), Some(Instant::now()));
+        links.note_write(1);
+        links.note_lowering(2);
+        assert!(!links.may_be_one(2, before) && links.may_be_one(1, before));
+        links.note_write(1);
+        links.note_lowering(2);
+        assert!(links.may_be_one(2, before) && links.may_be_one(2, None));
+        assert!(!links.may_be_one(2, Some(Instant::now() + 2 * TAKEN_IN_WITHIN)));
+    }
+
+    #[test]
     fn a_lookup_is_not_taken_for_that_of_another_thread() {
         let (lookups, place) = (LastLookups::new(), (INodeNo(1), &b"name"[..]));
-        lookups.set(5, place, Some(INodeNo(8)));
-        assert_eq!(lookups.get(5, place), Some(Some(INodeNo(8))));
+        let victim = Some(Victim { id: INodeNo(8), asked_at: None });
+        lookups.set(5, place, victim);
+        assert_eq!(lookups.get(5, place), Some(victim));
         lookups.set(5 + SLOTS as u32, place, None);
         assert_eq!(lookups.get(5, place), None);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Handle, Kind, Name};
+use crate::{Core, Errno, Handle, Kind, Name, attr::STICKY};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -82,6 +82,12 @@ impl Caller {
 
     pub fn is_root(&self) -> bool {
         self.uid == 0
+    }
+
+    /// In a sticky directory, only its owner and the child's may remove a child.
+    pub fn check_sticky(&self, dir: &Core, child: &Core) -> Result<(), Errno> {
+        let allowed = dir.mode & STICKY == 0 || self.owns(dir) || self.owns(child);
+        if allowed { Ok(()) } else { Err(Errno::NotPermitted) }
     }
 
     /// Whom a credential that squashes root makes of this caller.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::{
     serve::{Call, Result},
     sizes::Size,
-    unlinks::with_spare_link,
+    unlinks::{Links, with_spare_link},
 };
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
@@ -36,8 +36,12 @@ impl Call {
         if for_opening {
             return Ok(Attr { counts: with_spare_link(attr.counts), ..attr });
         }
+        let lower = |links: &mut Links| {
+            links.note_lowering(self.pid);
+            links.unlink.clone()
+        };
         if attr.counts.links == 1
-            && let Some(unlink) = self.mount.inodes.latest_unlink(id)
+            && let Some(unlink) = self.mount.inodes.links(id, lower)
             && !unlink.counted(self.pid).await
         {
             self.have_answer_dropped(id).await;
@@ -64,7 +68,8 @@ impl Call {
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
         let attr = self.mount.files.setattr(&self.caller, self.handle(id)?, set).await?;
         self.mount.inodes.size(id, |size| size.set(attr.core.size));
-        Ok(self.mount.inodes.update(id, attr))
+        self.mount.inodes.update(id, attr);
+        Ok(Attr { counts: with_spare_link(attr.counts), ..attr })
     }
 
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {

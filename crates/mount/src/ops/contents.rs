@@ -96,6 +96,7 @@ impl Call {
             open.file.write(offset, &data).await?;
         }
         self.mount.inodes.size(open.id, |size| size.note_write(offset + data.len() as u64));
+        self.mount.inodes.links(open.id, |links| links.note_write(self.pid));
         Ok(data.len() as u32)
     }
 

@@ -6,9 +6,11 @@ mod directories;
 mod locks;
 mod names;
 mod refresh;
+mod removals;
 
 pub use attributes::Xattr;
 pub use contents::OpenFile;
 pub use directories::OpenDirectory;
 pub use locks::{LockWaits, Locked};
-pub use names::{Found, Unlinked};
+pub use names::Found;
+pub use removals::Unlinked;

@@ -1,19 +1,21 @@
-//! Finding, making and removing names.
+//! Finding and making names.
+
+use std::time::Instant;
 
 use bytes::Bytes;
-use fuser::{INodeNo, RenameFlags};
-use rankfs_client::{Reply, file::Access};
+use fuser::INodeNo;
+use rankfs_client::file::Access;
 use rankfs_proto::{
-    Attr, Core, Counts, Errno, Handle, Kind, Name,
+    Attr, Core, Counts, Handle, Kind, Name,
     access::{READ, WRITE},
-    ops::{NewNode, RenameMode},
+    ops::NewNode,
 };
 
 use crate::{
     process,
     serve::{Call, Result},
-    sizes,
-    unlinks::{Unanswered, Unlink},
+    sizes, stand_ins,
+    unlinks::Victim,
 };
 
 /// An inode that the kernel is about to learn of.
@@ -23,18 +25,20 @@ pub struct Found {
     pub handle: Handle,
     pub core: Core,
     pub counts: Option<Counts>,
+    pub is_stand_in: bool,
 }
 
 impl Found {
     pub fn new(dir: INodeNo, name: Name, attr: Attr) -> Found {
-        Found { dir, name, handle: attr.handle, core: attr.core, counts: Some(attr.counts) }
+        Found {
+            dir,
+            name,
+            handle: attr.handle,
+            core: attr.core,
+            counts: Some(attr.counts),
+            is_stand_in: false,
+        }
     }
-}
-
-/// A change has succeeded, and the kernel will take a link from `victim` once the thread `pid` runs.
-pub struct Unlinked {
-    pub victim: Option<Unanswered>,
-    pub pid: u32,
 }
 
 impl Call {
@@ -43,18 +47,23 @@ impl Call {
         if let Some(id) = sizes::sought(self.pid, (parent, &name)) {
             return self.lookup_for_seeker(id, name).await;
         }
-        let dir = self.handle(parent)?;
-        let step = self.mount.client.step(&self.caller, dir, &name).await;
-        let found = step.as_ref().ok().map(|step| self.mount.inodes.id(step.entry.handle.ino));
-        self.mount.last_lookups.set(self.pid, (parent, &name), found);
-        let step = step?;
+        let (place, asked_at) = ((parent, &*name), Some(Instant::now()));
+        let step = self.mount.client.step(&self.caller, self.handle(parent)?, &name).await;
+        if step.is_err() {
+            self.mount.last_lookups.set(self.pid, place, None);
+        }
+        let due = self.mount.stand_ins.is_due(self.pid, place);
+        let step = step.map_err(|error| stand_ins::errno(error, due.is_some()))?;
+        let is_stand_in = due == Some(true) && step.core.kind != Kind::Directory;
+        let victim = Victim { id: self.mount.inodes.id(step.entry.handle.ino), asked_at };
+        self.mount.last_lookups.set(self.pid, place, (!is_stand_in).then_some(victim));
         let (handle, mut core) = (step.entry.handle, step.core);
         match core.kind {
             Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
             Kind::Fifo | Kind::CharDevice | Kind::BlockDevice => self.check_open_of_special(&core)?,
             _ => {}
         }
-        Ok(Found { dir: parent, name, handle, core, counts: None })
+        Ok(Found { dir: parent, name, handle, core, counts: None, is_stand_in })
     }
 
     async fn lookup_for_seeker(self, id: INodeNo, name: Name) -> Result<Found> {
@@ -62,7 +71,7 @@ impl Call {
         let core = self.mount.client.core(&self.caller, handle).await?;
         let core = self.mount.files.core_with_own_writes(handle.ino, core);
         self.mount.inodes.size(id, |size| size.meet_seeker(self.pid));
-        Ok(Found { dir: INodeNo::ROOT, name, handle, core, counts: None })
+        Ok(Found { dir: INodeNo::ROOT, name, handle, core, counts: None, is_stand_in: false })
     }
 
     /// The kernel opens pipes and devices without asking, so their lookup is the only chance to refuse.
@@ -91,61 +100,6 @@ impl Call {
         self.mount.files.commit(file.ino).await;
         let attr = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await?.outcome;
         Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr).await))
-    }
-
-    pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
-        self.unlinking((dir, &name), self.mount.client.unlink(&self.caller, self.handle(dir)?, &name)).await
-    }
-
-    /// Runs a change that takes this name from the file that has it, if any.
-    async fn unlinking(
-        &self,
-        place: (INodeNo, &[u8]),
-        change: impl Future<Output = rankfs_client::Result<Reply<()>>>,
-    ) -> Result<Unlinked> {
-        let victim = self.victim(place).await.map(|id| {
-            let (unlink, unanswered) = Unlink::begin();
-            self.mount.inodes.note_unlink(id, unlink);
-            unanswered
-        });
-        change.await?;
-        Ok(Unlinked { victim, pid: self.pid })
-    }
-
-    async fn victim(&self, (dir, name): (INodeNo, &[u8])) -> Option<INodeNo> {
-        if let Some(found) = self.mount.last_lookups.get(self.pid, (dir, name)) {
-            return found;
-        }
-        let step = self.mount.client.step(&self.caller, self.handle(dir).ok()?, name).await.ok()?;
-        Some(self.mount.inodes.id(step.entry.handle.ino))
-    }
-
-    pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<()> {
-        self.mount.client.rmdir(&self.caller, self.handle(dir)?, &name).await?;
-        Ok(())
-    }
-
-    pub async fn rename(
-        self,
-        from: (INodeNo, Name),
-        to: (INodeNo, Name),
-        flags: RenameFlags,
-    ) -> Result<Unlinked> {
-        let mode = match flags {
-            RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
-            RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
-            _ if flags.is_empty() => RenameMode::Replace,
-            _ => return Err(Errno::Invalid),
-        };
-        let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
-        self.mount.files.commit_named(&self.caller, source).await;
-        let rename = self.mount.client.rename(&self.caller, source, target, mode);
-        let unlinked = match mode {
-            RenameMode::Replace => self.unlinking((to.0, &to.1), rename).await?,
-            _ => rename.await.map(|_| Unlinked { victim: None, pid: self.pid })?,
-        };
-        self.mount.inodes.renamed(from, to, mode == RenameMode::Exchange);
-        Ok(unlinked)
     }
 
     pub async fn readlink(self, id: INodeNo) -> Result<Bytes> {

@@ -3,7 +3,6 @@
 use rankfs_proto::{
     Caller, Core, Entry, Errno, Handle, Ino, Kind, Name, RankId,
     access::{EXECUTE, WRITE},
-    attr::STICKY,
     ids::MAX_RANKS,
     mark,
 };
@@ -75,8 +74,7 @@ impl Node {
     /// Whether the caller may take `child`'s name out of this directory.
     pub fn check_remove(&self, caller: &Caller, child: &Node) -> Step<()> {
         caller.may(WRITE, self.core())?;
-        let sticky = self.core().mode & STICKY != 0;
-        require(!sticky || caller.owns(self.core()) || caller.owns(child.core()), Errno::NotPermitted)
+        Ok(caller.check_sticky(self.core(), child.core())?)
     }
 
     /// For operations on contents.

@@ -141,21 +141,6 @@ fn a_directory_that_another_client_has_removed_has_no_links() {
 }
 
 #[test]
-fn a_file_that_loses_one_of_two_names_during_a_stat_can_still_be_linked_to() {
-    use rustix::fs::{AtFlags, CWD, linkat};
-    let mounts = Mounts::start();
-    let (file, second) = (File::create(mounts.a.join("first")).unwrap(), mounts.a.join("one/second"));
-    let by_descriptor = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
-    for _ in 0..300 {
-        linkat(CWD, &by_descriptor, CWD, &second, AtFlags::SYMLINK_FOLLOW).unwrap();
-        thread::scope(|scope| {
-            scope.spawn(|| while file.metadata().unwrap().nlink() > 1 {});
-            fs::remove_file(&second).unwrap();
-        });
-    }
-}
-
-#[test]
 fn a_file_that_has_just_lost_a_name_is_read_to_its_new_end() {
     let script = "echo one > a/f; exec 3< a/f; ln a/f a/g; rm a/g; echo two >> b/f; flock 3; read x <&3; read y <&3; echo $x $y";
     assert_eq!(Mounts::start().sh(script), "one two\n");

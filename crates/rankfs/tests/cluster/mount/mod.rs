@@ -5,6 +5,7 @@ mod coherence;
 mod confined;
 mod contents;
 mod jobs;
+mod links;
 mod locks;
 mod sizes;
 mod upgrade;

@@ -1,0 +1,47 @@
+//! Lets the kernel remove a name without counting that against its file.
+//!
+//! No notice sets the kernel's link count, so one that [may be too low](crate::unlinks) cannot be raised. Instead
+//! the removal is refused with ESTALE, at which the kernel walks the path again. This time it is given a *stand-in*
+//! for the file: a node id that is good for nothing else, and whose count does not matter.
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_proto::{Errno, Name};
+use rustc_hash::FxHashMap;
+
+use crate::process;
+
+/// Beyond this many, those of threads that were killed on their way are dropped.
+const MAX_DUE: usize = 4096;
+
+/// For each thread that is walking again, the name that it means to remove.
+#[derive(Default)]
+pub struct StandIns(Mutex<FxHashMap<u32, (INodeNo, Name)>>);
+
+impl StandIns {
+    pub fn expect(&self, pid: u32, (dir, name): (INodeNo, &[u8])) {
+        let mut due = self.0.lock();
+        if due.len() >= MAX_DUE {
+            due.retain(|&pid, _| process::exists(pid));
+        }
+        due.insert(pid, (dir, Name::new(name)));
+    }
+
+    /// None unless the thread is on its second walk.
+    pub fn is_due(&self, pid: u32, place: (INodeNo, &[u8])) -> Option<bool> {
+        self.0.lock().get(&pid).map(|(dir, name)| (*dir, &**name) == place)
+    }
+
+    /// The thread's call is about to end. Says whether this was its second walk.
+    pub fn end(&self, pid: u32) -> bool {
+        self.0.lock().remove(&pid).is_some()
+    }
+}
+
+/// The kernel walks no third time, so on a second walk a directory that has been purged is simply gone.
+pub fn errno(error: rankfs_client::Error, is_second_walk: bool) -> Errno {
+    match error.errno() {
+        Errno::Stale if is_second_walk => Errno::NotFound,
+        errno => errno,
+    }
+}
