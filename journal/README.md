@@ -60,3 +60,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
 - 67 [The size that the kernel keeps](67-the-size-that-the-kernel-keeps.md)
 - 68 [The check of the final code](68-the-check-of-the-final-code.md)
+- 69 [A handle that cannot expire](69-a-handle-that-cannot-expire.md)
+- 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)

@@ -27,7 +27,10 @@ const SLOTS: usize = 4096;
 const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 
 /// What each thread last looked up. An unlink names no inode, but comes right after the lookup of its victim.
-pub struct LastLookups(Box<[Mutex<(u64, Option<Victim>)>]>);
+pub struct LastLookups(Box<[Mutex<Slot>]>);
+
+/// A hash of the thread and the name, and the file whose count an unlink of it would lower.
+type Slot = (u64, Option<Victim>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Victim {
