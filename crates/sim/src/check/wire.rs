@@ -42,6 +42,7 @@ pub enum CueKind {
     BreaksTheNews,
     Census,
     GoodbyeArrives,
+    PrepareArrives,
 }
 
 #[derive(Default)]
@@ -116,7 +117,12 @@ impl Watcher for Wiretap {
             Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),
             Message::ToRank(ToRank::Goodbye) => self.cue(CueKind::GoodbyeArrives, route),
-            Message::Peer(_) => self.cue(CueKind::PeerReceives, route),
+            Message::Peer(bytes) => {
+                self.cue(CueKind::PeerReceives, route);
+                if matches!(PeerMessage::decode(bytes), Some(PeerMessage::Prepare { .. })) {
+                    self.cue(CueKind::PrepareArrives, route);
+                }
+            }
             _ => {}
         }
     }

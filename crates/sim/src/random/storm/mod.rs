@@ -54,6 +54,8 @@ const LATE_AIMS: &[(CueKind, usize)] = &[
     (CueKind::Census, 10),
     (CueKind::GoodbyeArrives, 3),
     (CueKind::ReplayArrives, 6),
+    (CueKind::PrepareArrives, 3),
+    (CueKind::PrepareArrives, 3),
 ];
 const LATEST: Duration = seconds(60);
 
@@ -67,6 +69,7 @@ struct Ambush {
 
 enum Due {
     Episode,
+    LayLateAmbushes,
     Strike(Blow, [NodeId; 2]),
     Inflict(Fault, Duration),
     Lift(FaultId),
@@ -115,8 +118,12 @@ impl Storm {
                     self.lay_ambushes(now);
                     if self.plan.outages > 0.0 {
                         self.lay_late_ambushes();
+                        // By then the calls are mostly over, and the ranks are at their chores.
+                        self.agenda
+                            .add(now + self.dice.evenly(seconds(3), seconds(25)), Due::LayLateAmbushes);
                     }
                 }
+                Due::LayLateAmbushes => self.lay_late_ambushes(),
                 Due::Strike(blow, near) => self.strike(cluster, blow, near),
                 Due::Inflict(fault, lasts) => self.inflict(cluster, fault, lasts),
                 Due::Lift(id) => {
