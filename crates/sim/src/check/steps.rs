@@ -11,7 +11,7 @@ use rankfs_client::{
     machine::{Call, Page, Read, Value},
 };
 use rankfs_proto::{
-    Attr, Errno, Ino, Name, RankId,
+    Attr, Caller, Errno, Ino, Name, RankId,
     ops::{Change, Outcome, Query},
 };
 
@@ -26,11 +26,25 @@ use crate::{
 
 /// Checks a history in which every change has finished, and returns the state that it leads to.
 pub fn linearize(history: &History) -> FileSystem {
-    let steps = steps(history);
-    search::linearize(&steps).unwrap_or_else(|stuck| {
-        promise!(false, "{}", explain(history, &steps, &stuck));
-        unreachable!()
-    })
+    let order = |steps: &[Step]| {
+        search::linearize(steps).unwrap_or_else(|stuck| {
+            promise!(false, "{}", explain(history, steps, &stuck));
+            unreachable!()
+        })
+    };
+    let mut steps = steps(history);
+    let state = order(&steps);
+    // A file's count may seem to lag only because its directory shows the change first, in its own counts or by
+    // taking a new mode that would have forbidden it. So without those, it may not.
+    for step in &mut steps {
+        step.context.ignores_directory_counts = true;
+        step.context.lags_from.take_if(|_| matches!(step.claim, Claim::Saw(_)));
+        if let Claim::Did(Change::Link { .. } | Change::Unlink { .. } | Change::Rename { .. }, _) = step.claim {
+            step.context.caller = Caller::root();
+        }
+    }
+    order(&steps);
+    state
 }
 
 fn steps(history: &History) -> Vec<Step> {
@@ -55,6 +69,7 @@ fn steps(history: &History) -> Vec<Step> {
                 client: record.client,
                 caller: caller.clone(),
                 lags_from: rank.is_some_and(|rank| history.had_prepared(rank, from, until)).then_some(from),
+                ignores_directory_counts: false,
                 call: Span { from, until },
                 session_ends: history.session_ends(record),
             };

@@ -53,6 +53,9 @@ impl FileSystem {
     /// Nothing that has not happened can be in them.
     pub(super) fn has_counts(&self, context: &Context, ino: Ino, counts: &Counts) -> bool {
         let Some(node) = self.get(ino) else { return false };
+        if node.is_dir() && context.ignores_directory_counts {
+            return true;
+        }
         let lags = || {
             self.lags
                 .iter()

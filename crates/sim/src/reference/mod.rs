@@ -34,6 +34,7 @@ pub struct Context {
     pub caller: Caller,
     /// When the call began, if the rank whose counts it shows had a transaction prepared during it.
     pub lags_from: Option<u64>,
+    pub ignores_directory_counts: bool,
     pub call: Span,
     /// When a file lock that the call takes is lost with its session.
     pub session_ends: Span,

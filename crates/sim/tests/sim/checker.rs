@@ -14,7 +14,7 @@ use rankfs_sim::{
     seeds::catch,
 };
 
-use crate::scene::{create, link, rename};
+use crate::scene::{chmod, create, link, rename};
 
 const ROOT: Handle = Handle::ROOT;
 
@@ -55,6 +55,14 @@ impl Story {
         let read = Read::Lookup { dir: ROOT, name: Name::new(name) };
         let ticket = self.0.begin(Instant(0), client, Call::Read { caller: Caller::root(), read }) as u64;
         let result = found.map(Value::Attr).ok_or(Errno::NotFound.into());
+        self.0.notice(Instant(0), client, Notice::Done { ticket, result });
+    }
+
+    fn sees_entries(&mut self, client: usize, entries: u64) {
+        let call = Call::Read { caller: Caller::root(), read: Read::GetAttr { node: ROOT } };
+        let ticket = self.0.begin(Instant(0), client, call) as u64;
+        let counts = Counts { links: 2, entries, ..Counts::default() };
+        let result = Ok(Value::Attr(Attr { handle: ROOT, core: Core::new(Kind::Directory, 0o1777), counts }));
         self.0.notice(Instant(0), client, Notice::Done { ticket, result });
     }
 }
@@ -107,6 +115,17 @@ fn only_its_author_may_have_seen_a_lost_change() {
 }
 
 #[test]
+fn a_lost_change_excuses_no_read_that_it_has_no_bearing_on() {
+    assert!(!accepts(|story| {
+        story.create("a", false);
+        let ticket = story.begin(0, chmod(file(2, 1).handle, 0o600));
+        story.reply(ticket, Outcome::Node(file(2, 1)), true);
+        story.sees(0, "a", None);
+        story.0.notice(Instant(0), 0, Notice::Settled { ticket, result: Err(Lost::Discarded) });
+    }));
+}
+
+#[test]
 fn a_link_count_never_shows_what_did_not_happen() {
     assert!(!accepts(|story| {
         story.create("a", false);
@@ -126,7 +145,7 @@ fn a_link_count_may_lag_only_until_the_reply_and_while_its_rank_has_a_transactio
             if answered {
                 reply(story);
             }
-            story.sees(1, "a", Some(file(2, 2)));
+            story.sees_entries(1, 2);
             story.sees(1, "a", Some(file(2, 1)));
             if !answered {
                 reply(story);
@@ -134,6 +153,18 @@ fn a_link_count_may_lag_only_until_the_reply_and_while_its_rank_has_a_transactio
         })
     };
     assert!(lags(1, false) && !lags(1, true) && !lags(0, false));
+}
+
+#[test]
+fn a_link_count_never_goes_back() {
+    assert!(!accepts(|story| {
+        story.create("a", false);
+        story.0.set_prepared(0, 1);
+        let ticket = story.begin(0, link(file(2, 1).handle, ROOT, "b"));
+        story.sees(1, "a", Some(file(2, 2)));
+        story.sees(1, "a", Some(file(2, 1)));
+        story.reply(ticket, Outcome::Node(file(2, 2)), false);
+    }));
 }
 
 #[test]
