@@ -67,6 +67,7 @@ impl Rank {
             && self.within_write_grants(session, plan)
             && plan.claims.iter().all(|claim| {
                 !self.locks.is_held(claim.topic)
+                    && !self.undurable.includes(Grant::Unlocked(claim.topic))
                     && grant(claim).is_none_or(|grant| !self.undurable.includes(grant))
             })
     }

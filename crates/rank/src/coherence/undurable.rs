@@ -11,6 +11,8 @@ pub enum Grant {
     Read(SessionNo, Ino),
     Write(Ino),
     Prefix(SessionNo, Ino),
+    /// A prepared transaction has let go of it. A successor might lock it again, and keep a replay waiting.
+    Unlocked(Topic),
 }
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ impl Undurable {
         self.topics.retain(|_, hidden| hidden.seq > durable);
         // `retain` visits the whole table, so one burst must not leave it large.
         self.topics.shrink_to(4 * batch + 1024);
+        let batch = self.grants.len();
         self.grants.retain(|_, seq| *seq > durable);
+        self.grants.shrink_to(4 * batch + 1024);
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{PeerMessage, Pending, TxnId};
 use crate::{
     Rank,
+    coherence::Grant,
     ledger::Note,
     namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View, shadows},
     rows::{Key, StoredCounts},
@@ -126,6 +127,9 @@ impl Rank {
             _ => _ = self.note(Note::Finish { txn }),
         }
         for locks in prepared.iter().flat_map(|prepared| [prepared.locks.clone(), prepared.doubts()]) {
+            locks
+                .iter()
+                .for_each(|&(topic, _)| self.undurable.granted(Grant::Unlocked(topic), self.db.submitted()));
             self.unlock(txn, &locks);
         }
         if commit && self.is_serving() {

@@ -39,7 +39,8 @@ pub fn linearize(history: &History) -> FileSystem {
     for step in &mut steps {
         step.context.ignores_directory_counts = true;
         step.context.lags_from.take_if(|_| matches!(step.claim, Claim::Saw(_)));
-        if let Claim::Did(Change::Link { .. } | Change::Unlink { .. } | Change::Rename { .. }, _) = step.claim {
+        if let Claim::Did(Change::Link { .. } | Change::Unlink { .. } | Change::Rename { .. }, _) = step.claim
+        {
             step.context.caller = Caller::root();
         }
     }

@@ -114,3 +114,27 @@ fn a_client_that_has_had_its_farewell_leaves_no_session_behind() {
     scene.expect("nobody is absent", seconds(5), |cluster| !cluster.awaits_a_client());
     scene.end();
 }
+
+/// A successor takes the lock again. A replay behind it would hold up its whole session while the coordinator is down.
+#[test]
+fn no_early_reply_rests_on_the_end_of_a_transaction_that_is_not_durable() {
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 0) }, 0);
+    let (own, d0, d1) = (scene.own_dir(A, 0), scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(A).make(own, "f", Kind::File);
+    scene.by(C).make(d1, "dir", Kind::Directory);
+    // It is refused for what it read on rank 0, so it only keeps that from changing.
+    scene.begin(C, rename((d1, "dir"), (own, "f")));
+    scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
+    scene.expect("rank 1 decides", seconds(1), |cluster| cluster.open_transactions(1) == Some(1));
+    scene.stall_journal(0);
+    scene.expect("rank 0 finishes", seconds(1), |cluster| cluster.prepared(0) == 0);
+    scene.begin(A, chmod(file, 0o600));
+    scene.run_for(millis(10));
+    let old = scene.server(0);
+    scene.kill(0);
+    scene.add_server();
+    scene.expect("rank 0 is given away", seconds(1), |cluster| cluster.holder(0) != Some(old));
+    scene.kill(1);
+    scene.promptly(A, create(d0, "other"), seconds(2));
+    scene.end();
+}
