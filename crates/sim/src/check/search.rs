@@ -55,6 +55,13 @@ pub struct Stuck {
 
 /// `steps` are sorted by `from`. Returns the final state.
 pub fn linearize(steps: &[Step]) -> Result<FileSystem, Stuck> {
+    // A wrong turn that shows only much later is costly to take back, and another preference may avoid it.
+    search(steps, |step| step.until)
+        .or_else(|stuck| if stuck.gave_up { search(steps, |step| step.from) } else { Err(stuck) })
+}
+
+/// Tries the steps that could come next in the order of their `preference`.
+fn search(steps: &[Step], preference: fn(&Step) -> u64) -> Result<FileSystem, Stuck> {
     let mut seen = FxHashSet::default();
     let mut best = Position::default();
     let start = Position { state: FileSystem::new(), ..Position::default() }.settle(steps);
@@ -68,8 +75,11 @@ pub fn linearize(steps: &[Step]) -> Result<FileSystem, Stuck> {
             best = if position.placed() >= best.placed() { position } else { best };
             continue;
         }
+        let mut choices = Vec::from_iter(0..position.open.len());
+        choices.sort_by_key(|&index| preference(&steps[position.open[index]]));
         *tried += 1;
-        if let Some(next) = position.place(steps, *tried - 1).filter(|next| seen.insert(next.key())) {
+        if let Some(next) = position.place(steps, choices[*tried - 1]).filter(|next| seen.insert(next.key()))
+        {
             path.push((next, 0));
         }
     }
