@@ -21,7 +21,7 @@ quite dies: it is stopped and cut off for 55 s, which the ranks cannot tell from
 tombstone. That also checks that it lost exactly what it says, and `Lost::Unknown` counts as a failure.
 
 ## What the judge allows
-Each of these is a place where a bug could hide, so they are listed in full.
+Each of these is a place where a bug could hide, so they are listed in full. [70](70-long-outages.md#the-judges-excuses) has since narrowed most.
 - A lost early change is left out, and so is what its own client read between making it and learning of the loss.
 - Counts and times may lack a change that has happened and was not yet answered when the call began, if their rank had a
   transaction prepared during the call (journal/42). They may include nothing that has not happened. A file's may not
