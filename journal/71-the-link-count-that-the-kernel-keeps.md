@@ -27,10 +27,14 @@ it after one of those, no earlier than a second before the look-up came. The rep
 - **The second is a guess about scheduling.** No request shows when the kernel takes an answer in. With no limit, nearly every file that one program reads and another removes would be walked twice.
   A wrong refusal now needs a thread that stalls in the kernel for over a second and then runs during the look-up, as well as the other client's link.
 - A truncating `open`, a short read or our own notice can make the kernel drop a look-up too. Each is one event and not a stream, and they are not tracked.
-- There is no second walk for a caller that the mount's `/proc` cannot see, or one that was told ESTALE in the last second, since the kernel gives each call only one.
-- A caller inside the kernel, such as an NFS server, may not walk again, and would pass ESTALE on. That was not tried.
+- There is no second walk for a caller that the mount's `/proc` cannot see, for the kernel's own threads (an NFS server's would pass ESTALE on; that was not tried), or for one that was told ESTALE in the last second, since the kernel gives each call only one.
+- Nor is there a stand-in once a second walk has met an error, in that removal or the thread's next. Where the kernel audits system calls that may be every time, since it asks for an
+  attribute that is seldom there. That was not tried either.
 
-In each of the first three the harm is the old one: ENOENT from `link`, until the file is next looked up. Nothing is lost.
+In each the harm is the old one: ENOENT from `link`, until the file is next looked up. Nothing is lost.
 
 **A wrong guess.** My first stress test had three threads `stat` the file throughout, and showed no failure even without the fix: each `stat` mends the count. It did show that 6,000 contended removals
 and replacements gave no error.
+
+**The first version let users see ESTALE.** It took any error for the end of the call. But when a cached name is reported gone the kernel asks once more, and may find it back. That removal was
+then refused a second time: 2 of 24,172 unlinks of a name that another mount made and removed in a loop, and 202 of 6,781 with `default_permissions`. Now none of 31,602 is.

@@ -21,7 +21,7 @@ const MAX_REMEMBERED: usize = 4096;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
-pub const UNSEEN: u32 = 0;
+const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
 const USER_TICKS: usize = 11;
@@ -56,6 +56,11 @@ impl Callers {
 
 pub fn exists(pid: u32) -> bool {
     !read(pid, "status").is_empty()
+}
+
+/// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.
+pub fn runs_a_program(pid: u32) -> bool {
+    !field(&read(pid, "status"), "VmSize:").is_empty()
 }
 
 pub fn is_our_child(pid: u32) -> bool {

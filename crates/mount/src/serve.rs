@@ -167,7 +167,7 @@ impl Shared {
         match result {
             Ok(value) => reply.answer(self, value),
             Err(errno) => {
-                self.stand_ins.end(pid);
+                self.stand_ins.note_error(pid);
                 reply.fail(if errno == Errno::Stale {
                     self.stale_or_gone(pid)
                 } else {
@@ -179,7 +179,7 @@ impl Shared {
 
     /// Whether the kernel would walk this thread's path again after ESTALE, and we would know it when it came.
     pub fn can_repeat(&self, pid: u32) -> bool {
-        pid != process::UNSEEN
+        process::runs_a_program(pid)
             && self.told_stale.lock().get(&pid).is_none_or(|at| at.elapsed() >= REPEAT_WITHIN)
     }
 

@@ -11,12 +11,12 @@ use rustc_hash::FxHashMap;
 
 use crate::process;
 
-/// Beyond this many, those of threads that were killed on their way are dropped.
+/// Beyond this many, those of threads that have gone are dropped.
 const MAX_DUE: usize = 4096;
 
-/// For each thread that is walking again, the name that it means to remove.
+/// For each thread that may be walking again, the name that it means to remove, if it surely is.
 #[derive(Default)]
-pub struct StandIns(Mutex<FxHashMap<u32, (INodeNo, Name)>>);
+pub struct StandIns(Mutex<FxHashMap<u32, Option<(INodeNo, Name)>>>);
 
 impl StandIns {
     pub fn expect(&self, pid: u32, (dir, name): (INodeNo, &[u8])) {
@@ -24,15 +24,21 @@ impl StandIns {
         if due.len() >= MAX_DUE {
             due.retain(|&pid, _| process::exists(pid));
         }
-        due.insert(pid, (dir, Name::new(name)));
+        due.insert(pid, Some((dir, Name::new(name))));
     }
 
-    /// None unless the thread is on its second walk.
+    /// None unless the thread may be on its second walk.
     pub fn is_due(&self, pid: u32, place: (INodeNo, &[u8])) -> Option<bool> {
-        self.0.lock().get(&pid).map(|(dir, name)| (*dir, &**name) == place)
+        self.0.lock().get(&pid).map(|due| due.as_ref().is_some_and(|(dir, name)| (*dir, &**name) == place))
     }
 
-    /// The thread's call is about to end. Says whether this was its second walk.
+    /// An error may end the thread's call, so it gets no stand-in. But the kernel goes on after some, such as
+    /// that of a name which it had cached, so its next removal cannot be refused either.
+    pub fn note_error(&self, pid: u32) {
+        self.0.lock().entry(pid).and_modify(|due| *due = None);
+    }
+
+    /// The thread's removal has come. Says whether this may be its second walk.
     pub fn end(&self, pid: u32) -> bool {
         self.0.lock().remove(&pid).is_some()
     }

@@ -60,11 +60,11 @@ impl Call {
     ) -> Result<Unlinked> {
         let is_second_walk = self.mount.stand_ins.end(self.pid);
         let mut victim = None;
-        if !is_second_walk && let Some(Victim { id, asked_at }) = self.victim(place).await {
+        if let Some(Victim { id, asked_at }) = self.victim(place).await {
             let (unlink, unanswered) = Unlink::begin();
             let in_doubt = self.mount.inodes.links(id, |links| {
                 links.unlink = Some(unlink);
-                links.may_be_one(self.pid, asked_at)
+                !is_second_walk && links.may_be_one(self.pid, asked_at)
             });
             if in_doubt && self.mount.can_repeat(self.pid) && self.check_remove(place.0, id).await.is_ok() {
                 self.mount.stand_ins.expect(self.pid, place);

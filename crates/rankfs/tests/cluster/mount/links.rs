@@ -2,11 +2,13 @@
 
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt},
     },
     path::Path,
+    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
 };
@@ -80,4 +82,35 @@ fn a_file_that_is_being_written_can_be_linked_to_after_its_name_has_changed_hand
             here.write_all_at(b"x", 0).unwrap();
         }
     });
+}
+
+/// On its second walk the kernel may be told that the name has gone, ask again, and find it back.
+#[test]
+fn a_name_that_comes_and_goes_is_never_stale_to_its_remover() {
+    let mounts = Mounts::start();
+    // Its walks are longer, which makes that likelier.
+    mounts.sh("mkdir -p c a/dir; touch a/dir/file; $RANKFS mount c -o default_permissions");
+    let [here, there] = [mounts.a.with_file_name("c"), mounts.b.clone()].map(|mount| mount.join("dir"));
+    let file = File::open(here.join("file")).unwrap();
+    let finished = AtomicBool::new(false);
+    let repeat = |step: &dyn Fn()| {
+        while !finished.load(Ordering::Relaxed) {
+            step();
+        }
+    };
+    let come_and_go = || {
+        _ = fs::hard_link(there.join("file"), there.join("name"));
+        _ = fs::remove_file(there.join("name"));
+    };
+    let errors: Vec<_> = thread::scope(|scope| {
+        scope.spawn(|| repeat(&come_and_go));
+        scope.spawn(|| repeat(&come_and_go));
+        scope.spawn(|| repeat(&|| drop(file.metadata())));
+        let errors = (0..3000).filter_map(|_| fs::remove_file(here.join("name")).err());
+        let errors = errors.filter(|error| error.kind() != ErrorKind::NotFound).collect();
+        finished.store(true, Ordering::Relaxed);
+        errors
+    });
+    mounts.sh("fusermount3 -uz c");
+    assert!(errors.is_empty(), "{} times: {}", errors.len(), errors[0]);
 }
