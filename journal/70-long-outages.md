@@ -5,7 +5,7 @@ eviction was durable ([68](68-the-check-of-the-final-code.md)). With that fix ta
 
 ## Why no seed met it
 - A fault lay in wait for 2 s at most, and all were laid in the first 15 s. An eviction comes after 45, when the storm is over.
-- No fault but a client's lasted more than 14 s, and a dead client always stayed away for 55 s, past its successor's eviction too.
+- No fault but a client's lasted more than 14 s, and a client that was evicted mostly stayed away for 55 s, past its successor's eviction too.
 - A holder lost the whole store or none of it. One whose journal had stalled could seldom read the block that an answer needed.
 - Nobody made a point of reading what an absent client had changed.
 
@@ -58,7 +58,7 @@ The first two fixes have a price. A dead client's grants last longer by as long 
 | A session to be left behind by a live client | Nothing | None may be absent 15 s after the calls have ended |
 
 The second search leaves out directories' counts, and who may link or unlink. Its first version kept the permissions, and seed 74,016,611 showed why it cannot: a directory
-took a mode that forbade a committed `link`, 7 ms before the file's rank had counted it. The name and the count still changed together.
+took a mode that forbade a committed `link`, some milliseconds before the file's rank had counted it. The name and the count still changed together.
 
 These remain. The count in a `link`'s own reply may miss a change that overlaps it. Only explicit modification times are compared. Any answer to a pin, a spread or a reservation
 of blocks is accepted. An administrator's order excuses that client at that rank for the rest of the run.
@@ -66,7 +66,10 @@ of blocks is accepted. An administrator's order excuses that client at that rank
 **The search gave up once,** on seed 72,013,005: it took two concurrent `chmod`s in the wrong order, which showed only in the audit. Jumping back to that choice did not help, in two versions.
 Now it starts again, and prefers the calls that began first. That finds an order in two minutes.
 
+## Afterwards
+At `70fc9d1`, from seed 77,000,000, all passed: 30,000 seeds of `outages`, 40,000 of `mixed` and 10,000 of `sharing`. The first two reached all 91 rare branches, and the last missed one.
+
 ## Suspected, and not staged
 - A confined client's position is judged from fetched rows, which for half a second may be a deposed holder's.
-- A rank with three monitors that hear it, but that no client can reach, still evicts them all. It cannot tell that from their deaths.
+- A holder that has the store and the monitors, but that no client can reach, still evicts them all. It cannot tell that from their deaths.
 - No random run closes a client before its end, or runs the balancer.
