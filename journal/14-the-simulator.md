@@ -29,7 +29,7 @@ Each of these is a place where a bug could hide, so they are listed in full. [70
 - Of the times, only an mtime that was set on purpose is compared. An early reply must equal its replay to the nanosecond.
 - A name, an inode's core and its counts are three reads, since the client caches them apart.
 - Any error that applies is accepted, whichever the rank checks first.
-- The handle of a file that is not open may be stale 3.8 s after the file left that handle's rank.
+- The handle of a file that is not open may be stale 3.8 s after the file left that handle's rank. That excuse hid a bug, and is gone ([69](69-a-handle-that-cannot-expire.md), [70](70-long-outages.md)).
 - A client may be evicted only after more than 40 s of faults of its own, or by an administrator. Its file locks are in
   doubt from then on. A holder may be replaced only if a fault has touched it since the cluster was last calm for 10 s.
 

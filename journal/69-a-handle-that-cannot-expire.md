@@ -36,4 +36,4 @@ So deleting a file that has moved costs about 40 µs more, in the background. On
 
 ## The simulator had known all along
 Its judge excused a stale handle 3.8 s after a move, because that was what the code did. With the excuse taken out, the old code failed **20 of 986 seeds**, and the new code none of 2,000.
-An excuse should quote a promise, and never the code. [70](70-what-the-simulator-excused.md) goes through the others.
+An excuse should quote a promise, and never the code. [70](70-long-outages.md) goes through the others.

@@ -23,6 +23,14 @@ The record does not hold that `stat`, so this was staged: `mount/links.rs` fails
 None but the last was built. It costs a second walk of the path, so it is used only when the look-up is in doubt: *another* thread has been shown one link, has unlinked the file, or has written to
 it after one of those, no earlier than a second before the look-up came. The replies to `create`, `link` and `setattr` now carry the spare link too, since nobody is shown them.
 
+## What it costs
+Nothing that shows. Operations a second through four mounts on RADOS, three runs each in turn on 32 cores; the host was busy during the last pair:
+
+| | Before, `42b294f` | After, `a961803` |
+|---|---|---|
+| The pipeline, 32 clients | 17,400; 16,700; 13,300 | 18,500; 17,600; 14,300 |
+| mdtest, private directories | 14,600; 15,900; 15,000 | 16,400; 15,200; 15,100 |
+
 ## What is left
 - **The second is a guess about scheduling.** No request shows when the kernel takes an answer in. With no limit, nearly every file that one program reads and another removes would be walked twice.
   A wrong refusal now needs a thread that stalls in the kernel for over a second and then runs during the look-up, as well as the other client's link.
@@ -38,3 +46,4 @@ and replacements gave no error.
 
 **The first version let users see ESTALE.** It took any error for the end of the call. But when a cached name is reported gone the kernel asks once more, and may find it back. That removal was
 then refused a second time: 2 of 24,172 unlinks of a name that another mount made and removed in a loop, and 202 of 6,781 with `default_permissions`. Now none of 31,602 is.
+Chaos met it independently, five times in the first 24 runs of that version (seeds 2623, 2624 and 2646), so it was far commoner than the bug that it mended. In each, the name went and came back during the call.
