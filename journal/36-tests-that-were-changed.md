@@ -103,3 +103,16 @@ breach and the verdict demanded are the same, and the old load showed the breach
 | `time_alone_does_not_count_an_unlink` | Replaced (a69c56a) | **Weaker, and the old test was not wrong.** The mount had begun to take the unlink of a thread that it cannot see as counted after 1 s. The system was mended, and the test **is back** with its 1.1 s (34be4f6) |
 | `a_thread_that_asks_again_…` | Waits, where it polled (a69c56a, 34be4f6) | Its three cases remain, and a wait for the answer is new |
 | The job of [the guide's run](57-the-guide-and-the-big-directory.md) | An unlocked `tail` may see a cut line, and one under a lock may not | The old job asked for more than close-to-open. But the new one is **weaker**, and passed with a real bug that the old one may have met. That was mended later (587dcdb), with a test of its own; the job was not run again |
+
+## From `42b294f` to the final code
+| Test | Change | Verdict |
+|---|---|---|
+| `a_zombies_commit_is_noticed` | Plants `IgnoredFence`, not `NoFence` (f0cb28f) | The old test was wrong: it demanded a lost commit in the record, though the breach can stop every rank before anyone reads one ([66](66-aiming-the-load.md#a-zombies-commit)). The options and the verdict are the same. But the new breach is louder, and chaos no longer met a missing seal at all. That **is back** as `a_missing_fence_is_noticed`, which accepts either a lost commit or a failed audit |
+| The simulator's judge: handles, evictions, locks, lost changes, deposals | Fewer excuses ([69](69-a-handle-that-cannot-expire.md), [70](70-long-outages.md)) | Stricter: each new excuse lies within an old one. The exception is that a holder whose process is gone may always be replaced, as it must be |
+| Its search | A second order before it gives up (398c467) | This doubles its bound on work, after a seed met that bound. It still passes only with an order in hand, so no wrong history can pass |
+| `a_link_count_may_lag_only_…` | Shows the change by the directory's count (144fe45) | Its old story is now a breach, and a new test says so. The same three assertions |
+| Its faults and workloads | `--jobs outages` (46c53a8) | Under the other jobs no new die is thrown, and no ambush is dropped. Workers store more blocks than they did, so a seed with a long absence can take a new path |
+| Its network | Paths time out only in outages (ee8c8ce) | No simulated client had ever had the role for that, so the other jobs lose nothing. The earlier row on the network credits it with an effect that it did not have |
+| Five scripts in `handles.rs`, one test in `mount/links.rs` | Moved | Unchanged. `the_purge_of_an_old_forward_…` no longer needs the stamp, but `a_census_from_before_a_drain_…` fails without it |
+
+`a_missing_fence_is_noticed` is this review's own, and has had no second check. Nor has its fix of ESTALE in the mount ([71](71-the-link-count-that-the-kernel-keeps.md)).

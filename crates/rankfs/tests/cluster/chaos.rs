@@ -72,3 +72,12 @@ is_noticed! {
     #[ignore = "slow"] other_faults_excuse_no_takeover: HastyTakeover => HealthyServers, "--seconds 20 --store rados --faults pause-store,kill-monitor,jump-clock";
     #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
 }
+
+/// Its zombies spoil the journals, and the ranks may stop before anyone can read that a commit was lost.
+#[test]
+#[ignore = "slow"]
+fn a_missing_fence_is_noticed() {
+    chaos("NoFence", "--seconds 40 --faults zombie", |kept, report| {
+        !kept && ["Linearizable", "Checked"].iter().any(|promise| report["broken"].get(promise).is_some())
+    });
+}
