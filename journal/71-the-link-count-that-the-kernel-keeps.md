@@ -46,4 +46,5 @@ and replacements gave no error.
 
 **The first version let users see ESTALE.** It took any error for the end of the call. But when a cached name is reported gone the kernel asks once more, and may find it back. That removal was
 then refused a second time: 2 of 24,172 unlinks of a name that another mount made and removed in a loop, and 202 of 6,781 with `default_permissions`. Now none of 31,602 is.
-Chaos met it independently, five times in the first 24 runs of that version (seeds 2623, 2624 and 2646), so it was far commoner than the bug that it mended. In each, the name went and came back during the call.
+Chaos met it independently, in 5 of that version's 28 runs (seeds 2607, 2623, 2624, 2627 and 2646), so it was far commoner than the bug that it mended. In each of the five
+calls that were traced, the name went and came back meanwhile. At `fa02b81`, 38 runs were clean.
