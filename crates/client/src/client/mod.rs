@@ -173,6 +173,17 @@ impl Client {
         Held { client: Arc::downgrade(&self.0), ino }
     }
 
+    /// Keeps a session from leaving a rank that is being drained. None if it has ended.
+    pub(crate) fn stay(&self, session: SessionId) -> Option<Stay> {
+        let is_live = self.0.driver.read(|shell, _| shell.machine.stay(session));
+        is_live.then(|| Stay { client: Arc::downgrade(&self.0), session })
+    }
+
+    /// Where to begin what needs a session to the end: at `rank`, unless that is on its way out.
+    pub(crate) fn lasting_rank(&self, rank: RankId) -> RankId {
+        self.0.driver.read(|shell, _| shell.machine.map().resolve_ahead(rank))
+    }
+
     /// Checks a permission as a rank would for this credential, for what no rank is asked about.
     pub fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
         let identity = self.0.cluster.credential.identity();
@@ -243,6 +254,20 @@ impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
             client.driver.read(|shell, _| shell.machine.let_go(self.ino));
+        }
+    }
+}
+
+/// See [`Client::stay`]. Dropping it lets the session go.
+pub(crate) struct Stay {
+    client: Weak<Inner>,
+    pub session: SessionId,
+}
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        if let Some(client) = self.client.upgrade() {
+            client.driver.read(|shell, _| shell.machine.end_stay(self.session));
         }
     }
 }

@@ -16,7 +16,7 @@ use super::{
     cache::{Cache, Fetch, PIECE_BYTES, Piece},
     reserve::{Reserve, Reserved},
 };
-use crate::{Client, SessionId};
+use crate::{Client, SessionId, client::Stay};
 
 const MAX_UPLOADING_BYTES: usize = 64 << 20;
 /// What the smallest upload counts as, which bounds their number.
@@ -126,8 +126,8 @@ fn errno(error: StoreError) -> Errno {
 /// The extents of one commit, and the uploads that it must wait for.
 pub struct Batch {
     pub rank: RankId,
-    /// It reserved the blocks, so the commit must go through it.
-    pub session: Option<SessionId>,
+    /// The session that reserved the blocks. The commit must go through it.
+    stay: Option<Stay>,
     pub extents: Vec<Extent>,
     parts: usize,
     uploads: Vec<JoinHandle<(Result<()>, Option<Reserved>)>>,
@@ -139,13 +139,17 @@ impl Batch {
     pub fn new(rank: RankId) -> Batch {
         Batch {
             rank,
-            session: None,
+            stay: None,
             extents: Vec::new(),
             parts: 0,
             uploads: Vec::new(),
             uploaded: Vec::new(),
             result: Ok(()),
         }
+    }
+
+    pub fn session(&self) -> Option<SessionId> {
+        self.stay.as_ref().map(|stay| stay.session)
     }
 
     /// How many buffers went in.
@@ -165,12 +169,8 @@ impl Batch {
 
     pub async fn add_block(&mut self, blocks: &Arc<Blocks>, buffer: Buffer) {
         self.parts += 1;
-        let reserved = match blocks.reserve.take(self.rank).await {
-            Ok(reserved) if *self.session.get_or_insert(reserved.session) == reserved.session => reserved,
-            Ok(of_a_later_session) => {
-                blocks.reserve.give_back(of_a_later_session);
-                return self.result = Err(Errno::Io);
-            }
+        let reserved = match blocks.reserve.take(self.rank, &mut self.stay).await {
+            Ok(reserved) => reserved,
             Err(errno) => return self.result = Err(errno),
         };
         let room =

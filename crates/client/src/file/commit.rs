@@ -125,7 +125,7 @@ impl Inode {
         }
         let Terms { caller, mtime, min_size, if_version } = terms;
         let write = Write { extents: batch.extents.clone(), min_size, mtime: Some(mtime), if_version };
-        let reply = self.shared.client.write(caller, self.handle, write, batch.session).await?;
+        let reply = self.shared.client.write(caller, self.handle, write, batch.session()).await?;
         Ok(state.watch(reply))
     }
 

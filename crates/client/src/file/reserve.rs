@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use rankfs_proto::{BlockId, Caller, RankId};
+use rankfs_proto::{BlockId, Caller, Errno, RankId};
 use rustc_hash::FxHashMap;
 
 use super::Result;
-use crate::{Client, SessionId};
+use crate::{Client, SessionId, client::Stay};
 
 /// The rank deletes every unused id when a session ends, so a client that writes little asks for few.
 const FIRST_REFILL: u32 = 8;
@@ -36,7 +36,27 @@ impl Reserve {
         Reserve { client, pools: Mutex::default() }
     }
 
-    pub async fn take(self: &Arc<Self>, rank: RankId) -> Result<Reserved> {
+    /// An id for one more block of a commit. They must all be of one session, which the first keeps in `stay`.
+    pub async fn take(self: &Arc<Self>, rank: RankId, stay: &mut Option<Stay>) -> Result<Reserved> {
+        if let Some(Stay { session, .. }) = stay {
+            let reserved = self.take_at(session.rank).await?;
+            if reserved.session != *session {
+                self.give_back(reserved);
+                return Err(Errno::Io);
+            }
+            return Ok(reserved);
+        }
+        loop {
+            // New commits keep away from a rank that is being drained, or it might wait for one after another.
+            let reserved = self.take_at(self.client.lasting_rank(rank)).await?;
+            *stay = self.client.stay(reserved.session);
+            if stay.is_some() {
+                return Ok(reserved);
+            }
+        }
+    }
+
+    async fn take_at(self: &Arc<Self>, rank: RankId) -> Result<Reserved> {
         loop {
             let (taken, low, refilling) = self.with_pool(rank, |pool| {
                 let taken = pool.free.pop_front();

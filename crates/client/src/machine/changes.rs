@@ -137,12 +137,9 @@ impl ClientMachine {
 
     fn send_on(&mut self, mut order: Order, to: RankId) {
         mark!("client: a change was sent on");
-        match &mut order.change {
-            Change::ReserveBlocks { rank, .. } => *rank = to,
-            change if change.home().ino == Ino::ROOT => {
-                return self.env.finish(order.ticket, Err(Errno::Io.into()));
-            }
-            change => self.routes.note_move(change.home().ino, to),
+        match order.change.home().ino {
+            Ino::ROOT => return self.env.finish(order.ticket, Err(Errno::Io.into())),
+            ino => self.routes.note_move(ino, to),
         }
         order.detours += 1;
         match routes::rest(order.detours) {

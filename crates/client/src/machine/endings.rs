@@ -150,15 +150,16 @@ impl ClientMachine {
     }
 
     /// Whatever we hold open must stay known to the rank that has it, which is about to be the heir.
-    /// And a drain is in no hurry, so it waits for the session's file locks rather than take them from
-    /// a running job.
+    /// And a drain is in no hurry, so it waits for the session's file locks and uncommitted blocks rather than
+    /// take them from a running job.
     fn try_to_leave(&mut self, rank: RankId) {
         let stays_known = self.held.is_empty()
             || match self.routes.map.service(rank) {
                 Some(Service::Draining { heir }) => !self.session(heir).0.new,
                 _ => false,
             };
-        if stays_known && self.sessions[&rank].is_idle() && !self.locks.any_through(self.sessions[&rank].id) {
+        let session = &self.sessions[&rank];
+        if stays_known && session.is_idle() && session.stays == 0 && !self.locks.any_through(session.id) {
             mark!("client: left a retiring rank");
             return self.end_session(rank, Ending::Retired, None);
         }

@@ -159,6 +159,22 @@ impl ClientMachine {
         }
     }
 
+    /// Keeps the client from ending a session of its own accord, until as many calls of `end_stay`.
+    /// False if it has ended.
+    pub fn stay(&mut self, id: SessionId) -> bool {
+        self.live_session(id).map(|session| session.stays += 1).is_some()
+    }
+
+    pub fn end_stay(&mut self, id: SessionId) {
+        if let Some(session) = self.live_session(id) {
+            session.stays -= 1;
+        }
+    }
+
+    fn live_session(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.sessions.get_mut(&id.rank).map(|session| &mut **session).filter(|session| session.id == id)
+    }
+
     /// Whether the session has not been seen to end.
     pub fn is_live(&self, id: SessionId) -> bool {
         self.sessions.get(&id.rank).is_some_and(|session| session.id == id)

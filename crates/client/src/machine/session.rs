@@ -52,6 +52,8 @@ pub(super) struct Session {
     pub new: bool,
     /// The rank has asked us to go.
     pub leaving: bool,
+    /// How many commits are being prepared with blocks that it reserved.
+    pub stays: usize,
     pub link: Link,
     pub cache: Table,
     pub window: Window,
@@ -76,6 +78,7 @@ impl Session {
             host: rank,
             new: true,
             leaving: false,
+            stays: 0,
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),
             window: Window::default(),

@@ -60,6 +60,12 @@ impl RankMap {
         rank
     }
 
+    /// The rank that will answer for `rank` once the drains that have begun are over. No heir is draining.
+    pub fn resolve_ahead(&self, rank: RankId) -> RankId {
+        let rank = self.resolve(rank);
+        if let Some(Service::Draining { heir }) = self.service(rank) { heir } else { rank }
+    }
+
     /// The rank that the map gives to `server`, and its epoch.
     pub fn held_by(&self, server: &ServerId) -> Option<(RankId, Epoch)> {
         let held = (0..=RankId::MAX).zip(&self.ranks).find(|(_, slot)| slot.holder.as_ref() == Some(server));

@@ -3,21 +3,17 @@
 
 use rankfs_proto::{
     Errno,
-    control::Service,
     ops::{MAX_RESERVED_BLOCKS, Outcome},
 };
 
 use crate::{
     ledger::Note,
-    namespace::{Step, Stop, View, require},
+    namespace::{Step, View, require},
     rows::SessionNo,
 };
 
 pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<Outcome> {
     view.plan.safe_only = true;
-    if let Some(Service::Draining { heir }) = view.map.service(view.rank).filter(|_| view.closed) {
-        return Err(Stop::Moved(heir));
-    }
     let ledger = view.db.ledger();
     let held = ledger.sessions.get(&session).map_or(0, |record| record.blocks.len());
     require(count > 0, Errno::Invalid)?;

@@ -4,9 +4,13 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use rankfs::admin::subtree;
-use rankfs_client::Paths;
+use rankfs_client::{
+    Paths,
+    file::{Access, Files},
+};
 use rankfs_proto::{
     Attr, Handle, RankId,
+    content::CHUNK_BYTES,
     control::Action,
     ops::{RenameMode, SetAttr},
 };
@@ -126,4 +130,51 @@ async fn a_rank_is_added_and_drained_under_load() {
     assert_eq!(rig.admin.stat("/stray").await.unwrap().handle, Handle { rank: 1, ..stray });
     assert_eq!(paths.client().getattr(paths.caller(), stray).await.unwrap().counts.links, 1);
     assert_eq!(paths.client().stats().evictions, 0);
+}
+
+/// Each file has uploaded blocks and no commit when the rank asks its clients to leave. One then needs more ids
+/// than its client had reserved. After that they are opened in turn by their old handles, with no pause to leave in.
+#[tokio::test]
+async fn files_that_are_being_written_lose_nothing_to_a_drain_and_do_not_hold_it_up() {
+    let rig = Rig::start(2, 0).await;
+    let dir = rig.dir_on("/out", 1).await;
+    let paths = rig.client().await;
+    let (files, access) = (Files::new(paths.client().clone()), Access::from_flags(libc::O_RDWR));
+    let create = async |name: &str| {
+        files.create(paths.caller(), (dir, name.as_bytes()), 0o644, access, true).await.unwrap().0
+    };
+    let (long, short) = (create("long").await, create("short").await);
+    let chunk = |number: u64| vec![number as u8 + 1; CHUNK_BYTES as usize];
+    for file in [&long, &short] {
+        file.write(0, &chunk(0)).await.unwrap();
+    }
+
+    rig.admin().act(Action::Drain { rank: 1, heir: 0 }).await.unwrap();
+    rig.wait_for_counters(1, |counters| counters.inodes == 0).await;
+    pause(2000).await;
+    for number in 1..16 {
+        long.write(number * CHUNK_BYTES, &chunk(number)).await.unwrap();
+    }
+    let old_handles = [long.handle(), short.handle()];
+    long.fsync().await.unwrap();
+    drop(long);
+    let mut writing = short;
+    soon(async {
+        for handle in old_handles.into_iter().cycle().take_while(|_| paths.client().map().resolve(1) == 1) {
+            let (next, _) = files.open(paths.caller(), handle, access).await.unwrap();
+            next.write(0, &chunk(0)).await.unwrap();
+            std::mem::replace(&mut writing, next).fsync().await.unwrap();
+            pause(50).await;
+        }
+    })
+    .await;
+
+    files.sync().await.unwrap();
+    let reader = rig.client().await;
+    let (handle, files) =
+        (reader.stat("/out/long").await.unwrap().handle, Files::new(reader.client().clone()));
+    let (file, _) = files.open(reader.caller(), handle, access).await.unwrap();
+    for number in 0..16 {
+        assert!(file.read(number * CHUNK_BYTES, CHUNK_BYTES as usize).await.unwrap() == chunk(number));
+    }
 }
