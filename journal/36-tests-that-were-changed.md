@@ -115,4 +115,13 @@ breach and the verdict demanded are the same, and the old load showed the breach
 | Its network | Paths time out only in outages (ee8c8ce) | No simulated client had ever had the role for that, so the other jobs lose nothing. The earlier row on the network credits it with an effect that it did not have |
 | Five scripts in `handles.rs`, one test in `mount/links.rs` | Moved | Unchanged. `the_purge_of_an_old_forward_…` no longer needs the stamp, but `a_census_from_before_a_drain_…` fails without it |
 
-`a_missing_fence_is_noticed` is this review's own, and has had no second check. Nor has its fix of ESTALE in the mount ([71](71-the-link-count-that-the-kernel-keeps.md)).
+`a_missing_fence_is_noticed` is this review's own, and so is its fix of ESTALE in the mount ([71](71-the-link-count-that-the-kernel-keeps.md)). Someone else checked them at `5f54c3b`:
+
+| | Verdict |
+|---|---|
+| `a_missing_fence_is_noticed` | Accepted as an addition, **not as a check of promise 8.** `Checked` means only that there was no audit or that the search gave up, so any wedged cluster would pass it. It is weaker than the old test of `NoFence`, whose strictness is now in `a_zombies_commit_is_noticed`. Its one run did show five cells with no order, and a run with the same options and no breach kept every promise. Unlike its neighbours it is also built for release, where there is no breach and it would fail |
+| `a_name_that_comes_and_goes_…` | Sound. With the mount's part of 8ca3188 taken out it failed 3 runs of 3, with 43 to 50 ESTALEs in 3,000 removals; with it, it passed 3 of 3. It does not assert that any removal succeeded or was walked twice, and it tries no replacing rename |
+| 8ca3188 | Accepted. A thread's mark now lasts until its next removal, so the mount cannot ask one call for two walks. No existing test was changed. Nothing tests its rule for the kernel's own threads |
+
+Two doubts are from reading alone. A mark has no time limit: if the kernel itself ends a second walk, as with EISDIR, that thread's next look-up of the name gets a stand-in, whatever the call.
+Most calls would get ESTALE for that and walk again. And a second walk's ESTALE becomes ENOENT only in the look-up and the removal, not in the `getattr`s that `default_permissions` adds.

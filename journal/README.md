@@ -61,5 +61,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 67 [The size that the kernel keeps](67-the-size-that-the-kernel-keeps.md)
 - 68 [The check of the final code](68-the-check-of-the-final-code.md)
 - 69 [A handle that cannot expire](69-a-handle-that-cannot-expire.md)
-- 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
 - 70 [Long outages, and what a successor undoes](70-long-outages.md)
+- 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
+- 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)

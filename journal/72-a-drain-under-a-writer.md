@@ -1,0 +1,42 @@
+# One more check, and a drain under a writer
+
+The whole check from outside ran again at `5f54c3b`, with new seeds. [docs/chaos.md](../docs/chaos.md) has the figures. The bugs of [68](68-the-check-of-the-final-code.md) and
+[71](71-the-link-count-that-the-kernel-keeps.md) did not come back, and the simulator's 140,000 seeds passed. One chaos run failed, and so did one test of a planted breach. Neither was run again.
+
+## A drain loses writes
+**Seed 3001: two clients' writes failed with EIO in the same millisecond, and so did an `fsync`.** Each write needed a block, and had waited over 3 s, while an OSD was being wiped. Meanwhile a rank had
+been added, given directories and told to drain. The verdicts were `NoErrors`, `LiveClients` and `EarlyReplies`. The last follows from the failed `fsync`, which left an earlier write in doubt.
+I first took them for a needless eviction, but the run's only eviction came much later.
+
+A block's id is reserved through a session, and must be committed through the same one. A client leaves a draining rank once that session is idle and holds no file lock. `try_to_leave` knows nothing of blocks that
+are uploading, or uploaded and not yet committed. Their whole batch then fails.
+
+The record does not say which rank had reserved those blocks, so this was staged, and **it needs no fault.** On the local store, a program writes 1 MiB every 0.1 s to one file through a mount, for 16 s:
+
+| | `write` | `close` | The file |
+|---|---|---|---|
+| No drain, 2 runs | Succeeds | Succeeds | 157 MiB, whole |
+| `rankfs rank drain` of its rank, 3 runs | Succeeds | **EIO** | 157 MiB long, but **49 or 50 MiB are not what was written** |
+
+That is one commit's worth: the 5 s for which an open file gathers writes. A scratch build with more logging showed the client leave, and the open batch refuse an id of the heir's session 68 ms later.
+A first attempt wrote 9 MiB and then stood still. It lost nothing in three runs, presumably because its commit came before the rank asked anyone to leave.
+
+No fix was tried. The client could stay until its open batches are committed, but then new ones must reserve elsewhere, or a steady writer would hold the drain up for ever.
+
+### Why nothing had found it
+- Chaos closes each file straight after one small write, so a batch is open for milliseconds. It took a stalled data pool at just that point of a drain, and failed once in 34 drains.
+- The simulator does write blocks during drains. But its judge accepts `SessionEnded` for any change, without asking why the session ended. As in [69](69-a-handle-that-cannot-expire.md), the excuse
+  quotes the code and not a promise, and [70](70-long-outages.md) missed it.
+- No test of a mount drains a rank.
+
+## A planted breach went unnoticed
+**`a_glimpse_is_noticed` failed: with `NoHiding` planted, a run of 187,157 calls and 24 takeovers was judged clean.** The breach shows only if a holder loses a change that another client has just read, and the
+replay or retry then leaves no order that explains that read. Three earlier runs had only 2, 5 and 4 findings, so a run with none is to be expected now and then. That it was chance is a guess: the rate was not measured.
+
+It shows no bug in a build that has the safeguard. It does show that a clean run says little about promise 4, whose real check is a script in the simulator's `exactly_once.rs`. The load needs aiming, as in [66](66-aiming-the-load.md).
+
+## The promises
+They were listed afresh from the documents, and then set against [the old list](../docs/promises.md), which keeps its numbers. Three are new: a handle lasts as long as its file, time without the store or the monitors is not
+a client's silence, and a mount has a removal repeated so that it can still `link`. Two older sentences of the architecture were not on it, and I found no test of either.
+
+Each of the last six checks found something that the one before had not.
