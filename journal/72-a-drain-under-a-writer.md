@@ -8,8 +8,8 @@ The whole check from outside ran again at `5f54c3b`, with new seeds. [docs/chaos
 been added, given directories and told to drain. The verdicts were `NoErrors`, `LiveClients` and `EarlyReplies`. The last follows from the failed `fsync`, which left an earlier write in doubt.
 I first took them for a needless eviction, but the run's only eviction came much later.
 
-A block's id is reserved through a session, and must be committed through the same one. A client leaves a draining rank once that session is idle and holds no file lock. `try_to_leave` knows nothing of blocks that
-are uploading, or uploaded and not yet committed. Their whole batch then fails.
+A block's id is reserved through a session, and must be committed through the same one. A client left a draining rank once that session was idle and held no file lock. `try_to_leave` knew nothing of blocks that
+were uploading, or uploaded and not yet committed. Their whole batch then failed.
 
 The record does not say which rank had reserved those blocks, so this was staged, and **it needs no fault.** On the local store, a program writes 1 MiB every 0.1 s to one file through a mount, for 16 s:
 
@@ -21,12 +21,13 @@ The record does not say which rank had reserved those blocks, so this was staged
 That is one commit's worth: the 5 s for which an open file gathers writes. A scratch build with more logging showed the client leave, and the open batch refuse an id of the heir's session 68 ms later.
 A first attempt wrote 9 MiB and then stood still. It lost nothing in three runs, presumably because its commit came before the rank asked anyone to leave.
 
-No fix was tried. The client could stay until its open batches are committed, but then new ones must reserve elsewhere, or a steady writer would hold the drain up for ever.
+**`66b6b25` mends it.** A client stays until its open batches are committed, and new ones reserve at the heir, or a steady writer would hold the drain up for ever. It brings a test in `library/subtrees.rs`, and changes no check.
+The same program then kept all its bytes in 3 runs of 3, and the rank retired each time.
 
 ### Why nothing had found it
 - Chaos closes each file straight after one small write, so a batch is open for milliseconds. It took a stalled data pool at just that point of a drain, and failed once in 34 drains.
 - The simulator does write blocks during drains. But its judge accepts `SessionEnded` for any change, without asking why the session ended. As in [69](69-a-handle-that-cannot-expire.md), the excuse
-  quotes the code and not a promise, and [70](70-long-outages.md) missed it.
+  quotes the code and not a promise, and [70](70-long-outages.md) missed it. It is still there.
 - No test of a mount drains a rank.
 
 ## A planted breach went unnoticed
