@@ -198,6 +198,10 @@ impl Client {
         self.0.driver.read(|shell, _| shell.machine.is_live(session))
     }
 
+    pub(crate) fn has_lost_locks(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.has_lost_locks(file))
+    }
+
     /// Every session that ends from now on, evictions included, with the fate of its changes.
     pub fn session_ends(&self) -> broadcast::Receiver<SessionEnd> {
         self.0.driver.read(|shell, _| shell.session_ends())

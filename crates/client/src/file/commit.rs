@@ -33,7 +33,7 @@ impl Inode {
 
     pub async fn commit_locked(&self, state: &mut State) {
         self.check_safety(state);
-        if self.has_lost_locks(state) {
+        if self.has_lost_locks() {
             state.dirty = None;
             return self.note_commit(Err(Errno::Io));
         }
@@ -120,7 +120,7 @@ impl Inode {
     }
 
     pub async fn send(&self, state: &mut State, batch: &Batch, terms: Terms<'_>) -> Result<Attr> {
-        if self.has_lost_locks(state) {
+        if self.has_lost_locks() {
             return Err(Errno::NoLocks);
         }
         let Terms { caller, mtime, min_size, if_version } = terms;
@@ -130,8 +130,8 @@ impl Inode {
     }
 
     /// Someone else may have them by now, so no write may land until they are let go.
-    fn has_lost_locks(&self, state: &State) -> bool {
-        state.locked_through.is_some_and(|session| !self.shared.client.is_live(session))
+    fn has_lost_locks(&self) -> bool {
+        self.shared.client.has_lost_locks(self.handle.ino)
     }
 }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, RankId, Timestamp, ops::SetAttr};
 
 use super::{Result, Shared, locks::Locks, read::Layout, write::Dirty};
-use crate::{Held, Reply, SessionId};
+use crate::{Held, Reply};
 
 pub struct Inode {
     pub shared: Arc<Shared>,
@@ -29,8 +29,6 @@ pub struct State {
     pub layout: Layout,
     /// Changes to the file that were answered early, oldest first.
     unsettled: VecDeque<Reply<()>>,
-    /// The session with which the file's locks would end, if this client has any.
-    pub locked_through: Option<SessionId>,
 }
 
 impl State {

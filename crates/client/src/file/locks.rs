@@ -62,14 +62,12 @@ impl Inode {
             return Ok(());
         }
         self.commit().await;
-        let session = self.shared.client.lock(caller, self.handle, lock).await?.session;
+        self.shared.client.lock(caller, self.handle, lock).await?;
         if lock.mode != LockMode::Unlock {
             locks.0.insert(owner);
         } else if (lock.first, lock.last) == (0, u64::MAX) {
             locks.0.remove(&owner);
         }
-        let through = &mut self.state.lock().await.locked_through;
-        *through = (!locks.0.is_empty()).then(|| through.unwrap_or(session));
         Ok(())
     }
 }

@@ -40,7 +40,7 @@ impl ClientMachine {
         let queries = session.take_queries();
         let Session { id, window, unsent, new, .. } = *session;
         let changes = self.settle_window(id, window, committed);
-        self.locks.session_ended(id);
+        self.locks.session_ended(id, |file| self.held.contains_key(&file));
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
             Ending::Closed => Some(Error::Closed),

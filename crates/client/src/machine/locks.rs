@@ -1,5 +1,5 @@
 //! Which file locks were taken through which session. The ranks enforce them. The client only has to know
-//! that ending a session of its own accord would drop some.
+//! that ending a session of its own accord would drop some, and which open files have lost one.
 
 use std::collections::BTreeMap;
 
@@ -11,27 +11,64 @@ use rankfs_proto::{
 use super::SessionId;
 
 #[derive(Default)]
-pub(super) struct Locks(BTreeMap<Ino, Vec<(FileLock, SessionId)>>);
+pub(super) struct Locks {
+    held: BTreeMap<Ino, Vec<(FileLock, SessionId)>>,
+    /// Those that ended with their session, until their owners let go of them too.
+    lost: BTreeMap<Ino, Vec<FileLock>>,
+}
 
 impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
     pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId) {
-        let before = self.0.remove(&file).into_iter().flatten();
+        let before = self.held.remove(&file).into_iter().flatten();
         let kept = before.flat_map(|(old, through)| old.left_after(lock).map(move |part| (part, through)));
         let held: Vec<_> = kept.chain((lock.mode != LockMode::Unlock).then_some((*lock, session))).collect();
         if !held.is_empty() {
-            self.0.insert(file, held);
+            self.held.insert(file, held);
+        }
+        if let Some(lost) = self.lost.get_mut(&file).filter(|_| lock.mode == LockMode::Unlock) {
+            *lost = lost.iter().flat_map(|old| old.left_after(lock)).collect();
         }
     }
 
     pub fn any_through(&self, session: SessionId) -> bool {
-        self.0.values().flatten().any(|(_, through)| *through == session)
+        self.held.values().flatten().any(|(_, through)| *through == session)
     }
 
-    pub fn session_ended(&mut self, session: SessionId) {
-        self.0.retain(|_, held| {
-            held.retain(|(_, through)| *through != session);
+    pub fn any_lost(&self, file: Ino) -> bool {
+        self.lost.get(&file).is_some_and(|lost| !lost.is_empty())
+    }
+
+    pub fn session_ended(&mut self, session: SessionId, is_open: impl Fn(Ino) -> bool) {
+        self.held.retain(|&file, held| {
+            let ended = held.extract_if(.., |(_, through)| *through == session);
+            for (lock, _) in ended.filter(|_| is_open(file)) {
+                self.lost.entry(file).or_default().push(lock);
+            }
             !held.is_empty()
         });
     }
+
+    pub fn closed(&mut self, file: Ino) {
+        self.lost.remove(&file);
+    }
+}
+
+#[test]
+fn a_lost_lock_counts_until_all_of_it_is_let_go_even_if_it_is_taken_again() {
+    let [first, second, third] = [1, 2, 3].map(|serial| SessionId { rank: 0, serial });
+    let family = rankfs_proto::lock::LockFamily::Fcntl;
+    let range = |mode, first, last| FileLock { family, mode, owner: 1, pid: 0, first, last };
+    let (mut locks, file) = (Locks::default(), Ino(7));
+    locks.granted(file, &range(LockMode::Shared, 0, 9), first);
+    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second);
+    locks.session_ended(first, |_| true);
+    assert!(!locks.any_lost(file));
+    locks.session_ended(second, |_| true);
+    for (mode, from, to) in [(LockMode::Exclusive, 0, 9), (LockMode::Unlock, 0, 4), (LockMode::Unlock, 5, 9)]
+    {
+        assert!(locks.any_lost(file));
+        locks.granted(file, &range(mode, from, to), third);
+    }
+    assert!(!locks.any_lost(file));
 }

@@ -155,6 +155,7 @@ impl ClientMachine {
             *holds.get_mut() -= 1;
             if *holds.get() == 0 {
                 holds.remove();
+                self.locks.closed(ino);
             }
         }
     }
@@ -178,6 +179,11 @@ impl ClientMachine {
     /// Whether the session has not been seen to end.
     pub fn is_live(&self, id: SessionId) -> bool {
         self.sessions.get(&id.rank).is_some_and(|session| session.id == id)
+    }
+
+    /// Whether a file that is held open has a lock that ended with its session, and has not been let go.
+    pub fn has_lost_locks(&self, file: Ino) -> bool {
+        self.locks.any_lost(file)
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -1,8 +1,10 @@
 //! File locks. Their release by eviction is among the outages.
 
 use rankfs::admin::subtree;
+use rankfs_client::file::{Access, File, Files};
 use rankfs_proto::{
     Errno,
+    control::Action,
     lock::{FileLock, LockFamily, LockMode},
     ops::RenameMode,
 };
@@ -45,4 +47,31 @@ async fn locks_conflict_by_range_and_family_and_follow_their_file_through_takeov
 
     holder.client().close().await.unwrap();
     assert!(soon(try_lock(&rival, file)).await, "closing a client releases its locks");
+}
+
+/// The session that took the lock has none left, and so ends with its rank. That is no loss.
+#[tokio::test]
+async fn a_file_that_was_locked_on_a_rank_that_has_retired_can_still_be_written() {
+    let rig = Rig::start(2, 0).await;
+    let dir = rig.dir_on("/a", 1).await;
+    let paths = rig.client().await;
+    let (files, access) = (Files::new(paths.client().clone()), Access::from_flags(libc::O_RDWR));
+    let (released, _) = files.create(paths.caller(), (dir, b"released"), 0o644, access, true).await.unwrap();
+    let (upgraded, _) = files.create(paths.caller(), (dir, b"upgraded"), 0o644, access, true).await.unwrap();
+    for mode in [LockMode::Exclusive, LockMode::Unlock] {
+        released.try_lock(FileLock { last: 99, ..whole_file(mode) }).await.unwrap();
+    }
+    upgraded.try_lock(whole_file(LockMode::Shared)).await.unwrap();
+
+    rig.admin().act(Action::Drain { rank: 1, heir: 0 }).await.unwrap();
+    soon(async {
+        while paths.stat("/a/upgraded").await.unwrap().handle.rank == 1 {
+            pause(10).await;
+        }
+    })
+    .await;
+    upgraded.try_lock(whole_file(LockMode::Exclusive)).await.unwrap();
+    rig.wait_for(|status| status.ranks[1].service.is_retired().then_some(())).await.unwrap();
+    let write = async |file: File| file.write(0, b"x").await.and(file.fsync().await);
+    assert_eq!((write(released).await, write(upgraded).await), (Ok(()), Ok(())));
 }

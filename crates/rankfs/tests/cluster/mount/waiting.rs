@@ -95,7 +95,7 @@ fn an_exec_that_closes_a_written_file_waits_for_its_rank_and_no_longer() {
 }
 
 #[test]
-#[ignore = "waits for an eviction"]
+#[ignore = "waits for an eviction; run it alone, since another test's child process flushes its files"]
 fn writes_that_an_eviction_loses_are_reported() {
     let mounts = Mounts::start();
     let [mut uploaded, mut locked] =
