@@ -22,7 +22,7 @@ That is one commit's worth: the 5 s for which an open file gathers writes. A scr
 A first attempt wrote 9 MiB and then stood still. It lost nothing in three runs, presumably because its commit came before the rank asked anyone to leave.
 
 **`66b6b25` mends it.** A client stays until its open batches are committed, and new ones reserve at the heir, or a steady writer would hold the drain up for ever. It brings a test in `library/subtrees.rs`, and changes no check.
-The same program then kept all its bytes in 3 runs of 3, and the rank retired each time.
+The same program then kept all its bytes in 3 runs of 3, and the rank retired each time. 28 new chaos runs and 30,000 seeds passed too, but chaos had met the bug only once, so those show mainly that the fix broke nothing.
 
 ### Why nothing had found it
 - Chaos closes each file straight after one small write, so a batch is open for milliseconds. It took a stalled data pool at just that point of a drain, and failed once in 34 drains.
