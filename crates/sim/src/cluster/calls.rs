@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rankfs_client::{
     Error,
-    machine::{Call, ClientMachine, Notice, Read, Ticket, Value},
+    machine::{Call, ClientMachine, Notice, Read, SessionId, Ticket, Value},
 };
 use rankfs_proto::{
     Attr, BlockId, Caller, Counts, Errno, Handle, Ino, Kind, Name, RankId,
@@ -115,6 +115,23 @@ impl Cluster {
         self.world.note(self.clients[client], format_args!("lets go of {ino:?}"));
         self.open.retain(|(holder, file), _| (*holder, file.ino) != (client, ino));
         self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.let_go(ino));
+    }
+
+    /// As a client does while it prepares a commit with the session's blocks. None if that has ended.
+    pub fn stay(&mut self, client: ClientId, session: SessionId) -> Option<SessionId> {
+        self.world.machine_mut::<ClientMachine>(self.clients[client])?.stay(session).then_some(session)
+    }
+
+    /// Until now, only an eviction may have ended the session.
+    pub fn end_stay(&mut self, client: ClientId, session: SessionId) {
+        let evicted = self.history.evictions.iter().any(|&(who, ended, _)| (who, ended) == (client, session));
+        if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
+            promise!(
+                machine.is_live(session) || evicted,
+                "client {client} left {session:?} with blocks to commit"
+            );
+            machine.end_stay(session);
+        }
     }
 
     /// An open file's handle and blocks must last.

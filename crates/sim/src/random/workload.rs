@@ -48,6 +48,8 @@ struct Worker {
     /// What is in the directory that it made for itself, or what it has met in the one that all share.
     own: Known,
     block: Option<(BlockId, SessionId)>,
+    /// The block's session, until the write is answered or the worker rests.
+    stay: Option<SessionId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,8 +81,14 @@ impl Workload {
         let (mut workers, mut clients) = (Vec::new(), Vec::new());
         for &(cache_entries, count) in &plan.clients {
             let client = cluster.add_client(cache_entries);
-            let worker =
-                |_| Worker { client, quota: 0, state: State::Idle, own: Known::new(plan.focus), block: None };
+            let worker = |_| Worker {
+                client,
+                quota: 0,
+                state: State::Idle,
+                own: Known::new(plan.focus),
+                block: None,
+                stay: None,
+            };
             workers.extend((0..count).map(worker));
             clients.push(Client::default());
         }
@@ -149,8 +157,10 @@ impl Workload {
         while let Some(id) = cluster.news.pop() {
             let waits = |worker: &Worker| matches!(worker.state, State::Calling(call, _) if call == id);
             if let Some(index) = self.workers.iter().position(waits) {
+                let had_block = self.workers[index].block.is_some();
                 self.answered(cluster, index);
                 self.think(cluster.now(), index);
+                self.workers[index].keep_session(cluster, had_block);
             }
         }
     }
@@ -275,6 +285,18 @@ impl Workload {
                 _ = cluster.by(id).read(Read::Extents { file, first_chunk: 0 });
                 cluster.close(id, file.ino);
             }
+        }
+    }
+}
+
+impl Worker {
+    /// Call after each answer. A drain must not take a block's session away while the worker is busy.
+    fn keep_session(&mut self, cluster: &mut Cluster, had_block: bool) {
+        if let Some((_, session)) = self.block.filter(|_| !had_block) {
+            self.stay = cluster.stay(self.client, session);
+        }
+        if let Some(session) = self.stay.take_if(|_| self.block.is_none() || self.state == State::Idle) {
+            cluster.end_stay(self.client, session);
         }
     }
 }
