@@ -27,7 +27,7 @@ The same program then kept all its bytes in 3 runs of 3, and the rank retired ea
 ### Why nothing had found it
 - Chaos closes each file straight after one small write, so a batch is open for milliseconds. It took a stalled data pool at just that point of a drain, and failed once in 34 drains.
 - The simulator does write blocks during drains. But its judge accepts `SessionEnded` for any change, without asking why the session ended. As in [69](69-a-handle-that-cannot-expire.md), the excuse
-  quotes the code and not a promise, and [70](70-long-outages.md) missed it. It is still there.
+  quotes the code and not a promise, and [70](70-long-outages.md) missed it. [73](73-what-a-session-takes-with-it.md) closes it.
 - No test of a mount drains a rank.
 
 ## A planted breach went unnoticed

@@ -64,3 +64,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 70 [Long outages, and what a successor undoes](70-long-outages.md)
 - 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
 - 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)
+- 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
