@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::{ValueEnum, value_parser};
+use clap::value_parser;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -52,7 +52,7 @@ pub struct Args {
     store: StoreArgs,
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=16))]
     ranks: u16,
-    /// Inflict only these [default: all]
+    /// Inflict only these [default: all but lose-changes]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     faults: Vec<Kind>,
     /// How many faults may be in force at once
@@ -107,7 +107,7 @@ pub async fn load_only(args: &LoadArgs, cluster: &Path, history: &Path) -> Resul
 
 async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     let (load, history) = (Load::new(&args.load, args.ranks), folder.join("history"));
-    let wanted = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
+    let wanted = if args.faults.is_empty() { &Kind::usual() } else { &args.faults };
     let store = args.store.choice()?.unwrap_or_default();
     let testbed = Testbed::start(folder, &load.layout, store, wanted.contains(&Kind::JumpClock)).await?;
     let kinds = possible(wanted, &testbed);

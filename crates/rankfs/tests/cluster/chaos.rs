@@ -39,6 +39,15 @@ fn a_short_run_on_rados_keeps_every_promise() {
     chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
 }
 
+/// The run that must notice a glimpse, with the safeguard in place.
+#[test]
+#[ignore = "slow"]
+fn nobody_has_seen_the_changes_that_are_lost() {
+    chaos("", "--seconds 30 --store rados --overlap 1 --faults lose-changes", |kept, report| {
+        kept && report["unknown_changes"].as_u64() > Some(0)
+    });
+}
+
 /// Makes a test of each planted breach, which must get this verdict from a run with these options.
 macro_rules! is_noticed {
     ($($(#[$attribute:meta])* $test:ident: $breach:ident => $promise:ident, $words:literal;)+) => {$(
@@ -61,7 +70,7 @@ is_noticed! {
     #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
-    #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 60 --store rados --faults partition,one-way-partition,kill-holder";
+    #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 30 --store rados --overlap 1 --faults lose-changes";
     #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
     #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";

@@ -49,9 +49,16 @@ pub enum Kind {
     JumpClock,
     /// Turn a standby into a further rank, move directories there, and drain it until it retires
     AddAndDrain,
+    /// Cut the holders off from the store, then kill them and every client, so that nobody replays what they lose
+    LoseChanges,
 }
 
 impl Kind {
+    /// The one left out would hold up most of the load until its victims are evicted, and so blunt the others.
+    pub fn usual() -> Vec<Kind> {
+        Kind::value_variants().iter().copied().filter(|&kind| kind != Kind::LoseChanges).collect()
+    }
+
     /// How often it is drawn. The long ones are rare, so that they leave time for the rest.
     pub fn weight(self) -> u32 {
         use Kind::*;
@@ -73,7 +80,9 @@ impl Kind {
     pub fn lacks(self, testbed: &Testbed) -> Option<&'static str> {
         use Kind::*;
         match self {
-            Partition | OneWayPartition | FlappingPartition | Zombie if testbed.network.is_none() => {
+            Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges
+                if testbed.network.is_none() =>
+            {
                 Some("root, iproute2, nftables and a store of the run's own")
             }
             JumpClock if testbed.clocks.is_none() => Some("libfaketime"),

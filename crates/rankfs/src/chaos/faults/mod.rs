@@ -85,6 +85,7 @@ impl Lane<'_> {
             Kind::OneWayPartition => self.partition(kind, Style::OneWay).await,
             Kind::FlappingPartition => self.partition(kind, Style::Flapping).await,
             Kind::AddAndDrain => self.add_and_drain().await,
+            Kind::LoseChanges => self.lose_changes().await,
             Kind::Zombie => self.zombie().await,
             Kind::KillOsd | Kind::PauseOsd | Kind::WipeOsd | Kind::PauseStore | Kind::FillStore => {
                 self.hinder_store(kind).await

@@ -1,7 +1,12 @@
 //! Faults of the network.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use futures::future::{join_all, try_join_all};
 use rand::{Rng, seq::SliceRandom};
+use rankfs_proto::time::{CACHE_LEASE, HOLDER_LEASE};
+use tokio::time::sleep;
 
 use super::{Kind, Lane, nodes::Role};
 use crate::chaos::{
@@ -79,6 +84,30 @@ impl Lane<'_> {
         }
         let _harm = self.stage.begin(fault, &[holder]);
         if stranded { self.cut(&paths, 14.0, 16.0).await } else { self.cut(&paths, 3.0, 7.0).await }
+    }
+
+    /// For the length of a lease the holders serve, and store nothing. Any sight of those changes is then a breach.
+    pub(super) async fn lose_changes(&mut self) -> Result<bool> {
+        let (stage, holders) = (self.stage, self.free(Role::Holder));
+        let (cluster, network) =
+            (&stage.testbed.cluster, stage.testbed.network.as_ref().expect("it was checked"));
+        if holders.is_empty() {
+            return Ok(false);
+        }
+        let victims = [holders.clone(), self.clients()].concat();
+        let Some(harm) = stage.harm(Kind::LoseChanges, &victims) else { return Ok(false) };
+        let paths = both_ways(&holders, &[STORE.to_owned()]);
+        network.set_cut(&paths, true)?;
+        sleep(HOLDER_LEASE).await;
+        join_all(stage.seats().into_iter().map(|seat| stage.crew.kill(seat))).await;
+        join_all(holders.iter().map(|name| cluster.kill(name))).await;
+        network.set_cut(&paths, false)?;
+        holders.iter().try_for_each(|name| cluster.start_node(name))?;
+        try_join_all(stage.seats().into_iter().map(|seat| stage.crew.seat(Some(seat)))).await?;
+        drop(harm);
+        // Until the dead clients' read grants have lapsed, there would be few changes to lose.
+        sleep(CACHE_LEASE + Duration::from_secs(3)).await;
+        Ok(true)
     }
 
     async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {
