@@ -44,6 +44,23 @@ audit can read the result. A refusal renews no lease, which leaves stale reads t
 In the one long run the calls waited for ever although every rank was active. I took that for the work of a lost commit, and did not trace it. Its seed is among the 12, as is one of the two misses.
 `NoFence` remains for the tests of the database and the simulator. On real processes, `fencing.rs` fails within seconds when it is planted.
 
+## A glimpse
+The test of `NoHiding` [missed once](72-a-drain-under-a-writer.md#a-planted-breach-went-unnoticed). I found no fault in the judge: **that run lost no change.** None was discarded or in doubt, and a separate scan of its
+10,347 reads of owners and contents found none that went back. The test's faults let every client live, so what a holder lost was replayed or sent again, and a glimpse then looks like any other read.
+And only 2 of its 37 faults left a holder its clients while they took its store.
+
+The new fault `lose-changes` cuts the holders off from the store for one lease, then kills them and every client. What others saw meanwhile is gone for good. The load, the judge and the verdict that the test demands
+are the same. The fault must be asked for, since its dead clients hold up much of the load: so the usual campaigns are as they were, and still say little about promise 4.
+
+| `b44f63c` with the fault, on RADOS, new seeds, 3 to 6 cores of a busy machine | `Linearizable` | Cells with no order | Without the breach |
+|---|---|---|---|
+| As it was: 60 s of partitions and kills | 8 of 10 | 0, 0, 1, 1, 1, 2, 2, 3, 5, 11 | Not run |
+| **30 s of `lose-changes`,** which is two strikes | **15 of 15,** and once as the test | 2 to 10; median 6 | 9 of 9 kept every promise, with 193 to 326 changes in doubt; and once as a test |
+| 60 s of it, with 16 clients | 4 of 4 | 10 to 18 | **The search gave up on one cell in 2 of 2** (`Checked`), as it did in 3 runs with the breach |
+
+The last probably leaves too many calls unanswered for ever. A reader must still come by in time, so a miss is rare and not impossible: if findings are independent, a mean of 6 gives one in some hundreds of runs.
+Five more runs never began, because Ceph could not make its OSDs while so many clusters ran.
+
 ## Adding and draining a rank
 `add-and-drain` turns a standby into a rank, pins three directories there, and orders a drain. Other faults hit that rank like any other.
 
