@@ -182,6 +182,12 @@ impl History {
         self.untold.insert((client, rank));
     }
 
+    /// A client with nothing undecided is never told of an eviction by a rank that has retired since.
+    pub fn was_evicted(&self, client: ClientId, session: SessionId, has_retired: bool) -> bool {
+        self.evictions.iter().any(|&(who, ended, _)| (who, ended) == (client, session))
+            || (has_retired && self.untold.contains(&(client, session.rank)))
+    }
+
     pub fn was_ever_evicted(&self, client: ClientId) -> bool {
         self.just_evictions.range((client, 0)..=(client, RankId::MAX)).next().is_some()
     }

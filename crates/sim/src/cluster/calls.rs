@@ -124,7 +124,8 @@ impl Cluster {
 
     /// Until now, only an eviction may have ended the session.
     pub fn end_stay(&mut self, client: ClientId, session: SessionId) {
-        let evicted = self.history.evictions.iter().any(|&(who, ended, _)| (who, ended) == (client, session));
+        let has_retired = self.map().resolve(session.rank) != session.rank;
+        let evicted = self.history.was_evicted(client, session, has_retired);
         if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
             promise!(
                 machine.is_live(session) || evicted,

@@ -74,6 +74,7 @@ fn seeds_that_found_bugs_pass() {
     let wait_for_a_retired_rank = 64_224_800;
     let stub_of_an_absent_maker = 21_096_196;
     let import_answered_before_its_parent_counted = 22_074_646;
+    let evicted_by_a_rank_that_then_retired = 85_013_118;
     for seed in exports_that_wait_for_each_others_sweeps.into_iter().chain([
         early_chmod_under_an_undurable_parent_grant,
         import_to_a_retired_rank,
@@ -81,6 +82,7 @@ fn seeds_that_found_bugs_pass() {
         wait_for_a_retired_rank,
         stub_of_an_absent_maker,
         import_answered_before_its_parent_counted,
+        evicted_by_a_rank_that_then_retired,
     ]) {
         run_one(seed, Jobs::Mixed, Trace::OFF).map(drop).unwrap();
     }
