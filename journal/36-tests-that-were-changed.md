@@ -125,3 +125,12 @@ breach and the verdict demanded are the same, and the old load showed the breach
 
 Two doubts are from reading alone. A mark has no time limit: if the kernel itself ends a second walk, as with EISDIR, that thread's next look-up of the name gets a stand-in, whatever the call.
 Most calls would get ESTALE for that and walk again. And a second walk's ESTALE becomes ENOENT only in the look-up and the removal, not in the `getattr`s that `default_permissions` adds.
+
+## After `9bea9ff`
+Three changes, checked by someone who wrote none of them. None touches a daemon or the client.
+
+| Change | Verdict |
+|---|---|
+| `a_glimpse_is_noticed` runs 30 s of `lose-changes` (ab45750) | **Accepted.** The breach, the load, the judge and the verdict demanded are the same, and it has no seed. The old test was wrong to demand a finding from faults that lose no change for good: its author's record has 8 catches in 10, against 15 in 15. My one run had 4 findings, and the new test with no breach had none, so the fault does not raise them itself. The campaigns draw their faults as before, and so still say little about promise 4 |
+| Only an eviction may end a session with blocks to commit (a46e2a3) | **Stricter:** it adds a rule and takes none away. With the client's wait taken out, 14 of 6,000 new seeds failed. But it raised five false alarms in 140,000 ([72](72-a-drain-under-a-writer.md#an-eviction-that-nobody-tells-of)). The worker calls `stay` itself, so this checks the machine, and not that the code for files does. `SessionEnded` is still excused after a worker has rested |
+| That rule excuses an untold eviction by a retired rank (ebd84f5) | **Accepted.** The rule was wrong, since each of the five clients really had been evicted there. The excuse needs both an eviction that the judge found just and a retired rank. All 14 seeds still fail without the client's wait, and pass with it. It goes by client and rank, not by session, so an eviction that is noted twice could excuse a later session; that is from reading alone |

@@ -41,3 +41,29 @@ They were listed afresh from the documents, and then set against [the old list](
 a client's silence, and a mount has a removal repeated so that it can still `link`. Two older sentences of the architecture were not on it, and I found no test of either.
 
 Each of the last six checks found something that the one before had not.
+
+## The whole check again, at `9bea9ff`
+With both fixes of [73](73-what-a-session-takes-with-it.md) and new seeds, all 36 runs on real processes kept every promise, through 35 drains. Every planted breach was noticed. Six of the simulator's 140,000 seeds failed, in two ways.
+
+### A server that nobody spoke to
+**Seed 85,118,659 of `--jobs outages`: a healthy server lost rank 0.** This is a real breach of promise 19, and it is not mended.
+
+| At, s | |
+|---|---|
+| 0.23 | An administrator fails rank 0, and the leader stores a map that gives it to `s3`. The store's answer is lost, so nobody is told |
+| 3.74 | All the monitors restart while the map's object is stalled. With no map they send no orders, so `s3` reports that it hears no monitor, and they count it deaf |
+| 5.089 | The leader reads the map, and sends its first orders |
+| 5.091 | It has deposed `s3` as deaf. The beacon in which `s3` takes up the rank is on its way |
+
+A scratch build that logs each verdict confirmed the cause. `Watch` times a server's deafness even while the monitor has sent it nothing; starting that time with the first orders should mend it, but was not tried.
+By reading, only a holder that is not yet at work can be deposed as deaf, so the cost is one takeover of a rank that was already down. Fencing keeps it safe.
+
+### An eviction that nobody tells of
+**Five seeds broke the judge's new rule, that only an eviction may end a session with blocks to commit.** In each the client was away for about 55 s. The draining rank evicted it, rightly, and then retired.
+The client came back to a map without that rank, and ended the session as retired. The judge knew only of evictions that a client had been told of, so it was wrong; [36](36-tests-that-were-changed.md#after-9bea9ff) reviews its correction.
+
+The write fails, as an evicted client's must. But the client neither logs nor counts that eviction, so its user may see EIO with no reason given.
+
+### The promises again
+The numbered ones stand. The list now has these two gaps, and some lesser promises that it had missed: a short journal, a file that was locked on a retired rank, signals, and `check` on a serving cluster.
+I found no test of the errors of a revoked mount, or of the bound on remembered evictions.
