@@ -83,6 +83,8 @@ pub struct Watch {
     /// The listening clock, as of the last beacon.
     listened: Duration,
     grace_until: Duration,
+    /// Until it has read the map, this monitor says nothing that a server could fail to hear.
+    has_spoken: bool,
 }
 
 impl Watch {
@@ -117,7 +119,7 @@ impl Watch {
             news |= watched.beacon.as_ref().is_none_or(|last| last.standing != beacon.standing);
             let lost = beacon.standing.store == Reach::Lost;
             watched.lost_after = lost.then(|| watched.lost_after.unwrap_or(self.listened));
-            let deaf = !beacon.standing.hears_monitors;
+            let deaf = self.has_spoken && !beacon.standing.hears_monitors;
             watched.deaf_after = deaf.then(|| watched.deaf_after.unwrap_or(self.listened));
             watched.beacon = Some(beacon);
         }
@@ -132,6 +134,7 @@ impl Watch {
     }
 
     pub fn publish(&mut self, now: Instant, record: &Record, out: &mut Out) {
+        self.has_spoken = true;
         for (conn, link) in &mut self.links {
             link.give_orders(now, *conn, record, out);
         }
