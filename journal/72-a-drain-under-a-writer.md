@@ -27,7 +27,7 @@ The same program then kept all its bytes in 3 runs of 3, and the rank retired ea
 ### Why nothing had found it
 - Chaos closes each file straight after one small write, so a batch is open for milliseconds. It took a stalled data pool at just that point of a drain, and failed once in 34 drains.
 - The simulator does write blocks during drains. But its judge accepts `SessionEnded` for any change, without asking why the session ended. As in [69](69-a-handle-that-cannot-expire.md), the excuse
-  quotes the code and not a promise, and [70](70-long-outages.md) missed it. [73](73-what-a-session-takes-with-it.md) closes it.
+  quotes the code and not a promise, and [70](70-long-outages.md) missed it. [73](73-what-a-session-takes-with-it.md) narrows it: a worker that has rested is still excused, and the client's code for files is not simulated.
 - No test of a mount drains a rank.
 
 ## A planted breach went unnoticed
@@ -46,7 +46,7 @@ Each of the last six checks found something that the one before had not.
 With both fixes of [73](73-what-a-session-takes-with-it.md) and new seeds, all 36 runs on real processes kept every promise, through 35 drains. Every planted breach was noticed. Six of the simulator's 140,000 seeds failed, in two ways.
 
 ### A server that nobody spoke to
-**Seed 85,118,659 of `--jobs outages`: a healthy server lost rank 0.** This is a real breach of promise 19, and it is not mended.
+**Seed 85,118,659 of `--jobs outages`: a healthy server lost rank 0.** This is a real breach of promise 19, which `84ce405` [later mended](#the-last-check-at-84ce405).
 
 | At, s | |
 |---|---|
@@ -55,7 +55,7 @@ With both fixes of [73](73-what-a-session-takes-with-it.md) and new seeds, all 3
 | 5.089 | The leader reads the map, and sends its first orders |
 | 5.091 | It has deposed `s3` as deaf. The beacon in which `s3` takes up the rank is on its way |
 
-A scratch build that logs each verdict confirmed the cause. `Watch` times a server's deafness even while the monitor has sent it nothing; starting that time with the first orders should mend it, but was not tried.
+A scratch build that logs each verdict confirmed the cause. `Watch` times a server's deafness even while the monitor has sent it nothing; starting that time with the first orders should mend it, but was not tried then.
 By reading, only a holder that is not yet at work can be deposed as deaf, so the cost is one takeover of a rank that was already down. Fencing keeps it safe.
 
 ### An eviction that nobody tells of
@@ -67,3 +67,7 @@ The write fails, as an evicted client's must. But the client neither logs nor co
 ### The promises again
 The numbered ones stand. The list now has these two gaps, and some lesser promises that it had missed: a short journal, a file that was locked on a retired rank, signals, and `check` on a serving cluster.
 I found no test of the errors of a revoked mount, or of the bound on remembered evictions.
+
+## The last check, at `84ce405`
+A monitor now times no server's deafness until it has given its first orders. Someone who wrote none of the system read that change, and found nothing wrong: a monitor without a map can depose nobody,
+and a server that really is deaf is still found so 500 ms after those orders. Seed 85,118,659 is now in the suite. It is the fix's only test, and a seed stops meeting its bug when other changes shift its schedule.
