@@ -60,6 +60,10 @@ impl MemoryStore {
         self.0.lock().capacity = bytes;
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used
+    }
+
     /// Changes an object's bytes behind its guard's back, to plant damage.
     pub fn tamper(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), StoreError> {
         let mut objects = self.0.lock();

@@ -52,6 +52,10 @@ pub enum Fault {
     StorePause(Ways),
     /// The same for only some objects.
     StoreStall(Objects),
+    /// Every operation takes this much longer. It has no victim, so it excuses no eviction and no takeover.
+    StoreSlow(Duration),
+    /// The metadata store has room for only this many bytes more than it holds.
+    StoreFills(u64),
     StoreFull,
     /// An object's bytes rot, which any of these servers may trip over. Lifting it repairs them.
     Rot {
@@ -89,9 +93,16 @@ impl Fault {
             Fault::Isolate { node, .. } | Fault::Reset { node, .. } => vec![*node],
             Fault::StoreStall(Objects::JournalsFrom(node)) => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
-            Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFull => vec![STORE],
+            Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFills(_) | Fault::StoreFull => {
+                vec![STORE]
+            }
+            Fault::StoreSlow(_) => Vec::new(),
             Fault::Rot { readers, .. } => readers.clone(),
         }
+    }
+
+    fn limits_space(&self) -> bool {
+        matches!(self, Fault::StoreFills(_) | Fault::StoreFull)
     }
 
     /// Each as sender and receiver.
@@ -161,6 +172,8 @@ impl Cluster {
             }
             Fault::Reset { node, with } => self.world.break_connections(*node, |peer| with.contains(&peer)),
             Fault::StoreStall(objects) => self.world.stick(*objects),
+            Fault::StoreSlow(by) => self.world.slow_down_store(*by),
+            Fault::StoreFills(room) => self.metadata.set_capacity(self.metadata.used_bytes() + room),
             Fault::StoreFull => self.metadata.set_capacity(0),
             Fault::Rot { object, .. } => {
                 _ = self.metadata.tamper(object, |bytes| {
@@ -189,9 +202,8 @@ impl Cluster {
                 self.inspect(node);
             }
             Fault::StoreStall(objects) => self.world.unstick(objects),
-            Fault::StoreFull
-                if !self.faults.active.values().any(|other| matches!(other, Fault::StoreFull)) =>
-            {
+            Fault::StoreSlow(by) => self.world.speed_up_store(by),
+            _ if fault.limits_space() && !self.faults.active.values().any(Fault::limits_space) => {
                 self.metadata.set_capacity(1 << 40);
             }
             Fault::Rot { object, .. } => {
@@ -260,6 +272,7 @@ impl Cluster {
             Fault::Reset { with, .. } => format!("Reset with {}", names(with)),
             _ => format!("{fault:?}"),
         };
-        self.world.note(fault.victims()[0], format_args!("{what} {id}: {detail}"));
+        self.world
+            .note(fault.victims().first().copied().unwrap_or(STORE), format_args!("{what} {id}: {detail}"));
     }
 }

@@ -23,6 +23,8 @@ pub enum Jobs {
     Sharing,
     /// Either of those, through faults that last about as long as an eviction takes
     Outages,
+    /// Any call, on a store that is slow, fills up, or hangs on some of its objects
+    StoreLimits,
 }
 
 #[derive(Clone, Debug)]
@@ -67,7 +69,13 @@ impl Plan {
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
+            Jobs::StoreLimits => plan.store_limits(dice),
         }
+    }
+
+    fn store_limits(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(swarm(dice, Blow::AT_STORE_LIMITS));
+        Plan { outages: dice.one_of(&[0.0, 0.0, 0.2]), ..self }
     }
 
     fn outages(mut self, dice: &mut Dice) -> Plan {

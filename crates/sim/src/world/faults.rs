@@ -1,5 +1,7 @@
 //! Crashes, pauses, jumps of a wall clock, cuts in the network and stalls in the store.
 
+use std::time::Duration;
+
 use super::{Due, MAX_NODES, NodeId, Objects, STORE, Watcher, World};
 
 impl<W: Watcher> World<W> {
@@ -54,6 +56,15 @@ impl<W: Watcher> World<W> {
     pub fn unstick(&mut self, objects: Objects) {
         self.stuck.remove(self.stuck.iter().position(|&stuck| stuck == objects).expect("they were stuck"));
         self.free(STORE, STORE);
+    }
+
+    /// Makes every operation take this much longer, until `speed_up_store`.
+    pub fn slow_down_store(&mut self, by: Duration) {
+        self.slow.push(by);
+    }
+
+    pub fn speed_up_store(&mut self, by: Duration) {
+        self.slow.remove(self.slow.iter().position(|&slow| slow == by).expect("it was slowed"));
     }
 
     fn free(&mut self, from: NodeId, to: NodeId) {

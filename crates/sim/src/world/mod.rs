@@ -93,6 +93,8 @@ pub struct World<W> {
     cuts: Vec<u8>,
     /// The store does nothing with these for now.
     stuck: Vec<Objects>,
+    /// The store takes the longest of these, beyond its usual time, over every operation.
+    slow: Vec<Duration>,
     stalled: Vec<(NodeId, NodeId, Due)>,
     outbox: Outbox,
     ran: Option<NodeId>,
@@ -116,6 +118,7 @@ impl<W: Watcher> World<W> {
             links,
             cuts,
             stuck,
+            slow: Vec::new(),
             stalled,
             outbox,
             ran,

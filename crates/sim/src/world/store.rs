@@ -46,11 +46,22 @@ pub enum Objects {
     OnDisk(u64),
     /// The journals, but only as this node reaches them.
     JournalsFrom(NodeId),
+    /// The one whose name has this hash, while all the others answer. See [`Objects::only`].
+    One(u64),
+    /// Journal segments, but only their creation. No journal can roll over, and each can be appended to.
+    NewSegments,
 }
 
 impl Objects {
-    fn include(self, name: &str, from: NodeId) -> bool {
+    /// The object need not exist yet.
+    pub fn only(name: &str) -> Objects {
+        Objects::One(FxBuildHasher.hash_one(name))
+    }
+
+    fn include(self, Operation { name, verb, .. }: &Operation, from: NodeId) -> bool {
         match self {
+            Objects::One(_) => self == Objects::only(name),
+            Objects::NewSegments => *verb == Verb::Create && name.contains("journal"),
             Objects::Named(part) => name.contains(part),
             Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
@@ -213,7 +224,7 @@ impl<W: Watcher> World<W> {
     }
 
     fn send_operation(&mut self, sender: Sender, mut operation: Box<Operation>) {
-        let mut delay = self.weather.store_delay(&mut self.dice);
+        let mut delay = self.weather.store_delay(&mut self.dice) + self.slowness() / 2;
         if self.dice.chance(self.weather.store_unknown) {
             self.note(sender.node, format_args!("will get no answer to {operation}"));
             let answer_delay = self.weather.store_delay(&mut self.dice);
@@ -228,7 +239,7 @@ impl<W: Watcher> World<W> {
     }
 
     pub(super) fn apply_operation(&mut self, sender: Sender, mut operation: Box<Operation>) {
-        let stuck = self.stuck.iter().any(|objects| objects.include(&operation.name, sender.node));
+        let stuck = self.stuck.iter().any(|objects| objects.include(&operation, sender.node));
         if stuck || self.is_cut(sender.node, STORE) {
             if self.dice.chance(self.weather.store_gives_up) {
                 let patience = self.dice.any_scale(millis(20), seconds(3));
@@ -245,8 +256,12 @@ impl<W: Watcher> World<W> {
         if verb.writes() && error.is_none() {
             self.watcher.stored(self.now, sender.node, verb, &name, guard);
         }
-        let delay = self.weather.store_delay(&mut self.dice);
+        let delay = self.weather.store_delay(&mut self.dice) + self.slowness() / 2;
         self.after(delay, Due::StoreAnswer(sender, wakeup));
+    }
+
+    fn slowness(&self) -> Duration {
+        self.slow.iter().copied().max().unwrap_or_default()
     }
 
     pub(super) fn answer_operation(&mut self, sender: Sender, wakeup: Wakeup) {

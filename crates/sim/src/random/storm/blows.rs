@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use rankfs_proto::{Instant, RankId, control::Action};
+use rankfs_store::Store;
 
 use super::{Due, Storm};
 use crate::{
@@ -59,6 +61,14 @@ pub enum ToStore {
     Pause,
     /// Only some objects, so that journals may stall while reads work, or the reverse.
     Stall,
+    /// One object, while all the others answer.
+    Hang,
+    /// No journal can make its next segment.
+    NoSpare,
+    /// By anything from 1 ms to 5 s.
+    Slow,
+    /// It has a little room left, which the ranks use up.
+    Fills,
     Full,
     /// A manifest is unreadable just when it is needed, until an administrator repairs it.
     Rot,
@@ -136,6 +146,15 @@ impl Blow {
         (Blow::Client(ToClient::DiesWithEarlyReplies), 100),
         (Blow::Admin(ByAdmin::Drain), 15),
         (Blow::Admin(ByAdmin::Evict), 10),
+    ];
+
+    /// Besides the first.
+    pub const AT_STORE_LIMITS: &[(Blow, u32)] = &[
+        (Blow::Store(ToStore::Hang), 60),
+        (Blow::Store(ToStore::NoSpare), 60),
+        (Blow::Store(ToStore::Slow), 60),
+        (Blow::Store(ToStore::Fills), 40),
+        (Blow::Store(ToStore::Stall), 20),
     ];
 
     /// What can make a holder's latest record come to nothing, after it has acted on it.
@@ -286,6 +305,19 @@ impl Storm {
                 let disk = Objects::OnDisk(self.dice.any());
                 Fault::StoreStall(self.dice.one_of(&[named, disk]))
             }
+            ToStore::Hang => {
+                let names = cluster.metadata.list("").now_or_never().and_then(Result::ok).unwrap_or_default();
+                let names: Vec<_> = names.iter().map(|name| Objects::only(name)).collect();
+                let Some(object) = self.dice.pick(&names) else { return };
+                Fault::StoreStall(object)
+            }
+            ToStore::NoSpare => Fault::StoreStall(Objects::NewSegments),
+            ToStore::Slow if !self.spared.is_empty() => return,
+            ToStore::Slow => {
+                let fault = Fault::StoreSlow(self.dice.any_scale(millis(1), seconds(5)));
+                return self.agenda.add(cluster.now() + lasts, Due::Lift(cluster.inflict(fault)));
+            }
+            ToStore::Fills => Fault::StoreFills(self.dice.within(100..=20_000)),
             ToStore::Full => Fault::StoreFull,
             ToStore::Rot => {
                 let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
