@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::BlockId;
+use crate::block::Block;
 
 pub const CHUNK_BYTES: u64 = 4 << 20;
 pub const MAX_FILE_BYTES: u64 = 1 << 50;
@@ -28,7 +28,7 @@ pub enum Data {
     Inline(Bytes),
     /// A block serves one chunk of one file, and is made visible by a single write.
     Block {
-        id: BlockId,
+        block: Block,
         skip: u32,
         length: u32,
     },
@@ -59,7 +59,9 @@ impl Extent {
         let (cut, length) = ((start - self.offset) as u32, (end - start) as u32);
         let data = match &self.data {
             Data::Inline(bytes) => Data::Inline(bytes.slice(cut as usize..(cut + length) as usize)),
-            Data::Block { id, skip, .. } => Data::Block { id: *id, skip: skip.saturating_add(cut), length },
+            Data::Block { block, skip, .. } => {
+                Data::Block { block: *block, skip: skip.saturating_add(cut), length }
+            }
             Data::Hole { .. } => Data::Hole { length },
         };
         Some(Extent { offset: start, data })

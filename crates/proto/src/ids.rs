@@ -39,16 +39,6 @@ impl Handle {
     pub const ROOT: Handle = Handle { ino: Ino::ROOT, rank: 0 };
 }
 
-/// An immutable object in the data pool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BlockId(pub u64);
-
-impl BlockId {
-    pub fn object_name(self) -> String {
-        format!("block.{:016x}", self.0)
-    }
-}
-
 /// A hash that names what a capability or a lock covers. A collision costs a needless revoke or
 /// wait, never a wrong answer, provided that a cache keeps the real key beside each value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 
 pub mod access;
 pub mod attr;
+pub mod block;
 pub mod content;
 pub mod control;
 pub mod errno;
@@ -19,8 +20,9 @@ pub mod time;
 
 pub use access::{Caller, Identity, Role};
 pub use attr::{Attr, Core, Counts, Entry, Kind};
+pub use block::BlockId;
 pub use errno::Errno;
-pub use ids::{BlockId, Epoch, Handle, Ino, RankId, Topic};
+pub use ids::{Epoch, Handle, Ino, RankId, Topic};
 pub use message::Message;
 pub use name::Name;
 pub use time::{Instant, Now, Timestamp};

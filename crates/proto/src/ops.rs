@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
+    block::Place,
     content::Extent,
     lock::FileLock,
     manage::{Manage, Report},
@@ -212,6 +213,12 @@ pub enum Change {
         dir: Handle,
         on: bool,
     },
+    /// Gives up ids that this session reserved at `rank`. What is stored under them is deleted, even if it has
+    /// yet to arrive. Ids that the session does not hold are ignored.
+    ReleaseBlocks {
+        rank: RankId,
+        ids: Vec<BlockId>,
+    },
 }
 
 impl Change {
@@ -227,7 +234,9 @@ impl Change {
             | Change::Spread { dir, .. } => dir,
             Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => node,
             Change::Write { file, .. } | Change::Lock { file, .. } => file,
-            Change::ReserveBlocks { rank, .. } => Handle { ino: Ino::ROOT, rank },
+            Change::ReserveBlocks { rank, .. } | Change::ReleaseBlocks { rank, .. } => {
+                Handle { ino: Ino::ROOT, rank }
+            }
         }
     }
 
@@ -303,6 +312,8 @@ pub enum Outcome {
     Blocks {
         first: BlockId,
         count: u32,
+        /// Where the session's credential writes.
+        place: Place,
     },
     Error(Errno),
     /// Nothing was done, and the home inode is now at this rank: ask there, as a new request.

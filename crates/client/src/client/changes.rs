@@ -1,10 +1,11 @@
 //! Changes, by handle. Each returns at its first reply, which may be early.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Errno, Handle, Kind, Name, RankId,
+    block::{BlockId, BlockName},
     lock::FileLock,
     ops::{Change, NewNode, Outcome, RenameMode, SetAttr, Write, XattrMode},
 };
@@ -112,16 +113,18 @@ impl Client {
         self.change(caller, Change::SetXattr { node, name: Name::new(name), value, mode }).await?.done()
     }
 
-    /// A range of block ids, which only a write through the reply's session may name.
+    /// Names for blocks, which only a write through the reply's session may use.
     pub async fn reserve_blocks(
         &self,
         caller: &Caller,
         rank: RankId,
         count: u32,
-    ) -> Result<Reply<Range<u64>>> {
+    ) -> Result<Reply<Vec<BlockName>>> {
         let reply = self.change(caller, Change::ReserveBlocks { rank, count }).await?;
         match reply.outcome {
-            Outcome::Blocks { first, count } => Ok(reply.with(first.0..first.0.saturating_add(count.into()))),
+            Outcome::Blocks { first, place, .. } => Ok(reply.with(
+                (first.0..).take(count as usize).map(|id| BlockName { place, id: BlockId(id) }).collect(),
+            )),
             _ => reply.done().and(Err(Errno::Io.into())),
         }
     }

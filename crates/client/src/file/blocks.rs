@@ -3,8 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rankfs_blocks::{ReadError, Upload};
 use rankfs_proto::{
-    Errno, RankId,
+    Errno, Ino, RankId,
+    block::BlockKey,
     content::{Extent, MAX_CHUNK_INLINE_BYTES},
 };
 use rankfs_store::{Pending, Store, StoreError};
@@ -13,7 +15,7 @@ use tokio::{sync::Semaphore, task::JoinHandle};
 use super::{
     Result,
     buffer::Buffer,
-    cache::{Cache, Fetch, PIECE_BYTES, Piece},
+    cache::{Cache, Fetch, Piece},
     reserve::{Reserve, Reserved},
 };
 use crate::{Client, SessionId, client::Stay};
@@ -58,25 +60,39 @@ impl Blocks {
 
     async fn download(&self, piece: Piece) -> Result<Bytes> {
         let _slot = self.fetching.acquire().await;
-        let (name, length) = (piece.block.object_name(), piece.length as usize);
-        let (bytes, _) = self.persist(|store| store.read(&name, piece.skip.into(), length)).await;
-        match bytes.map_err(errno)? {
-            bytes if bytes.len() == length => Ok(bytes),
-            _ => {
-                tracing::error!("{name} is shorter than its file says");
-                Err(Errno::Io)
+        let store = self.client.data_store().await.map_err(|_| Errno::Io)?;
+        for _ in 0..MAX_TRIES {
+            let range = piece.skip..piece.skip.saturating_add(piece.length);
+            match rankfs_blocks::get(&*store, &piece.block, range, None).await {
+                Ok((bytes, _)) => return Ok(bytes),
+                Err(ReadError::Missing(_)) => return Err(Errno::NotFound),
+                Err(ReadError::Store(error)) => tracing::warn!("data pool: {error}"),
+                Err(error) => {
+                    tracing::error!("{error}");
+                    break;
+                }
             }
+            store.pause(Duration::from_secs(1)).await;
         }
+        Err(Errno::Io)
     }
 
     /// Returns the id if it can be used again after a delete, that is, if no try may still land.
-    async fn upload(&self, reserved: Reserved, bytes: Bytes) -> (Result<()>, Option<Reserved>) {
-        let name = reserved.id.object_name();
-        let (result, retried) = self.persist(|store| store.create(&name, 0, bytes.clone())).await;
-        let reusable = (!retried && result != Err(StoreError::Exists)).then_some(reserved);
-        match result {
-            Err(StoreError::Exists) if retried => (Ok(()), reusable),
-            result => (result.map_err(errno), reusable),
+    async fn upload(&self, reserved: Reserved, mut upload: Upload) -> (Result<()>, Option<Reserved>) {
+        let Ok(store) = self.client.data_store().await else { return (Err(Errno::Io), Some(reserved)) };
+        let mut tries = 1;
+        loop {
+            match upload.put(&*store).await {
+                Err(StoreError::Unknown(reason)) if tries < MAX_TRIES => {
+                    tracing::warn!("data pool: {reason}")
+                }
+                result => {
+                    let reusable = !upload.block().resent && result != Err(StoreError::Exists);
+                    return (result.map(drop).map_err(errno), reusable.then_some(reserved));
+                }
+            }
+            tries += 1;
+            store.pause(Duration::from_secs(1)).await;
         }
     }
 
@@ -104,9 +120,9 @@ impl Blocks {
 
     /// Deletes a block that no file has ever named. Failing that, the rank does when the session ends.
     async fn discard(&self, reserved: Reserved) {
-        self.cache.remove_block(reserved.id);
+        self.cache.remove_block(reserved.name.id);
         // A delete that had to be repeated may land once more, on the next block with this id.
-        if let (Ok(()), false) = self.persist(|store| store.delete(&reserved.id.object_name())).await {
+        if let (Ok(()), false) = self.persist(|store| store.delete(&reserved.name.object())).await {
             self.reserve.give_back(reserved);
         }
     }
@@ -126,6 +142,7 @@ fn errno(error: StoreError) -> Errno {
 /// The extents of one commit, and the uploads that it must wait for.
 pub struct Batch {
     pub rank: RankId,
+    owner: Ino,
     /// The session that reserved the blocks. The commit must go through it.
     stay: Option<Stay>,
     pub extents: Vec<Extent>,
@@ -136,9 +153,10 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(rank: RankId) -> Batch {
+    pub fn new(rank: RankId, owner: Ino) -> Batch {
         Batch {
             rank,
+            owner,
             stay: None,
             extents: Vec::new(),
             parts: 0,
@@ -175,18 +193,17 @@ impl Batch {
         };
         let room =
             blocks.uploading.clone().acquire_many_owned(buffer.bytes().max(MIN_UPLOAD_BYTES) as u32).await;
-        let (bytes, extents) = buffer.into_block(reserved.id);
-        // Small files are often read back at once, by the next step of a build.
-        if extents.len() == 1 && bytes.len() <= PIECE_BYTES as usize {
-            blocks
-                .cache
-                .insert(Piece { block: reserved.id, skip: 0, length: bytes.len() as u32 }, bytes.clone());
-        }
-        self.extents.extend(extents);
+        let (owner, mut upload) = (self.owner, None);
+        self.extents.extend(buffer.into_block(|parts| {
+            *upload
+                .insert(rankfs_blocks::encrypt(reserved.name, owner, BlockKey(rand::random()), parts))
+                .block()
+        }));
+        let upload = upload.expect("the buffer made a block");
         let blocks = blocks.clone();
         self.uploads.push(tokio::spawn(async move {
             let _room = room;
-            blocks.upload(reserved, bytes).await
+            blocks.upload(reserved, upload).await
         }));
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use rankfs_proto::{
-    BlockId,
+    block::Block,
     content::{CHUNK_BYTES, Data, Extent},
 };
 
@@ -72,15 +72,14 @@ impl Buffer {
     }
 
     /// Packs the runs end to end, and says where each went.
-    pub fn into_block(self, id: BlockId) -> (Bytes, Vec<Extent>) {
-        let (mut block, mut extents) = (Vec::new(), Vec::new());
+    pub fn into_block(self, make: impl FnOnce(&[&[u8]]) -> Block) -> Vec<Extent> {
+        let block = make(&self.runs.values().map(Vec::as_slice).collect::<Vec<_>>());
+        let (mut skip, mut extents) = (0, Vec::new());
         for (offset, run) in self.runs {
-            let data = Data::Block { id, skip: block.len() as u32, length: run.len() as u32 };
-            extents.push(Extent { offset, data });
-            if block.is_empty() { block = run } else { block.extend_from_slice(&run) }
+            extents.push(Extent { offset, data: Data::Block { block, skip, length: run.len() as u32 } });
+            skip += run.len() as u32;
         }
-        block.shrink_to_fit();
-        (block.into(), extents)
+        extents
     }
 
     fn take(&mut self, start: u64) -> Option<Vec<u8>> {
@@ -91,6 +90,7 @@ impl Buffer {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use rankfs_proto::block::{BlockId, BlockName, Place};
 
     use super::*;
 
@@ -115,7 +115,11 @@ mod tests {
             });
             prop_assert!(read.eq(model.range(from..from + length).map(|(&at, &byte)| (at, byte))));
 
-            let (block, extents) = buffer.into_block(BlockId(1));
+            let mut block = Vec::new();
+            let extents = buffer.into_block(|parts| {
+                block = parts.concat();
+                Block::unreadable(BlockName { place: Place(1), id: BlockId(1) }, 0)
+            });
             prop_assert!(block.iter().eq(model.values()));
             prop_assert!(extents.iter().flat_map(|extent| extent.offset..extent.end()).eq(model.keys().copied()));
         }

@@ -9,7 +9,7 @@ use futures::{
 };
 use lru::LruCache;
 use parking_lot::Mutex;
-use rankfs_proto::{BlockId, Errno};
+use rankfs_proto::{BlockId, Errno, block::Block};
 
 use super::Result;
 
@@ -20,7 +20,7 @@ const ENTRY_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Piece {
-    pub block: BlockId,
+    pub block: Block,
     pub skip: u32,
     pub length: u32,
 }
@@ -84,10 +84,6 @@ impl Cache {
         fetch
     }
 
-    pub fn insert(&self, piece: Piece, bytes: Bytes) {
-        self.pieces.lock().put(piece, std::future::ready(Ok(bytes)).boxed().shared());
-    }
-
     pub fn remove(&self, piece: Piece) {
         self.pieces.lock().remove(piece);
     }
@@ -96,7 +92,7 @@ impl Cache {
     pub fn remove_block(&self, block: BlockId) {
         let mut pieces = self.pieces.lock();
         let doomed: Vec<_> =
-            pieces.by_age.iter().map(|(&piece, _)| piece).filter(|p| p.block == block).collect();
+            pieces.by_age.iter().map(|(&piece, _)| piece).filter(|p| p.block.name.id == block).collect();
         doomed.into_iter().for_each(|piece| pieces.remove(piece));
     }
 

@@ -68,7 +68,7 @@ impl Inode {
             })
             .peekable();
         loop {
-            let mut batch = Batch::new(self.rank());
+            let mut batch = Batch::new(self.rank(), self.handle.ino);
             batch.extents.extend(holes.by_ref().take(MAX_CHUNKS_AT_ONCE));
             self.publish(
                 &mut state,
@@ -86,7 +86,7 @@ impl Inode {
     async fn publish_at_end(&self, state: &mut State, bytes: &[u8], terms: Terms<'_>) -> Result<Attr> {
         loop {
             let core = self.shared.client.core(terms.caller, self.handle).await?;
-            let mut batch = Batch::new(self.rank());
+            let mut batch = Batch::new(self.rank(), self.handle.ino);
             for range in by_chunk(core.size..core.size + bytes.len() as u64) {
                 let mut buffer = Buffer::default();
                 buffer.write(

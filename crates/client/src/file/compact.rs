@@ -28,7 +28,7 @@ impl Inode {
             if terms.if_version.is_some_and(|required| required != version) {
                 return Err(Errno::Again);
             }
-            let mut batch = Batch::new(refused.rank);
+            let mut batch = Batch::new(refused.rank, self.handle.ino);
             let rewritten = self.rewrite(state, &mut batch, refused, terms).await;
             let outcome = match rewritten.and(batch.finish().await) {
                 Ok(()) => {
@@ -88,13 +88,20 @@ fn span_to_rewrite(old: &[Extent], new: &[Extent]) -> Range<u64> {
 
 #[cfg(test)]
 mod tests {
-    use rankfs_proto::BlockId;
+    use rankfs_proto::block::{Block, BlockId, BlockName, Place};
 
     use super::*;
 
     fn block(span: Range<u64>) -> Extent {
         let length = (span.end - span.start) as u32;
-        Extent { offset: span.start, data: Data::Block { id: BlockId(1), skip: 0, length } }
+        Extent {
+            offset: span.start,
+            data: Data::Block {
+                block: Block::unreadable(BlockName { place: Place(1), id: BlockId(1) }, length),
+                skip: 0,
+                length,
+            },
+        }
     }
 
     #[test]

@@ -209,7 +209,7 @@ fn is_in_flux(state: &State, range: &Range<u64>) -> bool {
 /// The pieces of an extent that touch `range`, each with its offset in the file.
 fn pieces(extent: &Extent, range: &Range<u64>) -> impl Iterator<Item = (u64, Piece)> + use<> {
     let block = match extent.data {
-        Data::Block { id, skip, length } => Some((id, skip, length)),
+        Data::Block { block, skip, length } => Some((block, skip, length)),
         _ => None,
     };
     let (start, range) = (extent.offset, range.clone());

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use rankfs_proto::{BlockId, Caller, Errno, RankId};
+use rankfs_proto::{Caller, Errno, RankId, block::BlockName};
 use rustc_hash::FxHashMap;
 
 use super::Result;
@@ -15,7 +15,7 @@ const MAX_REFILL: u32 = 256;
 
 #[derive(Clone, Copy)]
 pub struct Reserved {
-    pub id: BlockId,
+    pub name: BlockName,
     pub session: SessionId,
 }
 
@@ -88,7 +88,7 @@ impl Reserve {
         let ids = reply.into_safe().await?;
         self.with_pool(rank, |pool| {
             pool.last_refill = count;
-            pool.free.extend(ids.take(count as usize).map(|id| Reserved { id: BlockId(id), session }));
+            pool.free.extend(ids.into_iter().map(|name| Reserved { name, session }));
         });
         Ok(())
     }

@@ -136,7 +136,10 @@ impl Inode {
                 let core = self.shared.client.core(caller, self.handle).await?;
                 set_id = core.mode & (SET_UID | SET_GID) != 0;
                 let content = match offset {
-                    Some(_) => Content::Placed { staged: Batch::new(self.rank()), buffers: BTreeMap::new() },
+                    Some(_) => Content::Placed {
+                        staged: Batch::new(self.rank(), self.handle.ino),
+                        buffers: BTreeMap::new(),
+                    },
                     None => Content::Appended { seen_end: core.size, bytes: Vec::new() },
                 };
                 clean.insert(self.begin(caller, content, paid.split(0).expect("no permits are always there")))

@@ -180,6 +180,8 @@ fn update_handles(change: &mut Change, routes: &Routes) {
         | Change::SetXattr { node: home, .. }
         | Change::Write { file: home, .. }
         | Change::Lock { file: home, .. } => *home = routes.update(*home),
-        Change::ReserveBlocks { rank, .. } => *rank = routes.map.resolve(*rank),
+        Change::ReserveBlocks { rank, .. } | Change::ReleaseBlocks { rank, .. } => {
+            *rank = routes.map.resolve(*rank)
+        }
     }
 }

@@ -53,6 +53,7 @@ fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
             xattr::set_xattr(view, caller, node.ino, name, value.as_ref(), *mode)
         }
         Change::Write { file, write } => write::write(view, author, *file, write),
+        Change::ReleaseBlocks { ids, .. } => reserve_blocks::release_blocks(view, author.session, ids),
         Change::ReserveBlocks { count, .. } => reserve_blocks::reserve_blocks(view, author.session, *count),
         Change::Lock { file, lock } => lock::lock(view, author, file.ino, lock),
         Change::Move { dir, to, pinned } => placement::start_move(view, dir.ino, *to, *pinned),

@@ -1,24 +1,52 @@
 //! Block ids are journaled before a client writes under them, so that what a dead client left in the data
 //! pool can be deleted without listing the pool.
 
+use std::collections::BTreeSet;
+
 use rankfs_proto::{
     Errno,
+    block::{Block, BlockId, BlockName},
+    content::CHUNK_BYTES,
     ops::{MAX_RESERVED_BLOCKS, Outcome},
 };
 
 use crate::{
     ledger::Note,
     namespace::{Step, View, require},
-    rows::SessionNo,
+    rows::{Purge, SessionNo},
 };
 
 pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<Outcome> {
     view.plan.safe_only = true;
     let ledger = view.db.ledger();
-    let held = ledger.sessions.get(&session).map_or(0, |record| record.blocks.len());
+    let record = ledger.sessions.get(&session).ok_or(Errno::Invalid)?;
     require(count > 0, Errno::Invalid)?;
-    require(held + count as usize <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
-    let first = ledger.next_block(view.rank);
+    require(record.blocks.len() + count as usize <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
+    let (first, place) = (ledger.next_block(view.rank), record.place());
     view.plan.notes.push(Note::ReserveBlocks { session, first, count });
-    Ok(Outcome::Blocks { first, count })
+    Ok(Outcome::Blocks { first, count, place })
+}
+
+/// Hands blocks over to a file. Each must be reserved for this session, in its place, and be listed once.
+pub fn use_blocks(view: &mut View, session: SessionNo, blocks: &[Block]) -> Step<()> {
+    let record = view.db.ledger().sessions.get(&session).ok_or(Errno::Invalid)?;
+    let mut ids = BTreeSet::new();
+    for &Block { name, size, .. } in blocks {
+        let reserved = name.place == record.place() && record.blocks.contains(&name.id);
+        require(reserved && u64::from(size) <= CHUNK_BYTES && ids.insert(name.id), Errno::Invalid)?;
+    }
+    view.plan.notes.extend(ids.into_iter().map(|block| Note::UseBlock { session, block }));
+    Ok(())
+}
+
+pub fn release_blocks(view: &mut View, session: SessionNo, ids: &[BlockId]) -> Step<Outcome> {
+    view.plan.safe_only = true;
+    require(ids.len() <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
+    let record = view.db.ledger().sessions.get(&session).ok_or(Errno::Invalid)?;
+    let held: BTreeSet<_> = ids.iter().copied().filter(|id| record.blocks.contains(id)).collect();
+    for id in held {
+        view.plan.notes.push(Note::UseBlock { session, block: id });
+        view.plan.local.purges.push(Purge::Block(BlockName { place: record.place(), id }));
+    }
+    Ok(Outcome::Done)
 }

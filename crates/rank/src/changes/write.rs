@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rankfs_proto::{
-    BlockId, Errno, Handle,
+    Errno, Handle,
     content::{
         CHUNK_BYTES, Data, Extent, MAX_CHUNK_EXTENTS, MAX_CHUNK_INLINE_BYTES, MAX_CHUNKS_AT_ONCE,
         MAX_FILE_BYTES,
@@ -11,16 +11,15 @@ use rankfs_proto::{
     ops::{Outcome, SetTime, Write},
 };
 
-use super::{Author, setattr::drop_set_id};
+use super::{Author, reserve_blocks::use_blocks, setattr::drop_set_id};
 use crate::{
-    ledger::Note,
     namespace::{Adjust, Node, Step, View, blocks_in, require},
     rows::Key,
 };
 
 pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> Step<Outcome> {
     let by_chunk = by_chunk(&write.extents)?;
-    let blocks: Vec<BlockId> = by_chunk.values().flat_map(|extents| blocks_in(extents)).collect();
+    let blocks: Vec<_> = by_chunk.values().flat_map(|extents| blocks_in(extents)).collect();
     // Only this rank knows that the blocks are the session's, so it runs the write wherever the file is.
     let mut file = if blocks.is_empty() {
         view.home(file.ino)?
@@ -32,7 +31,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
-    use_blocks(view, author, blocks)?;
+    use_blocks(view, author.session, &blocks)?;
 
     if file.rank != view.rank {
         by_chunk.keys().for_each(|&index| view.prefetch(file.rank, Key::Chunk(file.ino, index)));
@@ -66,16 +65,6 @@ fn by_chunk(extents: &[Extent]) -> Step<BTreeMap<u64, Vec<Extent>>> {
     }
     require(chunks.len() <= MAX_CHUNKS_AT_ONCE, Errno::TooBig)?;
     Ok(chunks)
-}
-
-/// Each block must be reserved for this session, and appear in one chunk only.
-fn use_blocks(view: &mut View, author: &Author, mut blocks: Vec<BlockId>) -> Step<()> {
-    blocks.sort_unstable();
-    let session = view.db.ledger().sessions.get(&author.session);
-    let reserved = blocks.iter().all(|block| session.is_some_and(|session| session.blocks.contains(block)));
-    require(reserved && blocks.windows(2).all(|pair| pair[0] != pair[1]), Errno::Invalid)?;
-    view.plan.notes.extend(blocks.into_iter().map(|block| Note::UseBlock { session: author.session, block }));
-    Ok(())
 }
 
 fn write_chunk(view: &mut View, file: &Node, index: u64, new: Vec<Extent>) -> Step<()> {

@@ -7,6 +7,7 @@ use std::{
 
 use rankfs_proto::{
     BlockId, Ino, RankId,
+    block::Place,
     ops::Outcome,
     probe::Breach,
     session::{RequestId, SessionToken},
@@ -56,6 +57,10 @@ impl SessionRecord {
             blocks: BTreeSet::new(),
             absence: Absence::default(),
         }
+    }
+
+    pub fn place(&self) -> Place {
+        Place::of(&self.credential)
     }
 
     /// The number of the inode that this request makes, once its range is journaled.

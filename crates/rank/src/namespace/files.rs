@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::Range};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    BlockId, Errno, Ino, Kind, RankId,
+    Errno, Ino, Kind, RankId,
+    block::Block,
     content::{CHUNK_BYTES, Data, Extent},
     mark,
 };
@@ -50,10 +51,10 @@ impl View<'_> {
         file: &Node,
         index: u64,
         extents: &[Extent],
-        blocks: BTreeSet<BlockId>,
+        blocks: BTreeSet<Block>,
     ) -> Step<()> {
         let used = blocks_in(extents);
-        self.part(file.rank).purges.extend(blocks.difference(&used).copied().map(Purge::Block));
+        self.part(file.rank).purges.extend(blocks.difference(&used).map(|block| Purge::Block(block.name)));
         self.write(
             file.rank,
             Key::Chunk(file.ino, index),
@@ -119,9 +120,9 @@ impl View<'_> {
     }
 }
 
-pub fn blocks_in(extents: &[Extent]) -> BTreeSet<BlockId> {
+pub fn blocks_in(extents: &[Extent]) -> BTreeSet<Block> {
     let block = |extent: &Extent| match extent.data {
-        Data::Block { id, .. } => Some(id),
+        Data::Block { block, .. } => Some(block),
         Data::Inline(_) | Data::Hole { .. } => None,
     };
     extents.iter().filter_map(block).collect()

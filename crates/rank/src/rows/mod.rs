@@ -3,7 +3,7 @@
 mod key;
 
 use rankfs_database::{Seq, Value};
-use rankfs_proto::{BlockId, Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock};
+use rankfs_proto::{Core, Counts, Handle, Ino, Name, RankId, Timestamp, block::BlockName, lock::FileLock};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
@@ -181,5 +181,5 @@ pub struct HeldLock {
 pub enum Purge {
     Orphan(Ino),
     Stub(Ino, Stamp),
-    Block(BlockId),
+    Block(BlockName),
 }

@@ -63,7 +63,7 @@ pub fn check_change(view: &mut View, identity: &Identity, caller: &Caller, chang
 fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
     let Some(path) = &identity.path else { return Ok(false) };
     let other = match *change {
-        Change::ReserveBlocks { .. } => return Ok(false),
+        Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => return Ok(false),
         Change::Write { file, .. } => return require_inside(view, path, caller, file),
         _ => change.other(),
     };

@@ -1,7 +1,7 @@
 //! How a session ends: by its own goodbye, or by eviction.
 
 use rankfs_database::Seq;
-use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient};
+use rankfs_proto::{block::BlockName, control::RankMap, machine::Conn, mark, session::ToClient};
 
 use crate::{
     Rank,
@@ -77,10 +77,12 @@ impl Rank {
         self.chores.purge.excuse(no);
         self.tasks.wake(Wait::Session(no));
 
-        let unused = self.db.ledger().sessions.get(&no).into_iter().flat_map(|record| &record.blocks);
+        let record = self.db.ledger().sessions.get(&no).into_iter();
+        let unused =
+            record.flat_map(|record| record.blocks.iter().map(|&id| BlockName { place: record.place(), id }));
         let purges = (0..)
             .zip(unused)
-            .map(|(at, &block)| (Key::Purge(seq, at), Some(rows::encode(&Purge::Block(block)))));
+            .map(|(at, block)| (Key::Purge(seq, at), Some(rows::encode(&Purge::Block(block)))));
         let rows: Vec<_> =
             purges.chain([(key.clone(), None)]).map(|(key, value)| (key.encode(), value)).collect();
         self.undurable.hide(key.topic(), seq, None);

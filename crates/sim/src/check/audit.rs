@@ -93,7 +93,8 @@ fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem)
     {
         return Err(format!("{} inodes have names, but the ranks report {usage:?}", named().count()));
     }
-    let block = |data: &Data| if let Data::Block { id, .. } = data { Some(id.object_name()) } else { None };
+    let block =
+        |data: &Data| if let Data::Block { block, .. } = data { Some(block.name.object()) } else { None };
     let used: BTreeSet<_> =
         named().flat_map(|(_, node)| &node.extents).filter_map(|extent| block(&extent.data)).collect();
     let stored =

@@ -97,7 +97,11 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
     match (&record.call, record.result(), record.outcome()) {
         (
             Call::Change {
-                change: Change::Move { .. } | Change::Spread { .. } | Change::ReserveBlocks { .. },
+                change:
+                    Change::Move { .. }
+                    | Change::Spread { .. }
+                    | Change::ReserveBlocks { .. }
+                    | Change::ReleaseBlocks { .. },
                 ..
             },
             ..,

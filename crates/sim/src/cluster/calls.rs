@@ -6,7 +6,8 @@ use rankfs_client::{
     machine::{Call, ClientMachine, Notice, Read, SessionId, Ticket, Value},
 };
 use rankfs_proto::{
-    Attr, BlockId, Caller, Counts, Errno, Handle, Ino, Kind, Name, RankId,
+    Attr, Caller, Counts, Errno, Handle, Ino, Kind, Name, RankId,
+    block::BlockName,
     content::{Data, Extent},
     ops::{Change, NewNode, Outcome},
 };
@@ -139,10 +140,9 @@ impl Cluster {
     fn check_handle(&self, client: ClientId, id: CallId) {
         let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
         let Some(file) = file_handle(&record.call) else { return };
-        let deleted = |block: BlockId| {
-            wiretap.deleted.get(&block.object_name()).is_some_and(|&at| at < record.began.time)
-        };
-        let gone = |extent: &Extent| matches!(extent.data, Data::Block { id, .. } if deleted(id));
+        let deleted =
+            |block: BlockName| wiretap.deleted.get(&block.object()).is_some_and(|&at| at < record.began.time);
+        let gone = |extent: &Extent| matches!(extent.data, Data::Block { block, .. } if deleted(block.name));
         let stale = record.outcome() == Some(Outcome::Error(Errno::Stale))
             || record.result() == Some(&Err(Errno::Stale.into()));
         let purged =

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use rankfs_client::machine::Read;
 use rankfs_proto::{
-    BlockId, Handle, Kind as NodeKind, Name, RankId, Timestamp,
+    Handle, Kind as NodeKind, Name, RankId, Timestamp,
+    block::{Block, BlockName},
     content::{CHUNK_BYTES, Data, Extent},
     lock::{FileLock, LockFamily, LockMode},
     ops::{Change, RenameMode, SetAttr, SetTime, Write, XattrMode},
@@ -165,10 +166,10 @@ impl Choices<'_> {
         set
     }
 
-    pub fn write(&mut self, block: Option<BlockId>) -> Change {
+    pub fn write(&mut self, block: Option<BlockName>) -> Change {
         let length = self.dice.within(1..=6) as u32;
         let data = match block {
-            Some(id) => Data::Block { id, skip: 0, length },
+            Some(name) => Data::Block { block: Block::unreadable(name, length), skip: 0, length },
             None if self.dice.chance(0.2) => Data::Hole { length },
             None => Data::Inline(self.bytes()),
         };

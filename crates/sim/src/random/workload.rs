@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::machine::{Call, Read, SessionId, Value};
 use rankfs_proto::{
-    BlockId, Caller, Handle, Instant, Kind as NodeKind,
+    Caller, Handle, Instant, Kind as NodeKind,
+    block::BlockName,
     control::Phase,
     ops::{Change, Outcome, SetAttr},
 };
@@ -47,7 +48,7 @@ struct Worker {
     state: State,
     /// What is in the directory that it made for itself, or what it has met in the one that all share.
     own: Known,
-    block: Option<(BlockId, SessionId)>,
+    block: Option<(BlockName, SessionId)>,
     /// The block's session, until the write is answered or the worker rests.
     stay: Option<SessionId>,
 }
@@ -214,12 +215,13 @@ impl Workload {
                 worker.own.keep(attr.handle, None);
             }
             // An evicted client's late block would be beyond any rank's knowledge, and stay for good.
-            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. })))
+            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, place, .. }, session, .. })))
                 if !cluster.history.was_ever_evicted(worker.client) =>
             {
-                let stored = cluster.data.create(&first.object_name(), 0, Bytes::new()).now_or_never();
+                let name = BlockName { place: *place, id: *first };
+                let stored = cluster.data.create(&name.object(), 0, Bytes::new()).now_or_never();
                 crate::promise!(stored == Some(Ok(())), "{first:?} was issued twice");
-                worker.block = Some((*first, *session));
+                worker.block = Some((name, *session));
             }
             (Purpose::Private, _) => worker.own.learn(record, &mut self.dice),
             _ => {}

@@ -157,7 +157,7 @@ impl FileSystem {
 fn sources(extents: &[Extent]) -> BTreeMap<u64, (Option<BlockId>, u64)> {
     let source = |extent: &Extent, index: u64| match &extent.data {
         Data::Inline(bytes) => (None, u64::from(bytes[index as usize])),
-        Data::Block { id, skip, .. } => (Some(*id), u64::from(*skip) + index),
+        Data::Block { block, skip, .. } => (Some(block.name.id), u64::from(*skip) + index),
         Data::Hole { .. } => (None, u64::MAX),
     };
     let bytes =

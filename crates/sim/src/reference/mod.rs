@@ -181,7 +181,10 @@ impl FileSystem {
                     node.object_to(objections, context, change);
                 }
             }
-            Change::ReserveBlocks { .. } | Change::Move { .. } | Change::Spread { .. } => {
+            Change::ReserveBlocks { .. }
+            | Change::ReleaseBlocks { .. }
+            | Change::Move { .. }
+            | Change::Spread { .. } => {
                 unreachable!("placement is not part of a file system's state")
             }
         }

@@ -4,6 +4,7 @@ use rankfs_client::machine::{Call, Read, Value};
 use rankfs_database::Tuning;
 use rankfs_proto::{
     Caller, Handle, Kind, Name, Timestamp,
+    block::{Block, BlockName},
     content::{Data, Extent},
     control::Action,
     ops::{Answer, Change, Outcome, Query, SetTime, Write},
@@ -75,11 +76,13 @@ fn a_write_that_is_aborted_leaves_the_files_time_alone() {
     let dir = scene.dirs[1];
     let file = scene.by(B).make(dir, "f", Kind::File);
     let reserve = scene.begin(A, Change::ReserveBlocks { rank: 0, count: 1 });
-    let Ok(Value::Changed { outcome: Outcome::Blocks { first, .. }, session, .. }) = scene.answer(reserve)
+    let Ok(Value::Changed { outcome: Outcome::Blocks { first, place, .. }, session, .. }) =
+        scene.answer(reserve)
     else {
         panic!()
     };
-    let extents = vec![Extent { offset: 0, data: Data::Block { id: first, skip: 0, length: 1 } }];
+    let block = Block::unreadable(BlockName { place, id: first }, 1);
+    let extents = vec![Extent { offset: 0, data: Data::Block { block, skip: 0, length: 1 } }];
     let mtime = Some(SetTime::To(Timestamp { seconds: 7, nanos: 0 }));
     let change = Change::Write { file, write: Write { extents, min_size: 0, mtime, if_version: None } };
     let write = scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) });

@@ -43,6 +43,7 @@ impl Table {
                 topics.extend([Topic::core(node.ino), Topic::counts(node.ino)]);
             }
             Change::ReserveBlocks { .. }
+            | Change::ReleaseBlocks { .. }
             | Change::Lock { .. }
             | Change::Move { .. }
             | Change::Spread { .. } => {}

@@ -8,7 +8,8 @@ mod inodes;
 use std::time::Duration;
 
 use rankfs_proto::{
-    BlockId, Ino, Instant,
+    Ino, Instant,
+    block::BlockName,
     control::Service,
     machine::{Effect, Job},
     session::ToClient,
@@ -170,9 +171,9 @@ impl Rank {
     }
 }
 
-async fn delete_blocks(data: SharedStore, blocks: Vec<(Key, BlockId)>) -> BlocksDeleted {
+async fn delete_blocks(data: SharedStore, blocks: Vec<(Key, BlockName)>) -> BlocksDeleted {
     let deletions = blocks.into_iter().map(async |(key, block)| {
-        while data.delete(&block.object_name()).await.is_err() {
+        while data.delete(&block.object()).await.is_err() {
             data.pause(Duration::from_secs(1)).await;
         }
         key

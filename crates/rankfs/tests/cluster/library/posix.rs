@@ -364,7 +364,11 @@ async fn contents(Users { alice, bob, .. }: Users) {
     assert_eq!(bob.stat("a/f").await.unwrap().core.size, 0);
     bob.rename("a/f", "b/f", Replace).await.unwrap();
 
-    let block = Data::Block { id: rankfs_proto::BlockId(reserved.outcome.start), skip: 0, length: 100 };
+    let block = Data::Block {
+        block: rankfs_proto::block::Block::unreadable(reserved.outcome[0], 100),
+        skip: 0,
+        length: 100,
+    };
     let extents =
         vec![Extent { offset: 0, data: Data::Inline("abc".into()) }, Extent { offset: 10, data: block }];
     let write =
