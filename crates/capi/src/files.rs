@@ -31,14 +31,9 @@ struct Open {
 }
 
 impl Open {
-    /// An `flock` belongs to the opening.
-    fn lock_owner(&self) -> u64 {
-        std::ptr::from_ref(self).addr() as u64
-    }
-
     async fn close(&self) -> Result<()> {
         let flushed = self.file.flush().await;
-        Ok(flushed.and(self.file.unlock_all(self.lock_owner()).await)?)
+        Ok(flushed.and(self.file.unlock_opening().await)?)
     }
 
     async fn attr(&self, fs: Fs<'_>) -> Result<Attr> {
@@ -202,14 +197,7 @@ extern "C" fn rankfs_flock(fs: Fs, fd: i32, operation: i32) -> i32 {
             _ => return Err(Errno::Invalid.into()),
         };
         let (open, pid) = (opened(fs, fd)?, std::process::id());
-        let lock = FileLock {
-            family: LockFamily::Flock,
-            mode,
-            owner: open.lock_owner(),
-            pid,
-            first: 0,
-            last: u64::MAX,
-        };
+        let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid, first: 0, last: u64::MAX };
         let waits = operation & libc::LOCK_NB == 0;
         Ok(if waits { open.file.lock(lock, || false).await } else { open.file.try_lock(lock).await }?)
     })

@@ -7,6 +7,7 @@
 mod client;
 mod error;
 pub mod file;
+mod lock_set;
 pub mod machine;
 mod paths;
 mod user;

@@ -14,6 +14,8 @@ pub enum Errno {
     Io = 5,
     #[error("value too large")]
     TooBig = 7,
+    #[error("the file has been closed")]
+    BadDescriptor = 9,
     /// A file lock is taken, or a conditional write's version is out of date.
     #[error("resource temporarily unavailable")]
     Again = 11,

@@ -2,8 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The most of its owner's locks that one request may replace. Beyond that it fails with `NoLocks`, so a
+/// client gives up a longer list in several requests.
+pub const MAX_LOCKS_REPLACED: usize = 256;
+
 /// As on Linux, the two families ignore each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {
     Flock,
     Fcntl,

@@ -17,7 +17,7 @@ pub struct Inode {
     pub handle: Handle,
     /// Locked for the whole of a commit, so that no reader finds bytes in neither place.
     pub state: tokio::sync::Mutex<State>,
-    pub locks: tokio::sync::Mutex<Locks>,
+    pub locks: Locks,
     /// Apart from `state`, so that a `stat` never waits for an upload.
     summary: Mutex<Summary>,
     _held: Held,

@@ -7,14 +7,15 @@ use std::sync::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rankfs_proto::{Caller, Errno, Handle, lock::FileLock};
+use rankfs_proto::{Caller, Errno, Handle};
 
-use super::{Result, inode::Inode, read::ReadAhead};
+use super::{Result, inode::Inode, locks::Locker, read::ReadAhead};
 
 /// One opening of a file. [`File::flush`] before dropping it, to learn whether the writes worked.
 pub struct File {
     pub(super) inode: Arc<Inode>,
-    caller: Caller,
+    pub(super) caller: Caller,
+    pub(super) locker: Locker,
     failures_seen: AtomicU64,
     /// Counted apart: closing any copy of a descriptor flushes, as after a fork, and nobody looks at that error.
     failures_synced: AtomicU64,
@@ -24,7 +25,14 @@ pub struct File {
 impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller) -> File {
         let [failures_seen, failures_synced] = [inode.failures().0; 2].map(AtomicU64::new);
-        File { inode, caller, failures_seen, failures_synced, read_ahead: Mutex::default() }
+        File {
+            inode,
+            caller,
+            locker: Locker::default(),
+            failures_seen,
+            failures_synced,
+            read_ahead: Mutex::default(),
+        }
     }
 
     pub fn handle(&self) -> Handle {
@@ -65,27 +73,6 @@ impl File {
         self.inode.await_safety().await;
         _ = self.take_failure(&self.failures_seen);
         self.take_failure(&self.failures_synced).and(synced.map_err(Errno::from))
-    }
-
-    /// Takes, changes or drops a lock, or fails with `Again`. Writes made under a lock are seen by
-    /// whoever takes it next.
-    pub async fn try_lock(&self, lock: FileLock) -> Result<()> {
-        self.inode.try_lock(&self.caller, lock).await
-    }
-
-    /// Waits for a lock, until `give_up` says to stop: then the error is `Again`.
-    pub async fn lock(&self, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
-        self.inode.lock(&self.caller, lock, give_up).await
-    }
-
-    /// A lock that is in the way of this one, if any.
-    pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
-        Ok(self.inode.shared.client.test_lock(&self.caller, self.handle(), lock).await?)
-    }
-
-    /// Drops whatever locks this owner has on the file. It is free if there are none.
-    pub async fn unlock_all(&self, owner: u64) -> Result<()> {
-        self.inode.unlock_all(&self.caller, owner).await
     }
 
     fn take_failure(&self, seen: &AtomicU64) -> Result<()> {

@@ -9,30 +9,30 @@ use rankfs_proto::{
 };
 
 use super::SessionId;
+use crate::lock_set::LockSet;
 
 #[derive(Default)]
 pub(super) struct Locks {
-    held: BTreeMap<Ino, Vec<(FileLock, SessionId)>>,
+    held: BTreeMap<Ino, LockSet<SessionId>>,
     /// Those that ended with their session, until their owners let go of them too.
-    lost: BTreeMap<Ino, Vec<FileLock>>,
+    lost: BTreeMap<Ino, LockSet<()>>,
 }
 
 impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
     pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId) {
-        let before = self.held.remove(&file).into_iter().flatten();
-        let kept = before.flat_map(|(old, through)| old.left_after(lock).map(move |part| (part, through)));
-        let held: Vec<_> = kept.chain((lock.mode != LockMode::Unlock).then_some((*lock, session))).collect();
-        if !held.is_empty() {
-            self.held.insert(file, held);
+        let held = self.held.entry(file).or_default();
+        held.apply(lock, session);
+        if held.is_empty() {
+            self.held.remove(&file);
         }
         if let Some(lost) = self.lost.get_mut(&file).filter(|_| lock.mode == LockMode::Unlock) {
-            *lost = lost.iter().flat_map(|old| old.left_after(lock)).collect();
+            lost.apply(lock, ());
         }
     }
 
     pub fn any_through(&self, session: SessionId) -> bool {
-        self.held.values().flatten().any(|(_, through)| *through == session)
+        self.held.values().flat_map(LockSet::iter).any(|(_, through)| through == session)
     }
 
     pub fn any_lost(&self, file: Ino) -> bool {
@@ -41,9 +41,8 @@ impl Locks {
 
     pub fn session_ended(&mut self, session: SessionId, is_open: impl Fn(Ino) -> bool) {
         self.held.retain(|&file, held| {
-            let ended = held.extract_if(.., |(_, through)| *through == session);
-            for (lock, _) in ended.filter(|_| is_open(file)) {
-                self.lost.entry(file).or_default().push(lock);
+            for lock in held.take_tagged(session).into_iter().filter(|_| is_open(file)) {
+                self.lost.entry(file).or_default().apply(&lock, ());
             }
             !held.is_empty()
         });

@@ -1,10 +1,9 @@
 //! Opening, reading and writing files.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
-use parking_lot::Mutex;
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
@@ -22,14 +21,12 @@ pub struct OpenFile {
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
     version: Version,
-    /// Those who locked the file through this opening, and have not closed it since.
-    pub(super) lock_owners: Mutex<BTreeSet<u64>>,
 }
 
 impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
         let id = mount.inodes.id(file.handle().ino);
-        OpenFile { id, file, version, lock_owners: Mutex::default() }
+        OpenFile { id, file, version }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
@@ -114,9 +111,8 @@ impl Call {
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
-        let flushed = open.file.flush().await;
-        open.lock_owners.lock().remove(&lock_owner);
-        flushed.and(open.file.unlock_all(lock_owner).await)
+        let (unlocked, flushed) = futures::join!(open.file.unlock_owner(lock_owner), open.file.flush());
+        flushed.and(unlocked)
     }
 
     pub async fn fsync(self, file: FileHandle) -> Result<()> {
@@ -126,11 +122,7 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
-        let flushed = open.file.flush().await;
-        let owners = std::mem::take(&mut *open.lock_owners.lock());
-        for owner in owners {
-            open.file.unlock_all(owner).await?;
-        }
-        flushed
+        let (unlocked, flushed) = futures::join!(open.file.unlock_opening(), open.file.flush());
+        flushed.and(unlocked)
     }
 }

@@ -23,6 +23,29 @@ impl LockWaits {
     pub fn interrupt(&self, request: RequestId) {
         self.0.lock().entry(request).and_modify(|interrupted| *interrupted = true);
     }
+
+    fn begin(&self, request: RequestId) -> LockWait<'_> {
+        self.0.lock().insert(request, false);
+        LockWait { waits: self, request }
+    }
+}
+
+/// One request's place in the table, which it leaves however its call ends.
+struct LockWait<'a> {
+    waits: &'a LockWaits,
+    request: RequestId,
+}
+
+impl LockWait<'_> {
+    fn is_interrupted(&self) -> bool {
+        self.waits.0.lock()[&self.request]
+    }
+}
+
+impl Drop for LockWait<'_> {
+    fn drop(&mut self) {
+        self.waits.0.lock().remove(&self.request);
+    }
 }
 
 impl Call {
@@ -33,23 +56,16 @@ impl Call {
     /// With `waiting`, it waits until it has the lock or that request is interrupted.
     pub async fn lock(self, file: FileHandle, lock: FileLock, waiting: Option<RequestId>) -> Result<Locked> {
         let open = self.mount.open_files.get(file)?;
-        open.lock_owners.lock().insert(lock.owner);
         if let Some(request) = waiting {
-            let waits = &self.mount.lock_waits.0;
-            waits.lock().insert(request, false);
-            let outcome = open.file.lock(lock, || waits.lock()[&request]).await;
-            waits.lock().remove(&request);
-            match outcome {
+            let wait = self.mount.lock_waits.begin(request);
+            match open.file.lock(lock, || wait.is_interrupted()).await {
                 Err(Errno::Again) => return Ok(Locked::Interrupted),
                 outcome => outcome?,
             }
         } else {
             open.file.try_lock(lock).await?;
         }
-        if !open.lock_owners.lock().contains(&lock.owner) {
-            // The owner was killed meanwhile, and has closed the file already.
-            open.file.unlock_all(lock.owner).await?;
-        } else if lock.mode != LockMode::Unlock {
+        if lock.mode != LockMode::Unlock {
             self.refresh(&open).await?;
         }
         Ok(Locked::Yes)

@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{
     changes::Xattrs,
-    rows::{HeldLock, Key, Place, Purge, Shadow, StoredCounts, decode},
+    rows::{HeldLock, Key, LockTable, Place, Purge, Shadow, StoredCounts, decode},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +74,8 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
-        Key::Locks(ino) => (ino, decode::<Vec<HeldLock>>(value).map(|_| Says::Part)?),
+        Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
+        Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),
         Key::Chunk(ino, _) => (ino, Says::Chunk { end: decode::<Vec<Extent>>(value)?.last()?.end() }),
         Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
         Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),

@@ -1,70 +1,49 @@
 //! flock and fcntl locks. They are rows, so they survive a takeover and move with the inode.
-//! An eviction searches for nothing: a lock whose session has ended is dropped when it is next in the way.
 
 use rankfs_proto::{
     Errno, Ino,
     lock::{FileLock, LockMode},
-    mark,
     ops::Outcome,
-    probe::Breach,
 };
 
 use super::Author;
 use crate::{
-    namespace::{Step, View, require},
-    rows::{self, HeldLock, Key},
+    namespace::{FileLocks, Step, View, require},
+    rows::HeldLock,
 };
 
-const MAX_LOCKS_PER_FILE: usize = 16 << 10;
+const MAX_LOCKS_PER_FILE: u32 = 1 << 20;
 
 pub fn lock(view: &mut View, author: &Author, ino: Ino, lock: &FileLock) -> Step<Outcome> {
     view.plan.safe_only = true;
-    let file = view.home(ino)?;
+    view.home(ino)?;
     require(lock.first <= lock.last, Errno::Invalid)?;
-    let mut held: Vec<HeldLock> = view.get(file.rank, Key::Locks(ino))?.unwrap_or_default();
-    require(obstacle(view, &held, author.client, lock)?.is_none(), Errno::Again)?;
-    held.retain(|other| !conflicts(other, author.client, lock));
-
-    let mut held: Vec<_> = held.into_iter().flat_map(|other| remainder(other, author.client, lock)).collect();
-    if lock.mode != LockMode::Unlock {
-        require(held.len() < MAX_LOCKS_PER_FILE, Errno::NoLocks)?;
-        held.push(HeldLock { client: author.client, rank: view.rank, session: author.session, lock: *lock });
+    let mut new = HeldLock { client: author.client, rank: view.rank, session: author.session, lock: *lock };
+    let mut table = FileLocks::open(view, ino)?;
+    if lock.mode != LockMode::Unlock && table.count() >= MAX_LOCKS_PER_FILE {
+        // The refusal keeps this change, so a table that is full of ended sessions' locks does not stay so.
+        return table.sweep().map(|()| Outcome::Error(Errno::NoLocks));
     }
-    view.write(file.rank, Key::Locks(ino), (!held.is_empty()).then(|| rows::encode(&held)))?;
-    Ok(Outcome::Done)
-}
 
-/// The first lock of a live session that is in the way of `wanted`.
-pub fn obstacle(
-    view: &mut View,
-    held: &[HeldLock],
-    client: u64,
-    wanted: &FileLock,
-) -> Step<Option<FileLock>> {
-    for other in held.iter().filter(|other| conflicts(other, client, wanted)) {
-        let (rank, key) = (view.map.resolve(other.rank), Key::Session(other.rank, other.session));
-        if view.peek_raw(rank, &key)?.is_some() {
-            return Ok(Some(other.lock));
+    let own = table.touched_by(author.client, lock)?;
+    for ended in table.conflicts(author.client, lock)?.map_err(|_| Errno::Again)? {
+        table.remove(&ended)?;
+    }
+    table.sweep_a_little()?;
+
+    for old in own {
+        table.remove(&old)?;
+        for part in old.lock.left_after(lock) {
+            if (part.mode, old.rank, old.session) == (lock.mode, new.rank, new.session) {
+                (new.lock.first, new.lock.last) =
+                    (part.first.min(new.lock.first), part.last.max(new.lock.last));
+            } else {
+                table.add(&HeldLock { lock: part, ..old })?;
+            }
         }
-        mark!("rank: drops the file lock of an ended session");
-        view.rely_on(rank, key)?;
     }
-    Ok(None)
-}
-
-fn conflicts(held: &HeldLock, client: u64, wanted: &FileLock) -> bool {
-    let exclusive = held.lock.mode == LockMode::Exclusive || wanted.mode == LockMode::Exclusive;
-    wanted.mode != LockMode::Unlock
-        && exclusive
-        && !Breach::NoLocks.planted()
-        && held.lock.overlaps(wanted)
-        && (held.client, held.lock.owner) != (client, wanted.owner)
-}
-
-/// What is left of `held` once its owner has replaced the range of `wanted`.
-fn remainder(held: HeldLock, client: u64, wanted: &FileLock) -> Vec<HeldLock> {
-    if held.client != client {
-        return vec![held];
+    if lock.mode != LockMode::Unlock {
+        table.add(&new)?;
     }
-    held.lock.left_after(wanted).map(|lock| HeldLock { lock, ..held }).collect()
+    table.save().map(|()| Outcome::Done)
 }

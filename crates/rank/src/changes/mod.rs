@@ -20,7 +20,6 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 
-pub use lock::obstacle;
 pub use request::ChangeTask;
 pub use xattr::{Xattrs, check_namespace};
 

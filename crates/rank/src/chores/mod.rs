@@ -8,7 +8,10 @@ mod patrol;
 mod purge;
 mod unshadow;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    time::Duration,
+};
 
 use rankfs_proto::{Ino, Instant, ops::Outcome};
 
@@ -24,9 +27,9 @@ use crate::{
     Rank,
     commit::Proposal,
     import,
-    namespace::{RemoteRows, Step},
+    namespace::{FileLocks, RemoteRows, Step},
     rows::{Key, Purge, SessionNo, Table},
-    tasks::Goal,
+    tasks::{Goal, Wait},
 };
 
 const ROWS_PER_LOOK: usize = 64;
@@ -43,6 +46,8 @@ pub enum Chore {
     Unshadow(Ino),
     Evacuate(Vec<Ino>),
     Survey(Survey),
+    /// Drops some of a file's locks whose sessions have ended.
+    SweepLocks(Ino),
     /// Copies these sessions' tombstones to the heir.
     Bequeath(Vec<SessionNo>),
     /// Queued items, and whether a client has each open.
@@ -60,6 +65,8 @@ pub struct Chores {
     /// The rows that it found whose chores are running. It does not wait for those before it goes on.
     exporting: BTreeSet<Key>,
     shadows: Patrol,
+    /// The files whose locks are being swept, and whether that step is done.
+    lock_sweeps: BTreeMap<Ino, bool>,
     drain: Drain,
     pub purge: Purger,
     pub balancer: Balancer,
@@ -71,6 +78,7 @@ impl Chores {
             exports: Patrol::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
             shadows: Patrol::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
+            lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
             balancer: Balancer::new(now),
@@ -90,6 +98,7 @@ impl Chores {
             &Chore::Export(dir) => return self.export_finished(&Key::Export(dir)),
             &Chore::Sweep(dir) => return self.export_finished(&Key::Sweep(dir)),
             &Chore::Attach(dir) => return self.export_finished(&Key::Arrival(dir)),
+            &Chore::SweepLocks(file) => return self.lock_sweeps.extend([(file, true)]),
             Chore::Unshadow(_) => &mut self.shadows,
             Chore::Evacuate(_) | Chore::Bequeath(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
@@ -112,6 +121,12 @@ impl Rank {
     pub(crate) fn look_for_chores(&mut self) -> Instant {
         self.look_for_exports();
         self.look_for_stale_shadows();
+        self.chores.lock_sweeps.retain(|&file, &mut done| {
+            if done {
+                self.tasks.wake(Wait::LockSweep(file));
+            }
+            !done
+        });
         self.drain();
         self.purge();
         self.balance();
@@ -119,6 +134,13 @@ impl Rank {
         let Chores { exports, shadows, drain, purge, .. } = &self.chores;
         let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
         if busy { self.now.instant } else { vacating_due }
+    }
+
+    pub(crate) fn sweep_locks(&mut self, file: Ino) {
+        if let Entry::Vacant(sweep) = self.chores.lock_sweeps.entry(file) {
+            sweep.insert(false);
+            self.spawn(Goal::Chore(Chore::SweepLocks(file)));
+        }
     }
 
     fn look_for_exports(&mut self) {
@@ -167,6 +189,7 @@ impl Rank {
             Chore::Survey(survey) => hottest = Some(balance::survey(&mut view, survey)?),
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
+            Chore::SweepLocks(file) => FileLocks::open(&mut view, *file)?.sweep()?,
             Chore::Attach(dir) => import::attach(&mut view, *dir)?,
             Chore::Unshadow(dir) => unshadow::unshadow(&mut view, *dir, heir.is_some())?,
             Chore::Evacuate(inodes) => {

@@ -79,6 +79,7 @@ impl Portion<'_> {
             | Key::Target(ino)
             | Key::Xattrs(ino)
             | Key::Locks(ino)
+            | Key::Lock(ino, _)
             | Key::Chunk(ino, _)
                 if Some(ino) != dir =>
             {

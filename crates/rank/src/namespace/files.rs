@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    Errno, Ino, Kind, RankId,
+    Errno, Ino, Kind, Name, RankId,
     block::Block,
     content::{CHUNK_BYTES, Data, Extent},
     mark,
@@ -69,6 +69,10 @@ impl View<'_> {
         let mut found = Vec::new();
         for key in [Key::Counts(node.ino), Key::Locks(node.ino)].into_iter().chain(target).chain(xattrs) {
             found.extend(self.get_raw(self.rank, key.clone())?.map(|value| (key, value)));
+        }
+        if found.iter().any(|(key, _)| matches!(key, Key::Locks(_))) {
+            let (first, end) = (Key::Lock(node.ino, Name::new([0])), Key::Chunk(node.ino, 0));
+            found.extend(self.scan_fully(&first.encode(), &end.encode(), usize::MAX)?.rows);
         }
         Ok(found)
     }

@@ -64,7 +64,9 @@ impl View<'_> {
     /// So paths still lead through a directory whose writer has died.
     pub(super) fn respect_inherited(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
         let (parent, dir) = match *key {
-            Key::Shadow(_) | Key::ShadowName(..) | Key::Locks(_) | Key::Inode(Ino::ROOT) => return Ok(()),
+            Key::Shadow(_) | Key::ShadowName(..) | Key::Locks(_) | Key::Lock(..) | Key::Inode(Ino::ROOT) => {
+                return Ok(());
+            }
             Key::Entry(parent, _) => match value.and_then(rows::decode::<Entry>) {
                 Some(entry) if entry.kind == Kind::Directory => (parent, entry.handle.ino),
                 _ => (parent, parent),

@@ -7,6 +7,7 @@ mod counts;
 mod entries;
 mod files;
 mod inherited;
+mod lock_table;
 mod nodes;
 mod plan;
 pub mod shadows;
@@ -15,6 +16,7 @@ mod view;
 use rankfs_proto::{Errno, RankId};
 
 pub use files::blocks_in;
+pub use lock_table::FileLocks;
 pub use nodes::Node;
 pub use plan::{Adjust, Claim, Mode, Part, Plan, Rows};
 pub use view::{RemoteRows, View};

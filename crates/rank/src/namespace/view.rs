@@ -250,6 +250,7 @@ impl View<'_> {
             | Key::Target(ino)
             | Key::Xattrs(ino)
             | Key::Locks(ino)
+            | Key::Lock(ino, _)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
             Key::Sweep(_) | Key::Arrival(_) | Key::Session(..) | Key::Purge(..) | Key::Transaction(_) => None,
         })

@@ -3,10 +3,9 @@
 use rankfs_proto::{Errno, Ino, Kind, Topic, content::MAX_CHUNKS_AT_ONCE, lock::FileLock, ops::Answer};
 
 use crate::{
-    changes::obstacle,
     coherence::Lessor,
-    namespace::{Step, View, require},
-    rows::{HeldLock, Key, SessionNo},
+    namespace::{FileLocks, Step, View, require},
+    rows::{Key, SessionNo},
 };
 
 pub fn readlink(view: &mut View, lessor: &mut Lessor, ino: Ino) -> Step<Answer> {
@@ -29,8 +28,7 @@ pub fn extents(view: &mut View, lessor: &mut Lessor, ino: Ino, first_chunk: u64)
 }
 
 pub fn test_lock(view: &mut View, session: SessionNo, ino: Ino, lock: &FileLock) -> Step<Answer> {
-    let file = view.home(ino)?;
+    view.home(ino)?;
     let client = view.db.ledger().sessions.get(&session).map_or(0, |record| record.client);
-    let held: Vec<HeldLock> = view.get(file.rank, Key::Locks(ino))?.unwrap_or_default();
-    Ok(Answer::Lock(obstacle(view, &held, client, lock)?))
+    Ok(Answer::Lock(FileLocks::open(view, ino)?.conflicts(client, lock)?.err()))
 }

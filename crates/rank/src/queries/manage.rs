@@ -104,6 +104,7 @@ impl Rank {
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Throttle => "the journal and the tables to catch up".into(),
+            Wait::LockSweep(_) => "the file locks of ended sessions to be dropped".into(),
             Wait::Until(_) => "another try, after another rank refused the last".into(),
         }
     }

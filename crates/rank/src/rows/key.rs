@@ -20,8 +20,10 @@ pub enum Key {
     Target(Ino),
     /// All extended attributes, as a sorted list of names and values.
     Xattrs(Ino),
-    /// A list of [`HeldLock`](super::HeldLock)s.
+    /// A [`LockTable`](super::LockTable), if the file has any locks.
     Locks(Ino),
+    /// A [`HeldLock`](super::HeldLock), at this place in one of the table's two indexes.
+    Lock(Ino, Name),
     /// A sorted list of [`Extent`](rankfs_proto::content::Extent)s.
     Chunk(Ino, u64),
     /// A [`Shadow`](super::Shadow).
@@ -87,6 +89,7 @@ impl Key {
             Key::Target(ino) => Table::Inodes.key(ino.0, &[2], &[]),
             Key::Xattrs(ino) => Table::Inodes.key(ino.0, &[3], &[]),
             Key::Locks(ino) => Table::Inodes.key(ino.0, &[4], &[]),
+            Key::Lock(ino, place) => Table::Inodes.key(ino.0, &[4], place),
             Key::Chunk(ino, index) => Table::Inodes.key(ino.0, &[5], &index.to_be_bytes()),
             Key::Shadow(ino) => Table::Shadows.key(ino.0, &[], &[]),
             Key::ShadowName(dir, name) => Table::ShadowNames.key(dir.0, &[], name),
@@ -112,6 +115,7 @@ impl Key {
             (2, [2]) => Key::Target(ino),
             (2, [3]) => Key::Xattrs(ino),
             (2, [4]) => Key::Locks(ino),
+            (2, [4, place @ ..]) => Key::Lock(ino, Name::new(place)),
             (2, [5, rest @ ..]) => Key::Chunk(ino, index(rest)?),
             (3, []) => Key::Shadow(ino),
             (4, name) => Key::ShadowName(ino, Name::new(name)),
@@ -133,6 +137,7 @@ impl Key {
                 Topic::core(*ino)
             }
             Key::Counts(ino) => Topic::counts(*ino),
+            Key::Lock(ino, _) => Key::Locks(*ino).topic(),
             _ => Topic::name(Ino(0), &self.encode()),
         }
     }
@@ -159,6 +164,7 @@ mod tests {
             Key::Target(ino),
             Key::Xattrs(ino),
             Key::Locks(ino),
+            Key::Lock(ino, name.clone()),
             Key::Chunk(ino, 7),
             Key::Shadow(ino),
             Key::ShadowName(ino, name),

@@ -168,7 +168,15 @@ pub struct Arrival {
     pub inodes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The head of a file's locks. Every change to them writes it, so whoever has read it has claimed them all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockTable {
+    pub count: u32,
+    /// Where the search for the locks of ended sessions goes on.
+    pub sweep_from: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
     pub client: u64,
     pub rank: RankId,

@@ -31,6 +31,8 @@ pub enum Wait {
     Session(SessionNo),
     /// For every client to lose its grant in a directory that is to leave.
     Vacated(Ino),
+    /// For some of a file's locks of ended sessions to be dropped.
+    LockSweep(Ino),
     Peer(RankId),
     Throttle,
     Until(Instant),

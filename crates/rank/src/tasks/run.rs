@@ -78,6 +78,7 @@ impl Rank {
                 match wait {
                     Wait::Block(block) => self.await_block(&mut task, block),
                     Wait::Unlock(topic) => self.await_lock(&mut task, topic),
+                    Wait::LockSweep(file) => self.sweep_locks(file),
                     Wait::Throttle => self.counters.throttled_total += 1,
                     _ => {}
                 }

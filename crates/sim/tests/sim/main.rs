@@ -9,6 +9,7 @@ mod counts;
 mod cross_rank;
 mod exactly_once;
 mod fencing;
+mod file_locks;
 mod handles;
 mod monitors;
 mod outages;

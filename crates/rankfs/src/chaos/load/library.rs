@@ -17,7 +17,7 @@ use crate::chaos::{
     layout::{Cell, Layout, Slot, Use},
 };
 
-pub const LOCK_OWNER: u64 = 1;
+const LOCK_OWNER: u64 = 1;
 
 pub struct Library {
     pub paths: Paths,

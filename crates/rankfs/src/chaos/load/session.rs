@@ -8,7 +8,7 @@ use rankfs_proto::Caller;
 use tokio::{sync::Mutex, task::JoinHandle, time::sleep};
 
 use super::{
-    library::{LOCK_OWNER, Library, Outcome},
+    library::{Library, Outcome},
     posix::{Disturbance, Posix, length_under_lock},
 };
 use crate::chaos::{
@@ -125,7 +125,7 @@ impl Session {
                 let Some(file) = library.try_lock(slot).await else { return };
                 hold().await;
                 // If this fails the lock stays ours, which only keeps others out.
-                _ = file.unlock_all(LOCK_OWNER).await;
+                _ = file.unlock_opening().await;
             }
             Door::Mount(posix) => {
                 let Some(file) = blocking(posix, move |p| p.try_lock(slot)).await else { return };

@@ -5,7 +5,7 @@ use rankfs_client::file::{Access, File, Files};
 use rankfs_proto::{
     Errno,
     control::Action,
-    lock::{FileLock, LockFamily, LockMode},
+    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED},
     ops::RenameMode,
 };
 
@@ -74,4 +74,24 @@ async fn a_file_that_was_locked_on_a_rank_that_has_retired_can_still_be_written(
     rig.wait_for(|status| status.ranks[1].service.is_retired().then_some(())).await.unwrap();
     let write = async |file: File| file.write(0, b"x").await.and(file.fsync().await);
     assert_eq!((write(released).await, write(upgraded).await), (Ok(()), Ok(())));
+}
+
+#[tokio::test]
+async fn an_opening_that_ends_leaves_no_lock_however_many_it_had_or_was_waiting_for() {
+    let rig = Rig::start(1, 0).await;
+    let (dir, paths) = (rig.dir_on("/a", 0).await, rig.client().await);
+    let (files, access) = (Files::new(paths.client().clone()), Access::from_flags(libc::O_RDWR));
+    let open = async || files.create(paths.caller(), (dir, b"f"), 0o644, access, false).await.unwrap().0;
+    let (holder, waiter, last) = (open().await, open().await, open().await);
+    let everything = |owner| FileLock { owner, ..whole_file(LockMode::Exclusive) };
+    for n in 0..=MAX_LOCKS_REPLACED as u64 {
+        holder.try_lock(FileLock { first: 2 * n, last: 2 * n, ..everything(1) }).await.unwrap();
+    }
+    let (waited, _) = tokio::join!(waiter.lock(everything(2), || false), async {
+        pause(50).await;
+        waiter.unlock_opening().await.unwrap();
+        holder.unlock_opening().await.unwrap();
+    });
+    assert_eq!(waited, Err(Errno::BadDescriptor));
+    last.try_lock(everything(3)).await.unwrap();
 }

@@ -1,6 +1,6 @@
 //! File locks between mounts.
 
-use std::{fs::File, os::unix::fs::FileExt, thread};
+use std::{fs::File, os::unix::fs::FileExt, thread, time::Duration};
 
 use rustix::{
     fs::{FlockOperation, fcntl_lock, flock},
@@ -58,4 +58,44 @@ fn a_signal_ends_the_wait_for_a_lock_and_leaves_none() {
     assert_eq!(mounts.shell("flock -w 0.3 -E 42 b/f true").status().unwrap().code(), Some(42));
     flock(&holder, FlockOperation::Unlock).unwrap();
     mounts.sh("flock -n a/f true");
+}
+
+/// The kernel gives a new opening the owner's name of one that has just ended, often before it has told the mount.
+#[test]
+fn a_counter_whose_file_is_opened_anew_for_each_lock_loses_no_increment() {
+    let mounts = Mounts::start();
+    mounts.sh("head -c 8 /dev/zero > a/counter");
+    let open = || File::options().read(true).write(true).open(mounts.a.join("counter")).unwrap();
+    thread::scope(|scope| {
+        let count = || {
+            for _ in 0..40 {
+                let (file, mut count) = (open(), [0; 8]);
+                flock(&file, FlockOperation::LockExclusive).unwrap();
+                file.read_exact_at(&mut count, 0).unwrap();
+                thread::sleep(Duration::from_millis(5));
+                file.write_all_at(&(u64::from_le_bytes(count) + 1).to_le_bytes(), 0).unwrap();
+            }
+        };
+        let counters = [(); 3].map(|()| scope.spawn(count));
+        // Its writes make the end of each opening slow.
+        let other = open();
+        while !counters.iter().all(|counter| counter.is_finished()) {
+            other.write_all_at(&[1; 8192], 8192).and_then(|()| other.sync_all()).unwrap();
+        }
+    });
+    assert_eq!(std::fs::read(mounts.b.join("counter")).unwrap()[..8], 120u64.to_le_bytes());
+}
+
+#[test]
+fn a_lock_that_was_waited_for_is_held_though_a_copy_of_the_descriptor_was_closed_meanwhile() {
+    let mounts = Mounts::start();
+    let [file, rival] = [&mounts.a, &mounts.b].map(|mount| File::create(mount.join("f")).unwrap());
+    fcntl_lock(&rival, FlockOperation::LockExclusive).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| fcntl_lock(&file, FlockOperation::LockExclusive).unwrap());
+        thread::sleep(Duration::from_millis(300));
+        drop(file.try_clone().unwrap());
+        fcntl_lock(&rival, FlockOperation::Unlock).unwrap();
+    });
+    assert_eq!(fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive), Err(Errno::AGAIN));
 }

@@ -1,0 +1,54 @@
+//! The locks that one client holds on one file, as the rank that granted them has them.
+
+use std::collections::BTreeMap;
+
+use rankfs_proto::lock::{FileLock, LockFamily, LockMode};
+
+/// Each lock carries a tag, such as the session through which it was taken. One owner's locks never overlap,
+/// so their last bytes put them in order.
+pub struct LockSet<T>(BTreeMap<(LockFamily, u64, u64), (FileLock, T)>);
+
+impl<T> Default for LockSet<T> {
+    fn default() -> Self {
+        LockSet(BTreeMap::new())
+    }
+}
+
+fn key(lock: &FileLock) -> (LockFamily, u64, u64) {
+    (lock.family, lock.owner, lock.last)
+}
+
+impl<T: Copy + PartialEq> LockSet<T> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// By owner, and then by range.
+    pub fn iter(&self) -> impl Iterator<Item = (FileLock, T)> {
+        self.0.values().copied()
+    }
+
+    /// The locks that the owner of `range` has in it, in order.
+    pub fn within(&self, range: FileLock) -> impl Iterator<Item = (FileLock, T)> {
+        let FileLock { family, owner, first, last, .. } = range;
+        let from_first = self.0.range((family, owner, first)..=(family, owner, u64::MAX));
+        from_first.map(|(_, held)| *held).take_while(move |(held, _)| held.first <= last)
+    }
+
+    /// Takes in a lock or an unlock, which replaces whatever its owner had in the range.
+    pub fn apply(&mut self, lock: &FileLock, tag: T) {
+        for (old, old_tag) in self.within(*lock).collect::<Vec<_>>() {
+            self.0.remove(&key(&old));
+            self.0.extend(old.left_after(lock).map(|part| (key(&part), (part, old_tag))));
+        }
+        if lock.mode != LockMode::Unlock {
+            self.0.insert(key(lock), (*lock, tag));
+        }
+    }
+
+    pub fn take_tagged(&mut self, tag: T) -> Vec<FileLock> {
+        let taken: Vec<_> = self.iter().filter(|(_, other)| *other == tag).map(|(lock, _)| lock).collect();
+        self.0.retain(|_, (_, other)| *other != tag);
+        taken
+    }
+}

@@ -1,0 +1,98 @@
+//! Lock tables larger than the random workload makes. Its reference knows only a file's first bytes, so these
+//! tests judge the answers themselves.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Errno, Handle, Kind,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Change, Outcome},
+};
+use rankfs_sim::{
+    cluster::Fault,
+    dice::{Dice, seconds},
+};
+
+use crate::scene::*;
+
+const REFUSED: Outcome = Outcome::Error(Errno::Again);
+
+fn record(mode: LockMode, owner: u64, first: u64, last: u64) -> FileLock {
+    FileLock { family: LockFamily::Fcntl, mode, owner, pid: 1, first, last }
+}
+
+fn take(scene: &mut Scene, client: usize, file: Handle, lock: FileLock) -> Outcome {
+    scene.by(client).change(Change::Lock { file, lock })
+}
+
+fn in_the_way(scene: &mut Scene, client: usize, file: Handle, lock: FileLock) -> Option<FileLock> {
+    match scene.by(client).read(Read::TestLock { file, lock }) {
+        Ok(Value::Lock(found)) => found,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn new_file(scene: &mut Scene) -> Handle {
+    let dir = scene.dirs[0];
+    scene.by(C).make(dir, "f", Kind::File)
+}
+
+#[test]
+fn the_indexes_agree_with_a_plain_list_for_ranges_of_every_size() {
+    let (mut scene, mut dice) = (Scene::new(1, 0), Dice::new(1));
+    let file = new_file(&mut scene);
+    let (mut list, mut refusals) = (Vec::<FileLock>::new(), 0);
+    for _ in 0..3000 {
+        let mode = dice.weighted(&[(LockMode::Shared, 3), (LockMode::Exclusive, 3), (LockMode::Unlock, 2)]);
+        let first = dice.one_of(&[0, (1 << 32) - 500, u64::MAX - 1000]) + dice.within(0..=1000);
+        let longest = dice.one_of(&[0, 0, 3, 3, 3, 20, 20, 100, 1 << 40]);
+        let (last, owner) = (first.saturating_add(dice.within(0..=longest)), dice.within(0..=7));
+        let lock = record(mode.unwrap(), owner, first, last);
+        let clashes = |held: &FileLock| {
+            let modes = [held.mode, lock.mode];
+            let exclude = modes.contains(&LockMode::Exclusive) && !modes.contains(&LockMode::Unlock);
+            exclude && held.owner != owner && held.overlaps(&lock)
+        };
+        let expected = if list.iter().any(clashes) { REFUSED } else { Outcome::Done };
+        assert_eq!(take(&mut scene, owner as usize % 2, file, lock), expected, "{lock:?}");
+        if expected == Outcome::Done {
+            list = list.iter().flat_map(|held| held.left_after(&lock)).collect();
+            list.extend((lock.mode != LockMode::Unlock).then_some(lock));
+        }
+        refusals += usize::from(expected == REFUSED);
+    }
+    assert!((500..2500).contains(&refusals), "{refusals} refusals test only one side");
+}
+
+#[test]
+fn an_owners_neighbouring_locks_of_one_mode_become_one() {
+    let mut scene = Scene::new(1, 0);
+    let file = new_file(&mut scene);
+    for (first, last) in [(10, 19), (30, 39), (20, 29)] {
+        take(&mut scene, A, file, record(LockMode::Shared, 1, first, last));
+    }
+    let found = in_the_way(&mut scene, B, file, record(LockMode::Exclusive, 1, 25, 25));
+    assert_eq!(found, Some(record(LockMode::Shared, 1, 10, 39)));
+}
+
+#[test]
+fn a_long_list_of_a_dead_clients_shared_locks_stops_nobody() {
+    for asks_first in [false, true] {
+        let mut scene = Scene::new(1, 0);
+        let file = new_file(&mut scene);
+        for owner in 0..1000 {
+            assert_eq!(
+                take(&mut scene, A, file, record(LockMode::Shared, owner, 0, u64::MAX)),
+                Outcome::Done
+            );
+        }
+        let wanted = record(LockMode::Exclusive, 1, 0, u64::MAX);
+        assert_eq!(take(&mut scene, B, file, wanted), REFUSED);
+        let node = scene.clients[A];
+        scene.inflict(Fault::Death(node));
+        scene.run_for(seconds(60));
+        if asks_first {
+            assert_eq!(in_the_way(&mut scene, B, file, wanted), None);
+        }
+        assert_eq!(take(&mut scene, B, file, wanted), Outcome::Done);
+    }
+}
