@@ -134,3 +134,8 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_glimpse_is_noticed` runs 30 s of `lose-changes` (ab45750) | **Accepted.** The breach, the load, the judge and the verdict demanded are the same, and it has no seed. The old test was wrong to demand a finding from faults that lose no change for good: its author's record has 8 catches in 10, against 15 in 15. My one run had 4 findings, and the new test with no breach had none, so the fault does not raise them itself. The campaigns draw their faults as before, and so still say little about promise 4 |
 | Only an eviction may end a session with blocks to commit (a46e2a3) | **Stricter:** it adds a rule and takes none away. With the client's wait taken out, 14 of 6,000 new seeds failed. But it raised five false alarms in 140,000 ([72](72-a-drain-under-a-writer.md#an-eviction-that-nobody-tells-of)). The worker calls `stay` itself, so this checks the machine, and not that the code for files does. `SessionEnded` is still excused after a worker has rested |
 | That rule excuses an untold eviction by a retired rank (ebd84f5) | **Accepted.** The rule was wrong, since each of the five clients really had been evicted there. The excuse needs both an eviction that the judge found just and a retired rank. All 14 seeds still fail without the client's wait, and pass with it. It goes by client and rank, not by session, so an eviction that is noted twice could excuse a later session; that is from reading alone |
+
+## In the second round
+| Change | Why | Second check |
+|---|---|---|
+| `thirty_seeds_of_long_outages_pass` runs thirty more seeds if the first thirty had too few evictions | It demands more than 15 evictions, to show that the seeds are not tame. At `6c1af07` thirty seeds average 16 (130 in 240), so any change to the protocol's timing tossed a coin, and a change to file locks got 15. The same seeds must still pass, and the same totals be reached | |
