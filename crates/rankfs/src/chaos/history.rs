@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     check::Promise,
     faults::Kind,
+    jobs::{FileCall, Run},
     layout::{Cell, Layout, Seat, Slot},
 };
 
@@ -110,6 +111,28 @@ pub enum Event {
         slot: Slot,
         since: Time,
     },
+    /// The first event of a job, with the name of its scheduler's log.
+    JobBegan {
+        client: String,
+        job: String,
+    },
+    FileCall {
+        id: u32,
+        opening: u64,
+        call: FileCall,
+    },
+    /// With what a read found.
+    FileReply(u32, Result<Vec<Run>, String>),
+    /// This file will not be read again.
+    Removing(String),
+    /// The job was killed, and is gone.
+    JobKilled(String),
+    JobFailed {
+        began: Time,
+        what: String,
+    },
+    /// The last event of a scheduler that was not killed.
+    JobsEnded,
     Began(u32, Fault),
     Healed(u32),
     Migrated,
@@ -125,6 +148,7 @@ pub enum Event {
 }
 
 pub struct Recorder {
+    name: String,
     file: Mutex<fs::File>,
     next_id: AtomicU32,
 }
@@ -132,10 +156,16 @@ pub struct Recorder {
 impl Recorder {
     /// Takes the first free name of `stem.0`, `stem.1` and so on.
     pub fn create(folder: &Path, stem: &str) -> Result<Recorder> {
-        let mut paths = (0..).map(|number| folder.join(format!("{stem}.{number}.jsonl")));
-        let path = paths.find(|path| !path.exists()).expect("names never run out");
+        let names = (0..).map(|number| format!("{stem}.{number}"));
+        let mut paths = names.map(|name| (folder.join(format!("{name}.jsonl")), name));
+        let (path, name) = paths.find(|(path, _)| !path.exists()).expect("names never run out");
         let file = fs::File::create_new(&path).with_context(|| format!("cannot make {}", path.display()))?;
-        Ok(Recorder { file: Mutex::new(file), next_id: AtomicU32::new(0) })
+        Ok(Recorder { name, file: Mutex::new(file), next_id: AtomicU32::new(0) })
+    }
+
+    /// That of its log.
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     pub fn record(&self, event: Event) {

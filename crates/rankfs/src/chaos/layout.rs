@@ -6,9 +6,12 @@ use std::fmt;
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
 
+use super::jobs::JobKind;
+
 pub const SLOTS: usize = 4;
 const SHARED_CELLS: u8 = 24;
 const PRIVATE_CELLS: u8 = 6;
+const JOB_DIRECTORIES: u64 = 4;
 
 /// One of a cell's names.
 pub type Slot = usize;
@@ -92,6 +95,10 @@ pub struct Layout {
     pub seats: Seat,
     /// All the private cells are in one directory, where only prefix grants give early replies.
     pub together: bool,
+    /// The kinds of job that write and read contents.
+    pub jobs: Vec<JobKind>,
+    /// The size of the large jobs, in percent.
+    pub job_scale: u64,
 }
 
 impl Layout {
@@ -130,7 +137,13 @@ impl Layout {
     pub fn movable(&self) -> Vec<String> {
         let homes = if self.together { 1 } else { self.seats };
         let private = (0..homes).map(|seat| self.directory(Cell::Private(seat, 0), 0));
-        self.shared_directories().chain(private).collect()
+        let for_jobs = if self.jobs.is_empty() { 0 } else { JOB_DIRECTORIES };
+        self.shared_directories().chain(private).chain((0..for_jobs).map(|n| self.job_directory(n))).collect()
+    }
+
+    /// Any number chooses one.
+    pub fn job_directory(&self, number: u64) -> String {
+        format!("{}/jobs{}", self.root, number % JOB_DIRECTORIES)
     }
 
     pub fn lock_file(&self, slot: Slot) -> String {

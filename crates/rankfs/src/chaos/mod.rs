@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! testbed ─▶ load ──┬─▶ history ─▶ check ─▶ report
+//!        ├─▶ jobs ──┤
 //!        ╰─▶ faults ╯
 //! ```
 
 mod check;
 mod faults;
 mod history;
+mod jobs;
 mod layout;
 mod load;
 mod report;
@@ -46,6 +48,10 @@ enum Part {
     Check { history: PathBuf },
     #[command(hide = true)]
     Client(load::worker::Args),
+    #[command(hide = true)]
+    Scheduler(jobs::scheduler::Args),
+    #[command(hide = true)]
+    Job(jobs::program::Args),
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
@@ -56,6 +62,8 @@ pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
         Some(Part::Audit { history }) => block_on(load::audit(named()?, &history)),
         Some(Part::Check { history }) => report::judge(&history, &args.report),
         Some(Part::Client(client)) => block_on(load::worker::run(named()?, client)),
+        Some(Part::Scheduler(scheduler)) => jobs::scheduler::run(named()?, scheduler),
+        Some(Part::Job(job)) => jobs::program::main(job),
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use super::{
-    check::{Call, Evidence, Finding, Promise},
+    check::{Call, Evidence, Finding, Promise, contents::Totals},
     faults::Kind,
     history::{Answer, Event, Fate, History},
 };
@@ -36,6 +36,7 @@ struct Report {
     unknown_changes: usize,
     evictions: usize,
     locks: usize,
+    contents: Totals,
     migrations: usize,
     takeovers: u64,
     faults: usize,
@@ -59,6 +60,7 @@ impl Report {
         let calls = |test: fn(&Call<'_>) -> bool| evidence.calls.iter().filter(|call| test(call)).count();
         let events = |test: fn(&Event) -> bool| evidence.history.events().filter(|(_, _, e)| test(e)).count();
         let holders = evidence.timeline.holders.values();
+        let (findings, contents) = evidence.findings();
         let mut report = Report {
             calls: evidence.calls.len(),
             safe_changes: calls(|call| call.fate == Some(Fate::Safe)),
@@ -67,6 +69,7 @@ impl Report {
             unknown_changes: calls(|call| call.fate == Some(Fate::Unknown)),
             evictions: events(|event| matches!(event, Event::Evicted(_))),
             locks: events(|event| matches!(event, Event::Locked { .. })),
+            contents,
             migrations: events(|event| matches!(event, Event::Migrated)),
             takeovers: holders.filter_map(|seen| seen.last()?.epoch.checked_sub(seen.first()?.epoch)).sum(),
             faults: evidence.timeline.faults.len(),
@@ -77,7 +80,7 @@ impl Report {
         for span in &evidence.timeline.faults {
             *report.faults_by_kind.entry(span.fault.kind).or_default() += 1;
         }
-        for finding in evidence.findings() {
+        for finding in findings {
             let count = report.broken.entry(finding.promise).or_default();
             *count += 1;
             if *count <= BREACHES_SHOWN {
@@ -109,6 +112,13 @@ impl fmt::Display for Report {
             f,
             "{calls} calls, {early_replies} early replies, {locks} locks; changes: {safe_changes} safe, \
              {discarded_changes} discarded, {unknown_changes} unknown"
+        )?;
+        let Totals { files, writes, reads, locks, killed_jobs, failed_calls, .. } = &self.contents;
+        let (written, read) = (self.contents.bytes_written >> 20, self.contents.bytes_read >> 20);
+        writeln!(
+            f,
+            "jobs: {files} files, {writes} writes of {written} MiB, {reads} reads of {read} MiB, {locks} locks; \
+             {killed_jobs} jobs killed, {failed_calls} calls failed"
         )?;
         writeln!(
             f,

@@ -8,12 +8,13 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::value_parser;
+use clap::{ValueEnum, value_parser};
 use tokio::time::{Instant, sleep};
 
 use super::{
     faults::{self, Kind, Schedule, Stage},
     history::{History, Recorder},
+    jobs::{self, JobKind},
     layout::{Layout, Seat},
     load::{self, Crew, Setting},
     report,
@@ -41,6 +42,15 @@ pub struct LoadArgs {
     /// Put every client's own names in one directory, rather than in one each
     #[arg(long)]
     together: bool,
+    /// Run only these jobs on file contents, on each mount and in two clients of the C library [default: all]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    jobs: Vec<JobKind>,
+    /// Run no such jobs
+    #[arg(long, conflicts_with = "jobs")]
+    no_jobs: bool,
+    /// The size of the large jobs. At 100 they write up to 256 MiB, and have up to 8,000 files open
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = value_parser!(u64).range(1..=200))]
+    job_scale: u64,
 }
 
 #[derive(clap::Args)]
@@ -147,10 +157,20 @@ fn possible(wanted: &[Kind], testbed: &Testbed) -> Vec<Kind> {
     possible
 }
 
+/// How many clients run jobs through the C library.
+fn c_clients() -> Seat {
+    if jobs::library_is_installed() {
+        return 2;
+    }
+    eprintln!("Skipping jobs through the C library: that needs librankfs.so");
+    0
+}
+
 struct Load {
     seed: u64,
     time: Duration,
     mounts: Seat,
+    seats_with_jobs: Seat,
     layout: Layout,
 }
 
@@ -163,13 +183,22 @@ impl Load {
             eprintln!("Skipping mounts: that needs root and /dev/fuse");
             mounts = 0;
         }
+        let (jobs, seats_with_jobs) = match &args.jobs[..] {
+            _ if args.no_jobs => (&[][..], 0),
+            chosen => {
+                let jobs = if chosen.is_empty() { JobKind::value_variants() } else { chosen };
+                (jobs, mounts + c_clients())
+            }
+        };
         let layout = Layout {
             root: format!("chaos-{seed}"),
             ranks,
             seats: args.clients + mounts,
             together: args.together,
+            jobs: jobs.to_vec(),
+            job_scale: args.job_scale,
         };
-        Load { seed, time: Duration::from_secs(args.seconds), mounts, layout }
+        Load { seed, time: Duration::from_secs(args.seconds), mounts, seats_with_jobs, layout }
     }
 
     async fn start(
@@ -183,7 +212,8 @@ impl Load {
         load::prepare(cluster, &self.layout).await?;
         let recorder = Recorder::create(history, "conductor")?;
         let (cluster, history, scratch) = (cluster.into(), history.into(), scratch.into());
-        let setting = Setting { cluster, history, scratch, mounts: self.mounts, prefixes };
+        let Load { mounts, seats_with_jobs, .. } = *self;
+        let setting = Setting { cluster, history, scratch, mounts, seats_with_jobs, prefixes };
         Ok((Crew::start(setting, self.layout.seats, self.seed).await?, recorder))
     }
 }

@@ -35,7 +35,7 @@ fn a_short_run_on_rados_keeps_every_promise() {
     // Without those that take half a minute or more.
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
                   partition,one-way-partition,zombie,jump-clock";
-    let words = format!("--store rados --seconds 15 --clients 3 --mounts 1 --faults {faults}");
+    let words = format!("--store rados --seconds 15 --clients 3 --mounts 1 --no-jobs --faults {faults}");
     chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
 }
 
@@ -43,7 +43,7 @@ fn a_short_run_on_rados_keeps_every_promise() {
 #[test]
 #[ignore = "slow"]
 fn nobody_has_seen_the_changes_that_are_lost() {
-    chaos("", "--seconds 30 --store rados --overlap 1 --faults lose-changes", |kept, report| {
+    chaos("", "--no-jobs --seconds 30 --store rados --overlap 1 --faults lose-changes", |kept, report| {
         kept && report["unknown_changes"].as_u64() > Some(0)
     });
 }
@@ -55,7 +55,9 @@ macro_rules! is_noticed {
         #[test]
         $(#[$attribute])*
         fn $test() {
-            chaos(stringify!($breach), $words, |_, report| report["broken"].get(stringify!($promise)).is_some());
+            chaos(stringify!($breach), concat!($words, " --no-jobs"), |_, report| {
+                report["broken"].get(stringify!($promise)).is_some()
+            });
         }
     )+};
 }
@@ -86,7 +88,7 @@ is_noticed! {
 #[test]
 #[ignore = "slow"]
 fn a_missing_fence_is_noticed() {
-    chaos("NoFence", "--seconds 40 --faults zombie", |kept, report| {
+    chaos("NoFence", "--seconds 40 --faults zombie --no-jobs", |kept, report| {
         !kept && ["Linearizable", "Checked"].iter().any(|promise| report["broken"].get(promise).is_some())
     });
 }

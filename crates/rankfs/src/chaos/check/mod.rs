@@ -3,6 +3,7 @@
 
 mod answers;
 mod calls;
+pub mod contents;
 mod model;
 mod search;
 mod service;
@@ -22,6 +23,11 @@ pub enum Promise {
     Fsync,
     FreshInodes,
     Locks,
+    WritesKept,
+    TrueBytes,
+    Appends,
+    LossReported,
+    KilledJobs,
     NoErrors,
     Intact,
     NoCrashes,
@@ -61,12 +67,13 @@ impl Evidence<'_> {
         Evidence { history, clock: history.clock(), calls, timeline: Timeline::of(history) }
     }
 
-    /// Every breach, oldest first.
-    pub fn findings(&self) -> Vec<Finding> {
+    /// Every breach, oldest first, and how much of file contents was checked.
+    pub fn findings(&self) -> (Vec<Finding>, contents::Totals) {
         let mut findings = Vec::new();
         answers::check(self, &mut findings);
         answers::check_locks(self, &mut findings);
         service::check(self, &mut findings);
+        let totals = contents::check(self, &mut findings);
         findings.extend(self.history.events().filter_map(|(_, time, event)| match event {
             Event::Broken(promise, what) => Some(Finding { promise: *promise, time, what: what.clone() }),
             _ => None,
@@ -76,7 +83,7 @@ impl Evidence<'_> {
             Finding { promise: Promise::Checked, time, what: what.to_owned() }
         }));
         findings.sort_by_key(|finding| finding.time);
-        findings
+        (findings, totals)
     }
 
     fn gap(&self) -> Option<&'static str> {

@@ -43,7 +43,7 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     findings.extend(deposals(timeline));
 }
 
-fn is_full(timeline: &Timeline<'_>, from: Time, to: Time) -> bool {
+pub fn is_full(timeline: &Timeline<'_>, from: Time, to: Time) -> bool {
     timeline.felt(from, to).any(|span| span.fault.kind == Kind::FillStore)
 }
 

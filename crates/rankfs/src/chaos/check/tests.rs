@@ -60,7 +60,7 @@ impl Story {
     #[track_caller]
     fn breaks(self, promises: &[Promise]) {
         let history = History { logs: self.logs };
-        let findings = Evidence::of(&history).findings();
+        let findings = Evidence::of(&history).findings().0;
         assert_eq!(findings.iter().map(|finding| finding.promise).collect::<Vec<_>>(), promises);
     }
 }

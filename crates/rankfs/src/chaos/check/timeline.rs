@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use rankfs_proto::{Epoch, RankId, time::EVICT_AFTER};
 
-use crate::chaos::history::{Event, Fault, History, Log, NEVER, SECOND, Time};
+use crate::chaos::{
+    faults::Kind,
+    history::{Event, Fault, History, Log, NEVER, SECOND, Time},
+};
 
 /// For how long a fault may be felt after it has been healed.
 pub const AFTERMATH: Time = 10 * SECOND;
@@ -60,7 +63,7 @@ impl<'a> Timeline<'a> {
         self.felt(from, to).any(|span| span.fault.servers.iter().any(|victim| victim == server))
     }
 
-    /// Whether faults had kept this process silent long enough for an eviction by `to`, while it could
+    /// Whether faults had kept this process silent long enough for an eviction by `to`, or evicted it, while it could
     /// still have been unaware of that at `from`.
     pub fn may_be_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
         let Some(seat) = log.seat() else { return false };
@@ -73,7 +76,8 @@ impl<'a> Timeline<'a> {
                 start = span.from.saturating_sub(SILENCE_MARGIN);
             }
             end = end.max(span.to.saturating_add(SILENCE_MARGIN));
-            let due = start + EVICT_AFTER.as_micros() as Time;
+            let by_hand = span.fault.kind == Kind::EvictByHand;
+            let due = if by_hand { span.from } else { start + EVICT_AFTER.as_micros() as Time };
             due <= end.min(to) && from <= end.saturating_add(AFTERMATH)
         })
     }

@@ -1,11 +1,13 @@
 //! Faults of clients' processes.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, env, time::Duration};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use rankfs_proto::time::EVICT_AFTER;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use serde_json::Value;
+use tokio::{process::Command, time::sleep};
 
 use super::{Kind, Lane, stage::Harm};
 use crate::chaos::{
@@ -33,6 +35,25 @@ impl<'a> Lane<'a> {
         let longest = self.pick(&[1.0, 3.0, 3.0, 14.0]).expect("there are lengths");
         self.wait(longest * 0.7, longest).await;
         self.stage.crew.signal(seat, Signal::CONT);
+        Ok(true)
+    }
+
+    /// A rank that is down meanwhile may keep its session with the client.
+    pub(super) async fn evict_by_hand(&mut self) -> Result<bool> {
+        let Some((seat, _harm)) = self.harm_client(Kind::EvictByHand) else { return Ok(false) };
+        let rankfs = async |words: &[&str]| {
+            let mut command = Command::new(env::current_exe()?);
+            command.arg("--cluster").arg(self.stage.testbed.cluster.dir()).arg("client").args(words);
+            anyhow::Ok(command.kill_on_drop(true).output().await?.stdout)
+        };
+        let list: Value = serde_json::from_slice(&rankfs(&["list", "--json"]).await?).unwrap_or_default();
+        let pids: Vec<_> = self.stage.crew.pids(seat).iter().map(u32::to_string).collect();
+        let victims: BTreeSet<_> = (list["found"].as_array().into_iter().flatten())
+            .filter_map(|session| Some((session["label"].as_str()?, session["client"].as_str()?)))
+            .filter(|(label, _)| label.rsplit_once("pid ").is_some_and(|(_, pid)| pids.contains(&pid.into())))
+            .map(|(_, client)| client)
+            .collect();
+        try_join_all(victims.into_iter().map(async |client| rankfs(&["evict", client]).await)).await?;
         Ok(true)
     }
 

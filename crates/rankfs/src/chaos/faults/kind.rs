@@ -33,6 +33,8 @@ pub enum Kind {
     PauseClient,
     /// Pause a client for so long that it is evicted, and kill the holder that owes it safe replies
     EvictClient,
+    /// Evict a running client with `rankfs client evict`
+    EvictByHand,
     /// Cut a server, a monitor or a client off from some or all of the others
     Partition,
     OneWayPartition,
@@ -65,7 +67,7 @@ impl Kind {
         match self {
             PauseStore | FillStore | EvictClient => 1,
             WipeOsd | PauseOsd | KillEverything | KillWithStandbys => 2,
-            KillOsd | KillClient | AddAndDrain => 4,
+            KillOsd | KillClient | EvictByHand | AddAndDrain => 4,
             KillHolder | Partition | Zombie => 16,
             _ => 8,
         }

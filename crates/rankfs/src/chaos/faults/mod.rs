@@ -80,6 +80,7 @@ impl Lane<'_> {
             Kind::KillClient => self.kill_client().await,
             Kind::PauseClient => self.pause_client().await,
             Kind::EvictClient => self.evict_client().await,
+            Kind::EvictByHand => self.evict_by_hand().await,
             Kind::JumpClock => self.jump_clock().await,
             Kind::Partition => self.partition(kind, Style::Full).await,
             Kind::OneWayPartition => self.partition(kind, Style::OneWay).await,

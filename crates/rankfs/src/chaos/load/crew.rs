@@ -1,11 +1,20 @@
 //! The clients' processes. A seat has one that makes calls and, if it goes through a mount, the mount's own.
+//! Some also have a scheduler of jobs.
 
-use std::{collections::BTreeMap, ffi::OsStr, fs, path::PathBuf, process::Stdio, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    fs,
+    path::PathBuf,
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::process::{Pid, kill_process_group};
 use tokio::{
     process::{Child, Command},
     time::{sleep, timeout},
@@ -35,6 +44,8 @@ pub struct Setting {
     pub scratch: PathBuf,
     /// The seats below this go through mounts.
     pub mounts: Seat,
+    /// The seats below this run jobs too.
+    pub seats_with_jobs: Seat,
     /// By name, the words to put before a client's command.
     pub prefixes: BTreeMap<String, Vec<String>>,
 }
@@ -49,7 +60,18 @@ pub struct Crew {
 struct Member {
     name: String,
     caller: Child,
+    scheduler: Option<Scheduler>,
     mount: Option<Mount>,
+}
+
+/// It leads a process group, which its jobs are in.
+struct Scheduler(Child);
+
+impl Drop for Scheduler {
+    fn drop(&mut self) {
+        let leader = self.0.id().and_then(|pid| Pid::from_raw(pid as i32));
+        _ = leader.map(|leader| kill_process_group(leader, Signal::KILL));
+    }
 }
 
 struct Mount {
@@ -81,25 +103,37 @@ impl Crew {
         let seed: u64 = self.seeds.lock().random();
         let mounted = seat.is_some_and(|seat| seat < self.setting.mounts);
         let mount = if mounted { Some(self.mount(&name, seed).await?) } else { None };
-        let mut command = self.command(&name)?;
-        command.args(["chaos", "client"]).arg(&self.setting.history).arg(seed.to_string());
-        command.args(seat.map(|seat| seat.to_string())).args(mount.as_ref().map(|mount| &mount.path));
-        self.members.lock().insert(seat, Member { name, caller: command.spawn()?, mount });
+        let command = |part| {
+            let mut command = self.command(&name)?;
+            command.args(["chaos", part]).arg(&self.setting.history).arg(seed.to_string());
+            command.args(seat.map(|seat| seat.to_string())).args(mount.as_ref().map(|mount| &mount.path));
+            anyhow::Ok(command)
+        };
+        let caller = command("client")?.spawn()?;
+        let has_jobs = seat.is_some_and(|seat| seat < self.setting.seats_with_jobs);
+        let scheduler =
+            if has_jobs { Some(Scheduler(command("scheduler")?.process_group(0).spawn()?)) } else { None };
+        self.members.lock().insert(seat, Member { name, caller, scheduler, mount });
         Ok(())
     }
 
-    /// Signals the process that talks to the ranks.
-    pub fn signal(&self, seat: Seat, signal: Signal) {
-        if let Some(member) = self.members.lock().get(&Some(seat)) {
-            let process = member.mount.as_ref().map_or(&member.caller, |mount| &mount.daemon);
-            _ = process.id().map(|pid| send_signal(pid, signal));
-        }
+    /// The seat's processes that talk to the ranks.
+    pub fn pids(&self, seat: Seat) -> Vec<u32> {
+        self.members.lock().get(&Some(seat)).map(Member::clients).unwrap_or_default()
     }
 
-    /// The caller goes first, as when a machine dies, so that it records no errors from a dead mount.
+    pub fn signal(&self, seat: Seat, signal: Signal) {
+        self.pids(seat).into_iter().for_each(|pid| _ = send_signal(pid, signal));
+    }
+
+    /// The callers go first, as when a machine dies, so that they record no errors from a dead mount.
     pub async fn kill(&self, seat: Seat) {
-        let Some(Member { mut caller, mount, .. }) = self.members.lock().remove(&Some(seat)) else { return };
+        let Some(Member { mut caller, scheduler, mount, .. }) = self.members.lock().remove(&Some(seat))
+        else {
+            return;
+        };
         _ = caller.start_kill();
+        drop(scheduler);
         drop(mount);
         _ = caller.wait().await;
     }
@@ -142,11 +176,22 @@ impl Crew {
 }
 
 impl Member {
+    /// The processes that talk to the ranks.
+    fn clients(&self) -> Vec<u32> {
+        match &self.mount {
+            Some(mount) => mount.daemon.id().into_iter().collect(),
+            None => {
+                self.caller.id().into_iter().chain(self.scheduler.as_ref().and_then(|s| s.0.id())).collect()
+            }
+        }
+    }
+
     async fn finish(mut self) -> Option<Event> {
         let name = self.name;
-        // Waiting closes the process's standard input, which tells it to stop.
-        match timeout(FINISH_PATIENCE, self.caller.wait()).await {
-            Ok(Ok(status)) if status.success() => {}
+        // Waiting closes a process's standard input, which tells it to stop.
+        let callers = self.scheduler.iter_mut().map(|scheduler| &mut scheduler.0).chain([&mut self.caller]);
+        match timeout(FINISH_PATIENCE, try_join_all(callers.map(Child::wait))).await {
+            Ok(Ok(endings)) if endings.iter().all(ExitStatus::success) => {}
             Ok(ending) => {
                 return Some(Event::Broken(Promise::NoCrashes, format!("{name} ended with {ending:?}")));
             }

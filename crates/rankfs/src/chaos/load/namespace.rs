@@ -16,6 +16,7 @@ use crate::{
     chaos::{
         check::Promise,
         history::{Event, History, Op, Recorder},
+        jobs,
         layout::{Cell, Layout, SLOTS, Use},
     },
 };
@@ -56,16 +57,18 @@ pub async fn audit(cluster: &Path, history: &Path) -> Result<()> {
     let paths = connect(cluster, "admin").await?;
     let door = Door::Library(Library::new(paths.clone(), layout.clone()));
     let session = Session::new(door, layout, Recorder::create(history, "audit")?);
-    session.recorder.record(match timeout(AUDIT_PATIENCE, read_everything(&session, &paths)).await {
-        Ok(Ok(())) => Event::Audited,
-        Ok(Err(error)) => Event::Broken(Promise::Intact, format!("the audit failed: {error:#}")),
-        Err(_) => Event::Broken(Promise::Takeover, "the audit got no answer".into()),
-    });
+    session.recorder.record(
+        match timeout(AUDIT_PATIENCE, read_everything(&session, &paths, history)).await {
+            Ok(Ok(())) => Event::Audited,
+            Ok(Err(error)) => Event::Broken(Promise::Intact, format!("the audit failed: {error:#}")),
+            Err(_) => Event::Broken(Promise::Takeover, "the audit got no answer".into()),
+        },
+    );
     session.close().await;
     Ok(())
 }
 
-async fn read_everything(session: &Session, paths: &Paths) -> Result<()> {
+async fn read_everything(session: &Session, paths: &Paths, history: &Path) -> Result<()> {
     let damaged = |what| session.recorder.record(Event::Broken(Promise::Intact, what));
     for cell in session.layout.cells() {
         for slot in 0..SLOTS {
@@ -75,6 +78,7 @@ async fn read_everything(session: &Session, paths: &Paths) -> Result<()> {
             }
         }
     }
+    jobs::read_every_file(paths, history, &session.recorder).await?;
     let verdict = check::check(paths.client()).await?;
     verdict.damage.iter().for_each(|damage| damaged(format!("`rankfs check` says: {damage}")));
     if verdict.unverified > 0 {
