@@ -25,6 +25,7 @@ use rankfs_proto::{
     Identity, Instant, Now,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
+    token::ClusterKey,
 };
 use rankfs_store::SharedStore;
 
@@ -56,6 +57,8 @@ pub struct MonitorConfig {
     pub monitors: Vec<String>,
     /// Used only if the store has no rank map yet.
     pub initial_ranks: u16,
+    /// Random. It too is used only for the first map.
+    pub initial_key: ClusterKey,
     pub pid: u32,
     /// Different for each run of the process.
     pub incarnation: u64,
@@ -82,7 +85,7 @@ impl Monitor {
             accepted: BTreeMap::new(),
             watch: Watch::default(),
             quorum: Quorum::new(&config),
-            keeper: Keeper::new(metadata, Record::first(config.initial_ranks)),
+            keeper: Keeper::new(metadata, Record::first(config.initial_ranks, config.initial_key)),
             subscribers: Subscribers::default(),
             requests: Requests::default(),
             published: None,

@@ -10,6 +10,7 @@ use rankfs_proto::{
     RankId,
     control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
     ids::MAX_RANKS,
+    token::ClusterKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub struct Record {
     /// The object's position. The map has a version of its own, since most records leave it alone.
     pub version: u64,
     pub map: Arc<RankMap>,
+    /// It never changes, and only servers are told it.
+    pub key: ClusterKey,
     /// Indexed like the map's ranks.
     pub notes: Vec<RankNote>,
     pub follows: BTreeMap<ServerId, RankId>,
@@ -45,8 +48,8 @@ pub enum Handover {
 }
 
 impl Record {
-    pub fn first(ranks: u16) -> Record {
-        let mut record = Record::default();
+    pub fn first(ranks: u16, key: ClusterKey) -> Record {
+        let mut record = Record { key, ..Record::default() };
         record.add_ranks(usize::from(ranks.clamp(1, MAX_RANKS)));
         Arc::make_mut(&mut record.map).version = 1;
         record
@@ -82,6 +85,7 @@ impl Record {
         Orders {
             version: self.version,
             map: self.map.clone(),
+            key: self.key,
             follow: self.follows.get(server).copied(),
             hand_over: held.is_some_and(|note| note.handover == Some(Handover::Ordered)),
         }
@@ -122,8 +126,8 @@ mod tests {
 
     #[test]
     fn any_flipped_or_missing_byte_is_noticed() {
-        let bytes = Record::first(3).encode();
-        assert_eq!(Record::decode(&bytes), Ok(Record::first(3)));
+        let bytes = Record::first(3, ClusterKey([7; 32])).encode();
+        assert_eq!(Record::decode(&bytes), Ok(Record::first(3, ClusterKey([7; 32]))));
         for at in 0..bytes.len() {
             let mut flipped = bytes.to_vec();
             flipped[at] ^= 1;

@@ -44,7 +44,7 @@ impl Callers {
         let status = read(pid, "status");
         let groups =
             field(&status, "Groups:").split_whitespace().filter_map(|group| group.parse().ok()).collect();
-        let caller = Caller { uid, gid, groups, via: None };
+        let caller = Caller { uid, gid, groups, token: None };
         let mut known = self.0.lock();
         if known.len() >= MAX_REMEMBERED {
             known.clear();

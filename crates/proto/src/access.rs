@@ -1,18 +1,15 @@
 //! Who is asking: the machine's credential, and the user on that machine.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Handle, Kind, Name, attr::STICKY};
+use crate::{Core, Errno, Kind, attr::STICKY, token::OpenToken};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
 
 const NOBODY: u32 = 65534;
-pub const MAX_VIAS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -55,6 +52,11 @@ impl Identity {
     pub fn unrestricted(role: Role, name: &str) -> Identity {
         Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false }
     }
+
+    /// Whether there are files that it cannot open, so that it has to prove which it could.
+    pub fn needs_tokens(&self) -> bool {
+        self.path.is_some() || self.root_squash
+    }
 }
 
 /// The user on whose behalf a client asks.
@@ -63,16 +65,8 @@ pub struct Caller {
     pub uid: u32,
     pub gid: u32,
     pub groups: SmallVec<[u32; 4]>,
-    /// The client library fills this in, for a credential that is confined to a path. Any one that still
-    /// names the file will do, and only the first [`MAX_VIAS`] count.
-    pub via: Option<Arc<Vec<Via>>>,
-}
-
-/// A name of the file that a request is about.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Via {
-    pub dir: Handle,
-    pub name: Name,
+    /// For the file that the request is about. The client's state machine fills this in.
+    pub token: Option<OpenToken>,
 }
 
 impl Caller {

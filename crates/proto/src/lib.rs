@@ -17,6 +17,7 @@ pub mod ops;
 pub mod probe;
 pub mod session;
 pub mod time;
+pub mod token;
 
 pub use access::{Caller, Identity, Role};
 pub use attr::{Attr, Core, Counts, Entry, Kind};

@@ -35,6 +35,10 @@ impl<T: 'static> Job<T> {
     }
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most events are messages, and a box would cost each an allocation"
+)]
 pub enum Event<T> {
     Accepted {
         conn: Conn,

@@ -58,7 +58,7 @@ pub enum Query {
     ListXattrs {
         node: Ino,
     },
-    /// Like a write, it checks no permission: that was done when the file was opened.
+    /// Like a write, it is judged by what the credential could open the file for, and not by the caller.
     Extents {
         file: Ino,
         first_chunk: u64,

@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Caller, Epoch, Ino, Instant, RankId, Timestamp, Topic,
+    Caller, Epoch, Ino, Instant, RankId, Topic,
     ops::{Answer, Change, Outcome, Query},
+    token::{OpenToken, Receipt},
 };
 
 /// How many changes, and how many queries, a session may have open.
@@ -42,8 +43,8 @@ pub struct Hello {
     /// The server holds the connection until it has this epoch, and closes it if it has a later one.
     pub epoch: Epoch,
     pub token: SessionToken,
-    /// The same in all of one client's sessions. File locks belong to it.
-    pub client: u64,
+    /// Random, and the same in all of one client's sessions. The rank makes the client's id from it.
+    pub secret: u64,
     /// For administrators to know the client by.
     pub label: String,
     /// Rises with each connection, so that a delayed one cannot displace a newer.
@@ -68,10 +69,11 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRank {
     Hello(Hello),
-    /// A change that was answered early, with the time from that reply.
+    /// A change that was answered early, with what that reply said.
     Replay {
         request: Request,
-        time: Timestamp,
+        outcome: Box<Outcome>,
+        receipt: Receipt,
     },
     /// Capabilities that the client still holds.
     Rejoin(Vec<Topic>),
@@ -121,12 +123,12 @@ pub enum ToClient {
         id: u64,
         answer: Answer,
     },
-    /// `early` is the change's time if it is not yet safe. `cacheable` leases a `Node` outcome's core
+    /// `early` comes with a change that is not yet safe. `cacheable` leases a `Node` outcome's core
     /// and counts. For `Make` it also leases a file's name, or a directory's [`Topic::own_names`].
     Reply {
         id: RequestId,
         outcome: Outcome,
-        early: Option<Timestamp>,
+        early: Option<Receipt>,
         cacheable: bool,
     },
     /// The early reply to `through` is now safe, and so is each that arrived before it.
@@ -150,4 +152,6 @@ pub enum ToClient {
     Leave,
     /// Answers `Goodbye`.
     Farewell,
+    /// For the files in the answer or reply that follows, if the credential needs any.
+    Tokens(Vec<OpenToken>),
 }

@@ -24,7 +24,7 @@ rankfs_fuzz::target!(|script: &[u8]| {
                 rank: 0,
                 epoch: 1,
                 token,
-                client,
+                secret: client,
                 attempt: 1,
                 new: true,
                 label: Default::default(),
@@ -50,7 +50,7 @@ fn new_rank() -> Rank {
     let (database, data) = (new_database(), Arc::new(MemoryStore::new()));
     Rank::new(
         Now::default(),
-        Setup { rank: 0, epoch: 1, database, data, map, replay_took: Duration::ZERO, first_dial: 0 },
+        Setup { rank: 0, epoch: 1, database, data, map, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0 },
     )
 }
 

@@ -4,9 +4,10 @@
 use std::mem;
 
 use rankfs_proto::{
-    Errno, Handle, Ino, Kind, RankId, Timestamp, mark,
+    Errno, Handle, Ino, Kind, RankId, mark,
     ops::{Change, Outcome},
     session::RequestId,
+    token::Receipt,
 };
 
 use super::{
@@ -23,7 +24,7 @@ impl ClientMachine {
             order.given = Some(Box::new(order.change.clone()));
         }
         update_handles(&mut order.change, &self.routes);
-        self.vias.vouch(&mut order.caller, file_of(&order.change).ino);
+        self.tokens.attach(&mut order.caller, file_of(&order.change).ino);
         let rank = match order.through {
             Some(session) if self.is_live(session) => session.rank,
             Some(_) => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
@@ -38,7 +39,7 @@ impl ClientMachine {
         rank: RankId,
         id: RequestId,
         outcome: Outcome,
-        early: Option<Timestamp>,
+        early: Option<Receipt>,
         cacheable: bool,
     ) {
         self.learn_from_reply(rank, id, outcome, cacheable);
@@ -46,7 +47,7 @@ impl ClientMachine {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
         match early {
-            Some(time) if sent.early.is_none() => {
+            Some(receipt) if sent.early.is_none() => {
                 if !matches!(outcome, Outcome::Moved(_)) {
                     env.stats.early_replies += 1;
                     env.finish(
@@ -54,7 +55,7 @@ impl ClientMachine {
                         Ok(Value::Changed { outcome, early: true, session: session.id }),
                     );
                 }
-                session.window.answered_early(id, Early { outcome, time, serial: env.next_serial() });
+                session.window.answered_early(id, Early { outcome, receipt, serial: env.next_serial() });
             }
             Some(_) => {}
             None => {
@@ -72,7 +73,6 @@ impl ClientMachine {
         if sent.early.is_none() {
             let (now, change, released) = (self.env.now, &sent.order.change, mem::take(&mut sent.released));
             session.served_at = now;
-            self.vias.learn_outcome(change, &outcome);
             session.cache.learn_reply(now, sent.stamp, change, &released, cacheable.then_some(outcome));
         }
         if let Outcome::Node(attr) = outcome {

@@ -33,7 +33,7 @@ impl Peer {
 pub(super) struct Env {
     pub config: Config,
     /// The same in all of this client's sessions.
-    pub client: u64,
+    pub secret: u64,
     pub now: Instant,
     /// When timers next fire.
     pub wake: Instant,
@@ -49,7 +49,7 @@ impl Env {
         let mut rng = StdRng::seed_from_u64(config.seed);
         Env {
             config,
-            client: rng.random(),
+            secret: rng.random(),
             now: Instant(0),
             wake: Instant(0),
             rng,

@@ -69,8 +69,8 @@ impl ClientMachine {
             return Some(Err(errno));
         }
         let entry = self.owned_or_lent(dir, |table| table.entry(dir.ino, name))?;
-        entry.into_iter().for_each(|entry| self.vias.found(dir, name, entry));
-        Some(entry.ok_or(Errno::NotFound))
+        let Some(entry) = entry else { return Some(Err(Errno::NotFound)) };
+        self.tokens.covers(entry.handle.ino, entry.kind, None).then_some(Ok(entry))
     }
 
     /// The value of a step or a look-up that has come to this entry.
@@ -87,11 +87,13 @@ impl ClientMachine {
     }
 
     fn cached_core(&mut self, node: Handle) -> Option<Core> {
-        self.owned_or_lent(node, |table| table.core(node.ino))
+        let core = self.owned_or_lent(node, |table| table.core(node.ino))?;
+        self.tokens.covers(node.ino, core.kind, Some(&core)).then_some(core)
     }
 
     fn cached_attr(&mut self, node: Handle) -> Option<Attr> {
-        self.table_of(node)?.attr(node.ino)
+        let attr = self.table_of(node)?.attr(node.ino)?;
+        self.tokens.covers(node.ino, attr.core.kind, Some(&attr.core)).then_some(attr)
     }
 
     /// If attributes are wanted and the rank has some that we lack, one request for the page is cheaper.

@@ -82,10 +82,10 @@ impl Link {
     }
 
     pub fn say_hello(&self, rank: RankId, token: SessionToken, new: bool, env: &mut Env) {
-        let (epoch, client, label, attempt) =
-            (self.epoch, env.client, env.config.label.clone(), env.next_serial());
+        let (epoch, secret, label, attempt) =
+            (self.epoch, env.secret, env.config.label.clone(), env.next_serial());
         self.send(
-            ToRank::Hello(Hello { rank, epoch, token, client, label, attempt, new, sent: env.now }),
+            ToRank::Hello(Hello { rank, epoch, token, secret, label, attempt, new, sent: env.now }),
             env,
         );
     }

@@ -7,7 +7,7 @@
 //! | `session`, `window` | one rank's requests: joining, sending, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `unmapped` | calls that name a rank which the map lacks |
-//! | `routes`, `vias`, `recent` | where an inode is now, and by which name a confined client found it |
+//! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `endings`, `parting`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
@@ -28,9 +28,9 @@ mod routes;
 mod session;
 mod shadows;
 mod syncs;
+mod tokens;
 mod unmapped;
 mod usage;
-mod vias;
 mod window;
 
 use std::{
@@ -58,9 +58,9 @@ use self::{
     routes::Routes,
     session::Session,
     syncs::Syncs,
+    tokens::Tokens,
     unmapped::Unmapped,
     usage::Tallies,
-    vias::Vias,
     window::Order,
 };
 use crate::Error;
@@ -76,7 +76,7 @@ pub struct ClientMachine {
     env: Env,
     monitors: Monitors,
     routes: Routes,
-    vias: Vias,
+    tokens: Tokens,
     sessions: BTreeMap<RankId, Box<Session>>,
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
@@ -100,7 +100,7 @@ impl ClientMachine {
         let mut env = Env::new(config);
         ClientMachine {
             monitors: Monitors::new(&mut env),
-            vias: Vias::new(&env.config),
+            tokens: Tokens::new(&env.config),
             env,
             routes: Routes::default(),
             sessions: BTreeMap::new(),
@@ -145,9 +145,10 @@ impl ClientMachine {
         self.env.notices.pop_front()
     }
 
-    /// Keeps an unlinked inode from being purged, until as many calls of `let_go`.
+    /// Keeps an unlinked inode from being purged, and any inode open to this credential, until as many calls of `let_go`.
     pub fn hold(&mut self, ino: Ino) {
         *self.held.entry(ino).or_default() += 1;
+        self.tokens.hold(ino);
     }
 
     pub fn let_go(&mut self, ino: Ino) {
@@ -155,6 +156,7 @@ impl ClientMachine {
             *holds.get_mut() -= 1;
             if *holds.get() == 0 {
                 holds.remove();
+                self.tokens.let_go(ino);
                 self.locks.closed(ino);
             }
         }
@@ -270,6 +272,7 @@ impl ClientMachine {
                 self.on_reply(rank, id, outcome, early, cacheable);
                 self.trim_cache();
             }
+            ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: true } => session.cache.renew(env.now, sent),
             ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}

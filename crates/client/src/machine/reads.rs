@@ -96,7 +96,7 @@ impl ClientMachine {
         open.rank = self.routes.rank_of(handle);
         open.diverted |= (open.round == 0 || open.found.is_some()) && self.routes.is_diverted(handle);
         open.round += 1;
-        self.vias.vouch(&mut open.caller, handle.ino);
+        self.tokens.attach(&mut open.caller, handle.ino);
         open.resume_at = None;
         let asked = Asked {
             ticket,
@@ -159,7 +159,6 @@ impl ClientMachine {
 
     fn advance(&mut self, ticket: Ticket, mut open: OpenRead, answer: Answer) {
         let rank = open.rank;
-        self.vias.learn_answer(&open.read, &answer);
         let result = match answer {
             _ if matches!(open.read, Read::Raw { .. }) => Ok(Value::Raw(answer)),
             Answer::Error(Errno::Stale) if open.diverted && open.round < MAX_FRESH_STARTS => {

@@ -21,11 +21,6 @@ impl<V> Recent<V> {
         self.newer.get(&ino).or_else(|| self.older.get(&ino))
     }
 
-    /// Only if it is not among the next to be forgotten.
-    pub fn get_fresh(&self, ino: Ino) -> Option<&V> {
-        self.newer.get(&ino)
-    }
-
     pub fn insert(&mut self, ino: Ino, value: V) {
         if self.newer.len() >= self.generation {
             self.older = mem::take(&mut self.newer);

@@ -249,7 +249,11 @@ impl Session {
         for (id, sent, early) in self.window.early() {
             mark!("client: replayed an early reply");
             self.link.send(
-                ToRank::Replay { request: sent.request(id, self.window.acked()), time: early.time },
+                ToRank::Replay {
+                    request: sent.request(id, self.window.acked()),
+                    outcome: early.outcome.into(),
+                    receipt: early.receipt,
+                },
                 env,
             );
         }

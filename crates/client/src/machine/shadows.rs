@@ -139,7 +139,7 @@ impl ClientMachine {
         if !strangers.is_empty() && !matches!(open.read, Read::Lookup { .. }) && self.env.is_due(stranger_at)
         {
             mark!("client: opened a session to look for a shadow");
-            ranks.push(strangers[self.env.client as usize % strangers.len()]);
+            ranks.push(strangers[self.env.secret as usize % strangers.len()]);
             let has_holder = map.ranks.get(usize::from(open.rank)).is_some_and(|slot| slot.holder.is_some());
             let gap = if has_holder { AFTER_SILENT_STRANGER } else { BETWEEN_STRANGERS };
             let next_at = self.env.now + self.env.jitter(gap);

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use rankfs_proto::{
-    Caller, Timestamp,
+    Caller,
     ops::{Change, Outcome},
     session::{Request, RequestId, WINDOW},
+    token::Receipt,
 };
 
 use super::{
@@ -37,7 +38,7 @@ pub(super) struct Sent {
 #[derive(Clone, Copy)]
 pub(super) struct Early {
     pub outcome: Outcome,
-    pub time: Timestamp,
+    pub receipt: Receipt,
     /// Orders it among all of the client's early replies, for syncs.
     pub serial: u64,
 }

@@ -11,7 +11,7 @@ use crate::stage::*;
 
 fn replayed(joining: &[ToRank]) -> Vec<u64> {
     let replays = joining.iter().filter_map(|sent| match sent {
-        ToRank::Replay { request, time: EARLY } => Some(request.id),
+        ToRank::Replay { request, receipt: EARLY, .. } => Some(request.id),
         _ => None,
     });
     replays.collect()

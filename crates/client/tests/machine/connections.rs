@@ -99,7 +99,7 @@ fn an_unreachable_holder_is_redialed_every_second_for_ever_under_the_same_sessio
         stage.pass(1000);
     }
     let ToRank::Hello(last) = stage.sent(0).remove(0) else { panic!() };
-    assert_eq!((last.token, last.client, last.new), (first.token, first.client, false));
+    assert_eq!((last.token, last.secret, last.new), (first.token, first.secret, false));
     assert!(last.attempt > first.attempt);
     assert_eq!(stage.result(ticket), None);
 }

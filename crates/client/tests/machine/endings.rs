@@ -50,7 +50,7 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     assert_eq!(stage.sent_on(old), [ToRank::Goodbye]);
 
     let [ToRank::Hello(hello), ToRank::Ready] = &stage.welcome(0)[..] else { panic!("nothing is replayed") };
-    assert!(hello.new && hello.token != old_hello.token && hello.client == old_hello.client);
+    assert!(hello.new && hello.token != old_hello.token && hello.secret == old_hello.secret);
     let request = stage.request(0);
     assert_eq!((request.id, request.change), (0, unlink("unsent")));
 

@@ -14,10 +14,11 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
     ops::{Answer, Change, Leased, NewNode, Node, Outcome, Query},
     session::{Request, RequestId, ToClient, ToRank},
+    token::{Receipt, Tag},
 };
 
 pub const ROOT: Handle = Handle::ROOT;
-pub const EARLY: Timestamp = Timestamp { seconds: 7, nanos: 7 };
+pub const EARLY: Receipt = Receipt { time: Timestamp { seconds: 7, nanos: 7 }, tag: Tag(7, 7) };
 
 pub struct Wire {
     pub address: String,

@@ -79,8 +79,14 @@ impl World {
 
     pub fn start_monitor(&mut self, index: usize) {
         let monitors = MONITORS.iter().map(usize::to_string).collect();
-        let config =
-            MonitorConfig { index, monitors, initial_ranks: self.ranks, pid: 1, incarnation: self.number() };
+        let config = MonitorConfig {
+            index,
+            monitors,
+            initial_ranks: self.ranks,
+            initial_key: Default::default(),
+            pid: 1,
+            incarnation: self.number(),
+        };
         let machine = Monitor::new(config, Arc::new(self.store.clone()));
         self.monitors.insert(index, Running { machine, wake: self.now, jobs: vec![] });
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{RankMap, RankStatus, ServerId};
-use crate::{Epoch, RankId};
+use crate::{Epoch, RankId, token::ClusterKey};
 
 /// A server also sends a beacon at once when its [`Standing`] changes.
 pub const BEACON_EVERY: Duration = Duration::from_millis(200);
@@ -91,6 +91,7 @@ pub struct Orders {
     /// Monitors lag by different amounts, so a server obeys the highest version that it has seen.
     pub version: u64,
     pub map: Arc<RankMap>,
+    pub key: ClusterKey,
     pub follow: Option<RankId>,
     /// The server is to hand over the rank that `map` gives it.
     pub hand_over: bool,

@@ -17,11 +17,13 @@ use crate::{
     namespace::{Plan, RemoteRows, Rows},
     outbox::Held,
     rows::SessionNo,
+    sessions::tokens,
 };
 
 impl Rank {
     pub(crate) fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
-        let (ChangeTask { session: no, request, .. }, Proposal { mut plan, outcome }) = (task, proposal);
+        let (ChangeTask { session: no, identity, request, .. }, Proposal { mut plan, outcome }) =
+            (task, proposal);
         let id = request.id;
         let session = self.sessions.get_mut(&no).expect("its session was there when it was checked");
         let conn = session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn));
@@ -56,7 +58,17 @@ impl Rank {
             }
             _ => false,
         };
-        let reply = ToClient::Reply { id, outcome, early: early.then_some(self.now.wall), cacheable };
+        if matches!(request.change, Change::Make { .. }) {
+            self.send_tokens(
+                if early { 0 } else { seq },
+                conn,
+                &identity,
+                tokens::shown_by_outcome(&outcome),
+            );
+        }
+        let record = self.db.ledger().sessions.get(&no).filter(|_| early);
+        let receipt = record.map(|record| self.key.receipt(record.token, &request, &outcome, self.now.wall));
+        let reply = ToClient::Reply { id, outcome, early: receipt, cacheable };
         if Breach::EagerSafe.planted() {
             self.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
         } else if early {

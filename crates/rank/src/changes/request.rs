@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Errno, Identity, Timestamp,
-    access::WRITE,
     machine::Conn,
     mark,
-    ops::{Change, Outcome, SetAttr},
+    ops::Outcome,
     probe::Breach,
     session::{Request, ToClient, WINDOW},
 };
@@ -19,7 +18,7 @@ use crate::{
     ledger::Note,
     namespace::{Plan, RemoteRows, Step, Stop, View},
     rows::SessionNo,
-    sessions::{Violation, authority, confine},
+    sessions::{Violation, authority, confine, tokens},
     tasks::Goal,
 };
 
@@ -55,11 +54,9 @@ impl Rank {
         }
         if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
             mark!("rank: a retry gets the original result");
-            self.send_after(
-                self.db.submitted(),
-                conn,
-                ToClient::Reply { id, outcome, early: None, cacheable: false },
-            );
+            let (seq, identity) = (self.db.submitted(), session.identity.clone());
+            self.send_tokens(seq, conn, &identity, tokens::shown_by_outcome(&outcome));
+            self.send_after(seq, conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
             return Ok(());
         }
         if session.running.insert(id, conn).is_some() {
@@ -70,7 +67,7 @@ impl Rank {
         if record.new_ino(self.id, id).is_none() {
             session.range_journaled = self.db.commit([], [Note::Range { session: no, request: id }]);
         }
-        authority::squash(&identity, &mut request.caller);
+        authority::vet(&identity, &self.key, &mut request.caller);
         self.counters.changes_total += 1;
         self.spawn(Goal::Change(ChangeTask { session: no, identity, request, replay }));
         Ok(())
@@ -98,7 +95,10 @@ impl Rank {
 
         let mut view = self.view(Some(no), remote);
         view.time = task.replay.unwrap_or(view.time);
-        let ran = permit(&mut view, task).and_then(|()| super::run(&mut view, &author, &request.change));
+        // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
+        let permitted = if task.replay.is_some() { Ok(()) } else { permit(&mut view, task) };
+        view.plan.safe_only |= permitted.is_err();
+        let ran = permitted.and_then(|()| super::run(&mut view, &author, &request.change));
         let mut plan = view.plan;
         if let Err(Stop::Wait(wait)) = ran
             && task.replay.is_some()
@@ -139,14 +139,7 @@ fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
 fn permit(view: &mut View, task: &ChangeTask) -> Step<()> {
     let ChangeTask { identity, request: Request { caller, change, .. }, .. } = task;
     authority::check_change(identity, change)?;
-    // A replay must lie within the session's grants, each of which was earned inside its path.
-    if task.replay.is_none() {
-        confine::check_change(view, identity, caller, change)?;
-    }
-    match *change {
-        Change::Write { file, .. } | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => {
-            authority::check_opened(view, identity, caller, file, WRITE)
-        }
-        _ => Ok(()),
-    }
+    confine::check_change(view, identity, caller, change)?;
+    let Some((file, wanted)) = authority::needs(change) else { return Ok(()) };
+    authority::check_opened(view, identity, caller, file, wanted)
 }

@@ -74,6 +74,8 @@ impl Rank {
 
     /// Adds to the plan's record the grants that it earns its author, and drops those that it contends.
     pub(crate) fn update_write_grants(&mut self, author: Option<SessionNo>, plan: &mut Plan) {
+        // Nor does it keep one alive, in a directory that has left its author's path.
+        let author = author.filter(|_| !plan.earns_no_grant);
         let written = plan.claims.iter().filter(|claim| claim.mode != Mode::Shared);
         let mut dirs: SmallVec<[Ino; 8]> = written.filter_map(|claim| claim.scope).collect();
         dirs.sort_unstable();

@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Caller, Errno, Identity,
-    access::{EXECUTE, READ, WRITE},
     machine::Conn,
     manage::Manage,
     mark,
     ops::{Answer, Query},
     session::{ToClient, WINDOW},
+    token::Access,
 };
 
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
     import,
     namespace::{RemoteRows, Step, Stop, View},
     rows::SessionNo,
-    sessions::{Violation, authority, confine},
+    sessions::{Violation, authority, confine, tokens},
     tasks::Goal,
 };
 
@@ -52,7 +52,7 @@ impl Rank {
         }
         session.open_queries += 1;
         let identity = session.identity.clone();
-        authority::squash(&identity, &mut caller);
+        authority::vet(&identity, &self.key, &mut caller);
         self.counters.queries_total += 1;
         self.spawn(Goal::Query(QueryTask { session: no, conn, identity, id, caller, query }));
         Ok(())
@@ -91,6 +91,12 @@ impl Rank {
         if depends_on > self.db.durable() {
             mark!("rank: holds an answer that saw an unsafe change");
         }
+        self.send_tokens(
+            depends_on,
+            task.conn,
+            &task.identity,
+            tokens::shown_by_answer(&task.query, &answer),
+        );
         self.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.grant_reads(lessor);
         if let Some(session) = self.sessions.get_mut(&task.session) {
@@ -126,7 +132,7 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
         Query::ReadLink { node } => contents::readlink(view, lessor, *node),
         Query::Extents { file, first_chunk } => {
             let handle = view.home(*file)?.handle();
-            authority::check_opened(view, &task.identity, caller, handle, READ | WRITE | EXECUTE)?;
+            authority::check_opened(view, &task.identity, caller, handle, Access::Read)?;
             contents::extents(view, lessor, *file, *first_chunk)
         }
         Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),

@@ -11,6 +11,7 @@ use rankfs_proto::{
     control::{Phase, RankCounters, RankMap},
     machine::{Conn, Effect, Event, Machine},
     probe::Breach,
+    token::ClusterKey,
 };
 use rankfs_store::SharedStore;
 use rustc_hash::FxHashMap;
@@ -40,6 +41,7 @@ pub struct Setup {
     pub database: Database<Ledger>,
     pub data: SharedStore,
     pub map: Arc<RankMap>,
+    pub key: ClusterKey,
     pub replay_took: Duration,
     /// The rank numbers the connections that it dials from here up.
     pub first_dial: u64,
@@ -55,6 +57,7 @@ pub struct Rank {
     pub(crate) epoch: Epoch,
     pub(crate) now: Now,
     pub(crate) map: Arc<RankMap>,
+    pub(crate) key: ClusterKey,
     pub(crate) db: Database<Ledger>,
     pub(crate) data: SharedStore,
     pub(crate) takeover: Takeover,
@@ -98,7 +101,10 @@ enum Handover {
 }
 
 impl Rank {
-    pub fn new(now: Now, Setup { rank, epoch, database, data, map, replay_took, first_dial }: Setup) -> Rank {
+    pub fn new(
+        now: Now,
+        Setup { rank, epoch, database, data, map, key, replay_took, first_dial }: Setup,
+    ) -> Rank {
         let inherited = || database.ledger().sessions.keys().copied();
         let mut capabilities = Capabilities::default();
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
@@ -109,6 +115,7 @@ impl Rank {
             epoch,
             now,
             map,
+            key,
             data,
             takeover: Takeover::new(now.instant, replay_took, database.sealed_at(), inherited()),
             counters: RankCounters::default(),

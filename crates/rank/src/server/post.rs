@@ -9,6 +9,7 @@ use rankfs_proto::{
     control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Release, ServerId, Service},
     machine::{Effect, Event, Machine},
     mark,
+    token::ClusterKey,
 };
 use rankfs_store::SharedStore;
 
@@ -39,6 +40,7 @@ pub struct Post {
     data: SharedStore,
     tuning: Tuning,
     map: Arc<RankMap>,
+    key: ClusterKey,
     state: State,
     /// Counts the ranks that it has built, to tell their jobs and connections apart.
     term: u64,
@@ -47,10 +49,20 @@ pub struct Post {
 
 impl Post {
     pub fn new(metadata: SharedStore, data: SharedStore, tuning: Tuning) -> Post {
-        Post { metadata, data, tuning, map: Arc::default(), state: State::Idle, term: 0, effects: vec![] }
+        Post {
+            metadata,
+            data,
+            tuning,
+            map: Arc::default(),
+            key: ClusterKey::default(),
+            state: State::Idle,
+            term: 0,
+            effects: vec![],
+        }
     }
 
     pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
+        self.key = orders.key;
         let new_map = mem::replace(&mut self.map, orders.map.clone()).version != orders.map.version;
         match (self.map.held_by(id), &mut self.state) {
             (Some(given), State::Holding { seat, rank, .. }) if given == *seat => {
@@ -214,6 +226,7 @@ impl Post {
             database: follower.into_database(),
             data: self.data.clone(),
             map: self.map.clone(),
+            key: self.key,
             replay_took: now.instant - since,
             first_dial: self.term * DIALS_PER_TERM,
         };

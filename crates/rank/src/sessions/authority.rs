@@ -2,9 +2,9 @@
 
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Role,
-    access::{EXECUTE, READ, WRITE},
     control::RankMap,
-    ops::{Change, Query},
+    ops::{Change, Query, SetAttr},
+    token::{Access, ClusterKey},
 };
 
 use crate::namespace::{Step, View, require};
@@ -20,27 +20,38 @@ pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
     }
 }
 
-pub fn squash(identity: &Identity, caller: &mut Caller) {
+/// Leaves of a caller only what the credential may claim. From here on its token can be believed.
+pub fn vet(identity: &Identity, key: &ClusterKey, caller: &mut Caller) {
     if identity.root_squash {
         *caller = caller.squashed();
     }
+    caller.token.take_if(|token| *token != key.open_token(&identity.name, token.file, token.access));
 }
 
-/// A rank takes a client's word that it has a file open. A squashed client can claim to be anyone but root,
-/// so for root's files that word is not enough: their mode must allow one of the bits of `wanted`.
+/// The file that a change needs to be open, and for what.
+pub fn needs(change: &Change) -> Option<(Handle, Access)> {
+    match *change {
+        Change::Write { file, .. } | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => {
+            Some((file, Access::Write))
+        }
+        Change::Lock { file, .. } => Some((file, Access::Read)),
+        _ => None,
+    }
+}
+
+/// Whether the credential could open the file when it was given its token, or can now.
 pub fn check_opened(
     view: &mut View,
     identity: &Identity,
     caller: &Caller,
     file: Handle,
-    wanted: u16,
+    wanted: Access,
 ) -> Step<()> {
-    if identity.root_squash {
-        let core = *view.node(file)?.core();
-        let allowed = |bit: u16| wanted & bit != 0 && caller.may(bit, &core).is_ok();
-        require(core.uid != 0 || [READ, WRITE, EXECUTE].into_iter().any(allowed), Errno::Denied)?;
+    let proven = caller.token.is_some_and(|token| token.file == file.ino && token.access >= wanted);
+    if proven || !identity.root_squash {
+        return Ok(());
     }
-    Ok(())
+    require(Access::to(Some(view.node(file)?.core()), true) >= wanted, Errno::Denied)
 }
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {

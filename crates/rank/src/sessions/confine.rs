@@ -1,9 +1,9 @@
 //! Keeps a credential inside its path. Handles are just numbers that anyone can guess, so each request is
 //! judged by where its inodes are now, which shadows let a rank see without asking the ranks above it.
+//! A file that the credential has found inside stays open to it through its token, wherever it goes.
 
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Ino, Name,
-    access::MAX_VIAS,
     ops::{Change, Query},
 };
 
@@ -45,7 +45,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::Extents { file: node, .. }
         | Query::TestLock { file: node, .. } => {
             let node = view.home(node)?.handle();
-            require_inside(view, path, caller, node).map(drop)
+            if has_token(caller, node) { Ok(()) } else { require_inside(view, path, node) }
         }
         Query::Usage => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
@@ -53,46 +53,39 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
 }
 
 pub fn check_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<()> {
-    let by_link = judge_change(view, identity, caller, change)?;
+    let by_token = judge_change(view, identity, caller, change)?;
     // The directories above are not the change's concern: they would cost it its early reply.
-    view.plan = Plan { earns_no_grant: by_link, safe_only: by_link, ..Plan::default() };
+    view.plan = Plan { earns_no_grant: by_token, safe_only: by_token, ..Plan::default() };
     Ok(())
 }
 
-/// Returns whether the change is to a file whose own directory is outside.
+/// Returns whether the change is to a file whose own directory is outside, where the credential gets no grant.
 fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
     let Some(path) = &identity.path else { return Ok(false) };
-    let other = match *change {
+    let home = match *change {
         Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => return Ok(false),
-        Change::Write { file, .. } => return require_inside(view, path, caller, file),
-        _ => change.other(),
+        Change::Write { file, .. } => file,
+        _ => view.home(change.home().ino)?.handle(),
     };
-    let home = view.home(change.home().ino)?.handle();
-    other.map(|other| require_inside(view, path, caller, other)).transpose()?;
-    require_inside(view, path, caller, home)
+    if let Some(other) = change.other().filter(|&other| !has_token(caller, other)) {
+        require_inside(view, path, other)?;
+    }
+    match require_inside(view, path, home) {
+        Err(Stop::Fail(Errno::Denied)) if has_token(caller, home) => Ok(true),
+        inside => inside.map(|()| false),
+    }
 }
 
-/// A file is inside if the directory where it was made, or last renamed to, is. A hard link can put it
-/// inside too, but only the client knows that name. Returns whether it took such a name.
-fn require_inside(view: &mut View, path: &str, caller: &Caller, node: Handle) -> Step<bool> {
+/// No directory ever has one.
+fn has_token(caller: &Caller, node: Handle) -> bool {
+    caller.token.is_some_and(|token| token.file == node.ino)
+}
+
+/// A file is inside if the directory where it was made, or last renamed to, is.
+fn require_inside(view: &mut View, path: &str, node: Handle) -> Step<()> {
     let node = view.node(node)?;
-    if is_inside(view, path, if node.is_directory() { node.handle() } else { node.parent() })? {
-        return Ok(false);
-    }
-    require(!node.is_directory(), Errno::Denied)?;
-    for via in caller.via.iter().flat_map(|vias| vias.iter()).take(MAX_VIAS) {
-        if is_inside(view, path, via.dir)? && via.name.check().is_ok() {
-            let dir = view.node(via.dir)?;
-            if view.entry(&dir, &via.name)?.is_some_and(|entry| entry.handle.ino == node.ino) {
-                return Ok(true);
-            }
-        }
-    }
-    Err(Errno::Denied.into())
-}
-
-fn is_inside(view: &mut View, path: &str, dir: Handle) -> Step<bool> {
-    Ok(matches!(position(view, path, dir)?, Position::Inside))
+    let dir = if node.is_directory() { node.handle() } else { node.parent() };
+    require(matches!(position(view, path, dir)?, Position::Inside), Errno::Denied)
 }
 
 fn position<'a>(view: &mut View, path: &'a str, dir: Handle) -> Step<Position<'a>> {

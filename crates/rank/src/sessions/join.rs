@@ -5,14 +5,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    Identity, Timestamp, Topic,
+    Identity, Topic,
     machine::Conn,
     manage::MAX_LABEL_BYTES,
     mark,
+    ops::Outcome,
     session::{Hello, Request, ToClient, WINDOW},
+    token::Receipt,
 };
 
-use super::{Session, Stage, Violation, authority};
+use super::{Replay, Session, Stage, Violation, authority};
 use crate::{
     Rank,
     ledger::Note,
@@ -58,8 +60,8 @@ impl Rank {
     fn open_session(&mut self, identity: &Identity, hello: &Hello) -> SessionNo {
         let (no, now) = (self.db.ledger().next_session(), self.now.instant);
         let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
-        let open =
-            Note::Open { token: hello.token, client: hello.client, label, credential: identity.name.clone() };
+        let client = self.key.client_id(&identity.name, hello.secret);
+        let open = Note::Open { token: hello.token, client, label, credential: identity.name.clone() };
         self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
         self.sessions.insert(no, Session::new(self.capabilities.open_cache(no), now, now));
         no
@@ -102,14 +104,19 @@ impl Rank {
     pub(super) fn queue_replay(
         &mut self,
         no: SessionNo,
-        request: Request,
-        time: Timestamp,
+        mut request: Request,
+        outcome: Outcome,
+        receipt: Receipt,
     ) -> Result<(), Violation> {
-        match self.sessions.get_mut(&no).map(|session| &mut session.stage) {
-            Some(Stage::Rejoining(replays))
-                if (replays.len() as u64) < WINDOW && time.nanos < 1_000_000_000 =>
-            {
-                replays.push_back((request, time));
+        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
+        else {
+            return Ok(());
+        };
+        match &mut session.stage {
+            Stage::Rejoining(replays) if (replays.len() as u64) < WINDOW => {
+                authority::vet(&session.identity, &self.key, &mut request.caller);
+                let genuine = receipt == self.key.receipt(record.token, &request, &outcome, receipt.time);
+                replays.push_back(Replay { request, time: genuine.then_some(receipt.time) });
                 Ok(())
             }
             _ => Err(Violation("a replay out of turn")),
@@ -142,7 +149,7 @@ impl Rank {
         while let Some(session) = self.sessions.get_mut(&no)
             && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
         {
-            let Some((request, time)) = replays.front().cloned() else {
+            let Some(Replay { request, time }) = replays.front().cloned() else {
                 session.stage = Stage::Settling;
                 return self.spawn(Goal::Welcome(no, conn));
             };
@@ -155,7 +162,7 @@ impl Rank {
                 mark!("rank: replays an early change that the journal lost");
             }
             // Only a predecessor's early replies can be missing from the results.
-            let replay = self.inherited.contains(no).then_some(time);
+            let replay = time.filter(|_| self.inherited.contains(no));
             if let Err(violation) = self.accept_change((no, conn), request, replay) {
                 return self.reject(conn, violation);
             }

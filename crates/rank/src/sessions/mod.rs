@@ -6,6 +6,7 @@ pub mod confine;
 mod join;
 mod leave;
 mod silence;
+pub mod tokens;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -57,11 +58,18 @@ pub struct Session {
 pub enum Stage {
     Away,
     /// Its replays and capabilities are coming in.
-    Rejoining(VecDeque<(Request, Timestamp)>),
-    Replaying(VecDeque<(Request, Timestamp)>),
+    Rejoining(VecDeque<Replay>),
+    Replaying(VecDeque<Replay>),
     /// Waiting for its replays to be durable.
     Settling,
     Welcomed,
+}
+
+#[derive(Clone)]
+pub struct Replay {
+    request: Request,
+    /// Of its early reply. None if its receipt is false, in which case it is judged like any new change.
+    time: Option<Timestamp>,
 }
 
 impl Session {
@@ -111,7 +119,9 @@ impl Rank {
                 self.accept_query((no, conn), id, caller, query)?
             }
             (ToRank::Change(request), Stage::Welcomed) => self.accept_change((no, conn), request, None)?,
-            (ToRank::Replay { request, time }, _) => self.queue_replay(no, request, time)?,
+            (ToRank::Replay { request, outcome, receipt }, _) => {
+                self.queue_replay(no, request, *outcome, receipt)?
+            }
             (ToRank::Rejoin(topics), _) => self.reclaim_capabilities(no, &topics)?,
             (ToRank::Ready, _) => self.start_replays(no)?,
             (ToRank::Renew { sent, acked }, _) => self.renew(no, conn, sent, acked),

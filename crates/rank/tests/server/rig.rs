@@ -108,7 +108,8 @@ impl Rig {
         self.version += 1;
         let ranks = vec![RankSlot { epoch, holder: Some(id(holder)), service: Service::Serving }];
         let map = Arc::new(RankMap { version: self.version, ranks, ..RankMap::default() });
-        let mut orders = Orders { version: self.version, map, follow: Some(0), hand_over: false };
+        let mut orders =
+            Orders { version: self.version, map, key: Default::default(), follow: Some(0), hand_over: false };
         adjust(&mut orders);
         self.say(*self.dialed.last().unwrap(), Control::Orders(orders));
     }
@@ -134,7 +135,7 @@ impl Rig {
                 rank,
                 epoch,
                 token,
-                client,
+                secret: client,
                 label: String::new(),
                 attempt: 1,
                 new: true,

@@ -38,6 +38,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);
 
     let config = MonitorConfig {
+        initial_key: rankfs_proto::token::ClusterKey(rand::random()),
         index,
         monitors,
         initial_ranks,

@@ -52,7 +52,7 @@ pub struct Wiretap {
     /// The newest that any monitor has sent.
     pub map: Arc<RankMap>,
     /// What each client calls itself.
-    pub client_ids: FxHashMap<NodeId, u64>,
+    pub client_secrets: FxHashMap<NodeId, u64>,
     /// When each object was deleted.
     pub deleted: BTreeMap<String, Instant>,
     /// For each rank, the newest epoch that has written its journal or manifest.
@@ -89,7 +89,7 @@ impl Watcher for Wiretap {
         match message {
             Message::ToRank(ToRank::Hello(hello)) => {
                 self.sessions.insert(route.2, (hello.rank, hello.token));
-                self.client_ids.insert(route.0, hello.client);
+                self.client_secrets.insert(route.0, hello.secret);
             }
             Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
             Message::ToClient(ToClient::Reply { id, outcome, .. }) => {

@@ -108,8 +108,8 @@ impl Cluster {
         }
         let evicted: Vec<_> = evicted.collect();
         for (client, &node) in self.clients.iter().enumerate() {
-            let id = self.world.watcher.client_ids.get(&node);
-            if id.is_some_and(|id| evicted.contains(id)) && self.may_evict(node, rank) {
+            let id = self.client_id(node);
+            if id.is_some_and(|id| evicted.contains(&id)) && self.may_evict(node, rank) {
                 self.history.note_just_eviction(client, rank);
             }
         }

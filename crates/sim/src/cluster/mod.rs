@@ -20,6 +20,7 @@ use rankfs_proto::{
     control::{Action, ServerId},
     manage::Manage,
     ops::Query,
+    token::ClusterKey,
 };
 use rankfs_rank::server::{Server, ServerConfig};
 use rankfs_store::MemoryStore;
@@ -35,6 +36,8 @@ use crate::{
     world::{NodeId, Trace, Weather, World},
 };
 
+/// No client is told it, and the checkers need it to know the clients' ids.
+pub const KEY: ClusterKey = ClusterKey([1; 32]);
 const MONITORS: [&str; 3] = ["mon-a", "mon-b", "mon-c"];
 /// A run that takes more steps than this is spinning.
 const MOST_STEPS: u64 = 20_000_000;
@@ -117,12 +120,22 @@ impl Cluster {
         node
     }
 
-    /// Every client's credential is an administrator's, so that any may move a subtree.
+    /// Its credential is an administrator's, so that it may move a subtree.
     pub fn add_client(&mut self, cache_entries: usize) -> ClientId {
-        let node =
-            self.world.add_node(Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len())));
-        let config =
-            Config { cache_entries, ..Config::new(MONITORS.map(String::from).into(), self.dice.any()) };
+        self.add_client_as(
+            Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len())),
+            cache_entries,
+        )
+    }
+
+    pub fn add_client_as(&mut self, identity: Identity, cache_entries: usize) -> ClientId {
+        let config = Config {
+            cache_entries,
+            confined: identity.path.is_some(),
+            root_squash: identity.root_squash,
+            ..Config::new(MONITORS.map(String::from).into(), self.dice.any())
+        };
+        let node = self.world.add_node(identity);
         self.world.start(node, ClientMachine::new(config));
         self.clients.push(node);
         self.clients.len() - 1
@@ -134,7 +147,14 @@ impl Cluster {
         let (metadata, data) =
             (Arc::new(self.world.reach(&self.metadata)), Arc::new(self.world.reach(&self.data)));
         if let Some(index) = self.monitors.iter().position(|&monitor| monitor == node) {
-            let config = MonitorConfig { index, monitors, initial_ranks: self.shape.ranks, pid, incarnation };
+            let config = MonitorConfig {
+                index,
+                monitors,
+                initial_ranks: self.shape.ranks,
+                initial_key: KEY,
+                pid,
+                incarnation,
+            };
             self.world.start(node, Monitor::new(config, metadata));
         } else {
             let name = self.world.name(node).to_owned();
@@ -153,9 +173,18 @@ impl Cluster {
         self.world.with(self.operator, |operator: &mut Operator, _, _| operator.actions.push_back(action));
     }
 
+    /// What ranks know this client as, once it has said hello to one.
+    pub fn client_id(&self, node: NodeId) -> Option<u64> {
+        self.world
+            .watcher
+            .client_secrets
+            .get(&node)
+            .map(|&secret| KEY.client_id(self.world.name(node), secret))
+    }
+
     /// Has the first client ask a rank to evict this one.
     pub fn expel(&mut self, node: NodeId, rank: RankId) {
-        if let Some(&client) = self.world.watcher.client_ids.get(&node) {
+        if let Some(client) = self.client_id(node) {
             self.faults.expelled.push((node, rank));
             let read =
                 Read::Raw { rank, query: Query::Manage(Manage::Evict { client, up_to_session: u64::MAX }) };

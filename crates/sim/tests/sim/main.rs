@@ -5,6 +5,7 @@ mod absent_clients;
 mod balancer;
 mod breaches;
 mod checker;
+mod confined;
 mod counts;
 mod cross_rank;
 mod exactly_once;

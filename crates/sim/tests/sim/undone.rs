@@ -84,7 +84,7 @@ fn an_administrator_hears_of_an_eviction_only_when_it_is_durable() {
     scene.expel(node, 0);
     let evicts = |cue: &Cue| cue.kind == CueKind::Evicts;
     scene.run_to_step(0, evicts, |_| false);
-    let client = scene.world.watcher.client_ids[&node];
+    let client = scene.client_id(node).unwrap();
     let query = Query::Manage(Manage::Evict { client, up_to_session: u64::MAX });
     scene.stall_journal(0);
     let asked = scene.begin_read(A, Read::Raw { rank: 0, query });

@@ -11,6 +11,7 @@ use rankfs_proto::{
     Caller, Errno, Handle, Message, Name, Role,
     content::{Data, Extent},
     control::{Action, Beacon, Control, Duty, Reach, ServerId, Standing},
+    lock::{FileLock, LockMode},
     manage::Manage,
     ops::{Answer, Change, Outcome, Query, RenameMode, SetAttr, Write, XattrMode},
     session::{ToClient, ToRank, WINDOW},
@@ -141,6 +142,14 @@ async fn nobody_takes_anothers_session_or_role(cluster: &mut Harness) {
     let answer = Raw::hello(cluster, "thief", 0, 7, 1).await.until(Some).await;
     assert!(matches!(answer, Some(ToClient::Refused { .. })), "{answer:?}");
     assert!(matches!(victim.change(0, make(Handle::ROOT, "mine")).await, Outcome::Node(_)));
+
+    // It says all that the victim said of itself, and is still another client to the file's locks.
+    let Outcome::Node(file) = victim.change(1, make(Handle::ROOT, "lock")).await else { panic!("no file") };
+    let lock = |mode| Change::Lock { file: file.handle, lock: FileLock { mode, ..paths::LOCK } };
+    assert_eq!(victim.change(2, lock(LockMode::Exclusive)).await, Outcome::Done);
+    let mut double = Raw::hello(cluster, "thief", 0, 1 << 64 | 7, 0).await.ready().await;
+    double.change(0, lock(LockMode::Unlock)).await;
+    assert_eq!(double.change(1, lock(LockMode::Exclusive)).await, Outcome::Error(Errno::Again));
 
     let mut thief = join(cluster, "thief").await;
     for query in [

@@ -1,22 +1,22 @@
 //! A client that is confined to `/labs/a`, and knows every inode number.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rankfs::cluster::Plan;
 use rankfs_client::Paths;
 use rankfs_proto::{
-    Attr, Caller, Errno, Handle, Name, RankId, Timestamp,
-    access::Via,
+    Attr, Caller, Errno, Handle, Kind, Name, RankId,
     lock::{FileLock, LockFamily, LockMode},
-    ops::{Answer, Change, Outcome, Query, RenameMode},
+    ops::{Answer, Change, NewNode, Outcome, Query, RenameMode},
     session::{ToClient, ToRank},
+    token::{Access, OpenToken, Receipt},
 };
 
 use super::{changes_to, furnish, rename, scribble};
 use crate::harness::{Harness, Raw, connect, make, small_plan};
 
 const DENIED: Errno = Errno::Denied;
-const LOCK: FileLock = FileLock {
+pub const LOCK: FileLock = FileLock {
     family: LockFamily::Flock,
     mode: LockMode::Exclusive,
     owner: 1,
@@ -60,6 +60,7 @@ impl Scene {
             root.link("/secret/shared", format!("{dir}/shared")).await.unwrap();
         }
         cluster.issue("lab", "--path /labs/a");
+        cluster.issue("guest", "--root-squash");
         Scene { cluster, root, inside, outside }
     }
 
@@ -95,14 +96,26 @@ impl Scene {
         changes
     }
 
-    /// No proof, and false proofs, that a file outside has a name inside.
-    fn forged_callers(&self) -> Vec<Caller> {
-        let own = self
-            .inside
-            .iter()
-            .flat_map(|&(dir, _)| ["f", "shared", "../../secret/f"].map(|name| (dir, name)));
-        let vias = own.chain(self.outside.iter().map(|&(dir, _)| (dir, "f")));
-        vias.map(|(dir, name)| through(dir, name)).chain([Caller::root()]).collect()
+    async fn token(&self, credential: &str, dir: Handle, name: &str) -> OpenToken {
+        let mut raw = Raw::hello(&self.cluster, credential, dir.rank, rand::random(), 0).await.ready().await;
+        let query = Query::Lookup { dir: dir.ino, name: Name::new(name), counts: false };
+        raw.send(ToRank::Query { id: 0, caller: Caller::root(), query });
+        let token = raw
+            .until(|message| if let ToClient::Tokens(tokens) = message { Some(tokens[0]) } else { None })
+            .await;
+        raw.leave().await;
+        token.expect("a token")
+    }
+
+    /// No token, one for another file, the same with the file changed, and another credential's.
+    async fn forged_callers(&self) -> Vec<Caller> {
+        let own = self.token("lab", self.inside[0].0, "shared").await;
+        let mut callers = vec![Caller::root(), with(own)];
+        for &(dir, file) in &self.outside {
+            callers.push(with(OpenToken { file: file.ino, access: Access::Write, ..own }));
+            callers.push(with(self.token("guest", dir, "f").await));
+        }
+        callers
     }
 
     async fn attack(&self, rank: RankId, caller: Caller) {
@@ -133,8 +146,17 @@ impl Scene {
     }
 }
 
-fn through(dir: Handle, name: &str) -> Caller {
-    Caller { via: Some(Arc::new(vec![Via { dir, name: Name::new(name) }])), ..Caller::root() }
+fn with(token: OpenToken) -> Caller {
+    Caller { token: Some(token), ..Caller::root() }
+}
+
+/// Of a change that was never answered.
+fn replay(raw: &Raw, id: u64, change: Change) {
+    raw.send(ToRank::Replay {
+        request: raw.request(id, change),
+        outcome: Outcome::Done.into(),
+        receipt: Receipt::default(),
+    });
 }
 
 fn queries_of((dir, file): Room) -> Vec<Query> {
@@ -159,12 +181,10 @@ fn queries_of((dir, file): Room) -> Vec<Query> {
 async fn no_guessed_inode_leads_out_before_or_after_a_takeover() {
     let scene = Scene::new().await;
     let before = scene.snapshot().await;
+    let forged = scene.forged_callers().await;
     for rank in [0, 1] {
         for _ in 0..2 {
-            futures::future::join_all(
-                scene.forged_callers().into_iter().map(|caller| scene.attack(rank, caller)),
-            )
-            .await;
+            futures::future::join_all(forged.iter().cloned().map(|caller| scene.attack(rank, caller))).await;
             scene.cluster.kill_holder(rank).await;
             scene.cluster.heal().await;
         }
@@ -220,7 +240,7 @@ async fn no_forged_replay_leads_out() {
 
         // It earns what write grants it can: at home, by failing outside, and through a hard link.
         let mut raw = Raw::hello(&scene.cluster, "lab", rank, 1, 0).await.ready().await;
-        raw.caller = through(own, "shared");
+        raw.caller = with(scene.token("lab", own, "shared").await);
         let relink = Change::Link { file: shared, dir: own, name: Name::new("x") };
         let baits = [scribble(shared), relink, Change::Unlink { dir: own, name: Name::new("x") }];
         for change in forged.iter().chain(baits.iter().cycle().take(9)) {
@@ -231,7 +251,7 @@ async fn no_forged_replay_leads_out() {
         let mut raw = Raw::hello(&scene.cluster, "lab", rank, 1, 1).await;
         let replays: Vec<_> = ids.zip([make(own, "replayed")].into_iter().chain(forged)).collect();
         for (id, change) in replays.clone() {
-            raw.send(ToRank::Replay { request: raw.request(id, change), time: Timestamp::default() });
+            replay(&raw, id, change);
         }
         raw.send(ToRank::Ready);
         for (index, (_, change)) in replays.into_iter().enumerate() {
@@ -250,4 +270,24 @@ async fn no_forged_replay_leads_out() {
         scene.cluster.heal().await;
     }
     assert_eq!(scene.snapshot().await, before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_grant_in_a_directory_that_has_left_the_path_lets_no_forged_replay_in() {
+    let scene = Scene::new().await;
+    let mut raw = Raw::hello(&scene.cluster, "lab", 0, 1, 0).await.ready().await;
+    let mut dir = scene.inside[0].0;
+    for (id, name) in (0..).zip(["out", "d"]) {
+        let node = NewNode { kind: Kind::Directory, mode: 0o755, rdev: 0, target: Default::default() };
+        let made = raw.change(id, Change::Make { dir, name: Name::new(name), node }).await;
+        let Outcome::Node(attr) = made else { panic!("{made:?}") };
+        dir = attr.handle;
+    }
+    scene.root.rename("/labs/a/out", "/archive", RenameMode::NoReplace).await.unwrap();
+    scene.cluster.kill_holder(0).await;
+
+    let raw = Raw::hello(&scene.cluster, "lab", 0, 1, 1).await;
+    replay(&raw, 2, make(dir, "planted"));
+    raw.ready().await.leave().await;
+    assert_eq!(scene.root.stat("/archive/d/planted").await.err(), Some(Errno::NotFound.into()));
 }

@@ -38,12 +38,12 @@ impl Raw {
         cluster.holder(rank).await.unwrap();
         let info = cluster.status().await.unwrap().ranks.remove(rank.into());
         let raw = Raw::dial_as(cluster, credential, info.address.unwrap(), Role::Server);
-        let (token, client, sent) = (SessionToken(token), token as u64, clock::instant());
+        let (token, secret, sent) = (SessionToken(token), token as u64, clock::instant());
         raw.send(ToRank::Hello(Hello {
             rank,
             epoch: info.epoch,
             token,
-            client,
+            secret,
             label: "raw".into(),
             attempt,
             new: attempt == 0,

@@ -1,0 +1,70 @@
+//! For a credential that is confined to a path or squashes root: the ranks' proofs that it could open each file.
+//!
+//! A token comes with every answer that shows a file, so an open that the cache can decide needs no request.
+//! The cache does not answer for a file whose token has been forgotten.
+
+use rankfs_proto::{
+    Caller, Core, Ino, Kind,
+    token::{Access, OpenToken},
+};
+use rustc_hash::FxHashMap;
+
+use super::{Config, recent::Recent};
+
+pub(super) struct Tokens {
+    /// Otherwise no rank gives any, or asks for one.
+    needed: bool,
+    root_squash: bool,
+    /// Of the files that are held open. These are never forgotten.
+    held: FxHashMap<Ino, Option<OpenToken>>,
+    recent: Recent<OpenToken>,
+}
+
+impl Tokens {
+    pub fn new(config: &Config) -> Tokens {
+        Tokens {
+            needed: config.confined || config.root_squash,
+            root_squash: config.root_squash,
+            held: FxHashMap::default(),
+            recent: Recent::new(config.cache_entries.max(1024)),
+        }
+    }
+
+    /// A lesser token does not replace a greater, since the file may have been opened before a `chmod`.
+    pub fn learn(&mut self, token: OpenToken) {
+        let best = self.get(token.file).filter(|known| known.access > token.access).unwrap_or(token);
+        match self.held.get_mut(&token.file) {
+            Some(held) => *held = Some(best),
+            None => self.recent.insert(token.file, best),
+        }
+    }
+
+    pub fn hold(&mut self, file: Ino) {
+        if self.needed {
+            self.held.insert(file, self.get(file));
+        }
+    }
+
+    pub fn let_go(&mut self, file: Ino) {
+        if let Some(Some(token)) = self.held.remove(&file) {
+            self.recent.insert(file, token);
+        }
+    }
+
+    /// Whether it has all the proof that a rank would send with this name, or with this core. If so it keeps that.
+    pub fn covers(&mut self, file: Ino, kind: Kind, core: Option<&Core>) -> bool {
+        if !self.needed || kind == Kind::Directory {
+            return true;
+        }
+        let enough = self.get(file).filter(|token| token.access >= Access::to(core, self.root_squash));
+        enough.map(|token| self.learn(token)).is_some()
+    }
+
+    pub fn attach(&self, caller: &mut Caller, file: Ino) {
+        caller.token = self.get(file);
+    }
+
+    fn get(&self, file: Ino) -> Option<OpenToken> {
+        self.held.get(&file).copied().unwrap_or_else(|| self.recent.get(file).copied())
+    }
+}

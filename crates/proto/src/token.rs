@@ -1,0 +1,145 @@
+//! What a rank lets a client carry for it, and later believes because of a message authentication code (MAC).
+//!
+//! One key serves the whole cluster. The monitors keep it in the store, beside the rank map, and give it only
+//! to servers. So what one holder has signed is good at every other rank, and after any takeover.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    Core, Ino, Timestamp,
+    access::WRITE,
+    ops::Outcome,
+    session::{Request, SessionToken},
+};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterKey(pub [u8; 32]);
+
+/// The first half of a keyed BLAKE3 hash. Each word is compared whole, so timing does not help to guess one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag(
+    #[serde(with = "postcard::fixint::le")] pub u64,
+    #[serde(with = "postcard::fixint::le")] pub u64,
+);
+
+/// What a credential may do with a file's contents. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Access {
+    /// Nothing, but the file counts as inside the credential's path.
+    Attributes,
+    /// Also to lock the file. Whoever may open it in any way has this, since a writer needs the extents too.
+    Read,
+    Write,
+}
+
+impl Access {
+    /// The most that any user of a credential could open the file for. A client says which user asks, so only
+    /// root squash holds it back, and only from root's files. `core` is None for a file on another rank.
+    pub fn to(core: Option<&Core>, root_squash: bool) -> Access {
+        let bits = match core {
+            _ if !root_squash => return Access::Write,
+            None => return Access::Attributes,
+            Some(core) if core.uid != 0 => return Access::Write,
+            Some(core) if core.gid != 0 => (core.mode | core.mode >> 3) & 0o7,
+            Some(core) => core.mode & 0o7,
+        };
+        match bits {
+            0 => Access::Attributes,
+            _ if bits & WRITE == 0 => Access::Read,
+            _ => Access::Write,
+        }
+    }
+}
+
+/// Proof that a credential could once open a file. Like a descriptor, it outlasts the file's names, its place
+/// and its mode. It ends when the credential is revoked, since no other can use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OpenToken {
+    pub file: Ino,
+    pub access: Access,
+    pub tag: Tag,
+}
+
+/// Comes with an early reply. A successor takes a replay for one only if it shows this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The time that the change stamped on files.
+    pub time: Timestamp,
+    pub tag: Tag,
+}
+
+/// Comes first in all that is signed, so that no tag can be used for another purpose.
+#[derive(Serialize)]
+enum Purpose {
+    Open,
+    Receipt,
+    Client,
+    Hashing,
+}
+
+impl ClusterKey {
+    pub fn open_token(&self, credential: &str, file: Ino, access: Access) -> OpenToken {
+        OpenToken { file, access, tag: self.sign(Purpose::Open, (credential, file, access)) }
+    }
+
+    /// A replay repeats the request's id, caller and change. The rest of it may differ.
+    pub fn receipt(
+        &self,
+        session: SessionToken,
+        request: &Request,
+        outcome: &Outcome,
+        time: Timestamp,
+    ) -> Receipt {
+        let signed = (session, request.id, &request.caller, &request.change, outcome, time);
+        Receipt { time, tag: self.sign(Purpose::Receipt, signed) }
+    }
+
+    /// The id that owns a client's file locks, and that administrators know it by. Ids are public, and only
+    /// the holder of the same credential and secret can have the same one.
+    pub fn client_id(&self, credential: &str, secret: u64) -> u64 {
+        self.sign(Purpose::Client, (credential, secret)).0
+    }
+
+    /// For hash tables whose keys a client chooses.
+    pub fn hash_seed(&self) -> u64 {
+        self.sign(Purpose::Hashing, ()).0
+    }
+
+    fn sign(&self, purpose: Purpose, what: impl Serialize) -> Tag {
+        let bytes = postcard::to_extend(&(purpose, what), SmallVec::<[u8; 256]>::new());
+        let hash = blake3::keyed_hash(&self.0, &bytes.expect("a message always encodes"));
+        let (words, _) = hash.as_bytes().as_chunks();
+        Tag(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+    }
+}
+
+impl fmt::Debug for ClusterKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ClusterKey(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Kind;
+
+    #[test]
+    fn a_squashed_credential_gets_of_roots_files_what_any_other_user_would() {
+        for (uid, gid, mode, access) in [
+            (7, 0, 0o000, Access::Write),
+            (0, 0, 0o770, Access::Attributes),
+            (0, 0, 0o771, Access::Read),
+            (0, 5, 0o640, Access::Read),
+            (0, 5, 0o660, Access::Write),
+            (0, 5, 0o606, Access::Write),
+        ] {
+            let core = Core { uid, gid, ..Core::new(Kind::File, mode) };
+            assert_eq!(Access::to(Some(&core), true), access, "{core:?}");
+            assert_eq!(Access::to(Some(&core), false), Access::Write);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Giving a limited credential a token for each file that it is shown.
+//!
+//! Opening a file never reaches a rank, so this is the moment at which a rank decides what it may be opened for.
+
+use rankfs_database::Seq;
+use rankfs_proto::{
+    Core, Identity, Ino, Kind,
+    machine::Conn,
+    ops::{Answer, Node, Outcome, Query},
+    session::ToClient,
+    token::Access,
+};
+
+use crate::Rank;
+
+/// An inode that a client is told of. Its core is known only if it is on this rank.
+pub type Shown<'a> = (Ino, Kind, Option<&'a Core>);
+
+pub fn shown_by_answer<'a>(query: &Query, answer: &'a Answer) -> impl Iterator<Item = Shown<'a>> {
+    let core = |node: &'a Option<Node>| node.as_ref().map(|node| &node.core.value);
+    let (one, many) = match (query, answer) {
+        (_, Answer::Lookup { entry, node, .. }) => {
+            (entry.value.map(|entry| (entry.handle.ino, entry.kind, core(node))), &[][..])
+        }
+        (&Query::GetAttr { node: ino, .. }, Answer::Node(Node { core, .. })) => {
+            (Some((ino, core.value.kind, Some(&core.value))), &[][..])
+        }
+        (_, Answer::Page { entries, .. }) => (None, &entries.value[..]),
+        _ => (None, &[][..]),
+    };
+    one.into_iter().chain(many.iter().map(move |it| (it.entry.handle.ino, it.entry.kind, core(&it.node))))
+}
+
+pub fn shown_by_outcome(outcome: &Outcome) -> Option<Shown<'_>> {
+    let Outcome::Node(attr) = outcome else { return None };
+    Some((attr.handle.ino, attr.core.kind, Some(&attr.core)))
+}
+
+impl Rank {
+    /// They must go just before the message that shows the files, which waits for record `seq`.
+    pub(crate) fn send_tokens<'a>(
+        &mut self,
+        seq: Seq,
+        conn: Conn,
+        identity: &Identity,
+        shown: impl IntoIterator<Item = Shown<'a>>,
+    ) {
+        if !identity.needs_tokens() {
+            return;
+        }
+        let files = shown.into_iter().filter(|(_, kind, _)| *kind != Kind::Directory);
+        let sign = |(file, _, core)| {
+            self.key.open_token(&identity.name, file, Access::to(core, identity.root_squash))
+        };
+        let tokens: Vec<_> = files.map(sign).collect();
+        if !tokens.is_empty() {
+            self.send_after(seq, conn, ToClient::Tokens(tokens));
+        }
+    }
+}
