@@ -83,6 +83,8 @@ pub enum Breach {
     HastyTakeover,
     /// A dead holder is not replaced.
     NoTakeover,
+    /// The balancer's survey reads a whole tree in one turn, however deep.
+    UnboundedSurvey,
 }
 
 #[cfg(debug_assertions)]

@@ -7,6 +7,7 @@ use crate::{
     Rank,
     ledger::Note,
     namespace::{Mode, Plan, Rows},
+    outbox::Held,
     rows::SessionNo,
     tasks::{Goal, Task},
 };
@@ -33,12 +34,17 @@ impl Rank {
         match goal {
             Goal::Change(change) => self.conclude_change(change, proposal, rows),
             Goal::Chore(chore) => {
-                self.chores.finished(&chore);
                 if let Some(dir) = proposal.plan.vacates {
                     self.counters.directories_exported_total += 1;
                     self.vacating.has_left(dir);
                 }
-                self.record(proposal.plan, rows, None)
+                let seq = self.record(proposal.plan, rows, None);
+                if chore.builds_on_its_last_step() {
+                    self.hold(seq, Held::Chore(Box::new(chore)));
+                } else {
+                    self.finish_chore(chore);
+                }
+                seq
             }
             _ => unreachable!("only changes and chores make proposals"),
         }

@@ -35,4 +35,5 @@ mod txn;
 
 pub use ledger::{Ledger, Note, number_base};
 pub use rank::{Rank, RankDone, Setup};
+pub use tasks::{Limits, Peaks};
 pub use txn::{PeerMessage, TxnId};

@@ -8,7 +8,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{Rank, rows::SessionNo, txn::TxnId};
+use crate::{Rank, chores::Chore, rows::SessionNo, txn::TxnId};
 
 #[expect(
     clippy::large_enum_variant,
@@ -20,6 +20,8 @@ pub enum Held {
     Safe(Conn, RequestId),
     Welcome(SessionNo, Conn),
     Decided(TxnId),
+    /// Its next step must not set out before the other ranks are told that this one has committed.
+    Chore(Box<Chore>),
 }
 
 #[derive(Default)]
@@ -62,6 +64,7 @@ impl Rank {
                 }
                 Held::Safe(conn, through) => _ = safe.insert(conn, through),
                 Held::Welcome(session, conn) => self.welcome(session, conn),
+                Held::Chore(chore) => self.finish_chore(*chore),
                 Held::Decided(txn) => self.announce_commit(txn),
             }
         }

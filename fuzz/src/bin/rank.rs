@@ -50,7 +50,7 @@ fn new_rank() -> Rank {
     let (database, data) = (new_database(), Arc::new(MemoryStore::new()));
     Rank::new(
         Now::default(),
-        Setup { rank: 0, epoch: 1, database, data, map, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0 },
+        Setup { rank: 0, epoch: 1, database, data, map, limits: Default::default(), key: Default::default(), replay_took: Duration::ZERO, first_dial: 0 },
     )
 }
 

@@ -94,11 +94,15 @@ impl Rank {
         }
 
         let mut view = self.view(Some(no), remote);
+        if task.replay.is_some() {
+            view.budget.allow_repetition();
+        }
         view.time = task.replay.unwrap_or(view.time);
         // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
         let permitted = if task.replay.is_some() { Ok(()) } else { permit(&mut view, task) };
         view.plan.safe_only |= permitted.is_err();
         let ran = permitted.and_then(|()| super::run(&mut view, &author, &request.change));
+        let ran = ran.and_then(|outcome| view.count_plan().map(|()| outcome));
         let mut plan = view.plan;
         if let Err(Stop::Wait(wait)) = ran
             && task.replay.is_some()
@@ -128,6 +132,11 @@ fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
     let outcome = match stop {
         Stop::Fail(errno) => Outcome::Error(errno),
         Stop::Moved(rank) => Outcome::Moved(rank),
+        Stop::OverBudget => {
+            // Nothing is true or false because of what it read, which could be too much to check.
+            *plan = Plan { safe_only: true, ..Plan::default() };
+            Outcome::Error(Errno::TooBig)
+        }
         stop => return Err(stop),
     };
     plan.keep_only_reads();

@@ -101,8 +101,11 @@ fn next_size(view: &mut View, file: &Node, wanted: u64) -> Step<u64> {
 }
 
 fn truncate(view: &mut View, file: &mut Node, size: u64) -> Step<()> {
-    if size < file.core().size {
-        for (index, extents) in view.chunks(file, size / CHUNK_BYTES, MAX_CHUNKS_CUT as usize)?.0 {
+    let mut next = (size < file.core().size).then_some(size / CHUNK_BYTES);
+    while let Some(first) = next {
+        let chunks;
+        (chunks, next) = view.chunks(file, first, MAX_CHUNKS_CUT as usize)?;
+        for (index, extents) in chunks {
             let kept: Vec<_> = extents.iter().filter_map(|extent| extent.clip(0, size)).collect();
             view.save_chunk(file, index, &kept, blocks_in(&extents))?;
         }

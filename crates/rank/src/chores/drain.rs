@@ -15,7 +15,6 @@ use crate::{
 };
 
 const ROWS_PER_STEP: usize = 128;
-const BYTES_PER_STEP: usize = 1 << 20;
 const TOMBSTONES_PER_STEP: usize = 16;
 const REST: Duration = Duration::from_millis(200);
 /// A client that has nothing to stay for leaves sooner than this.
@@ -129,7 +128,7 @@ impl Rank {
         let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
         if !inodes.is_empty() {
             drain.patrol.started();
-            self.spawn(Goal::Chore(Chore::Evacuate(inodes)));
+            self.spawn(Goal::Chore(Chore::Evacuate { inodes, done: 0 }));
         } else if let Some(found) = drain.patrol.end_of_pass() {
             let (drain, tombstones) = (&mut self.chores.drain, self.db.ledger().tombstones.keys());
             let owed: Vec<_> = tombstones
@@ -150,7 +149,8 @@ impl Rank {
         if inodes.len() > 1 {
             mark!("rank: splits a step of a drain that was undone");
             self.chores.drain.patrol.started();
-            self.spawn(Goal::Chore(Chore::Evacuate(inodes.split_off(inodes.len() / 2))));
+            let inodes = inodes.split_off(inodes.len() / 2);
+            self.spawn(Goal::Chore(Chore::Evacuate { inodes, done: 0 }));
         }
     }
 
@@ -180,25 +180,38 @@ impl Rank {
     }
 }
 
-/// Does for each inode what its kind calls for. One that does not fit in this step waits for the next pass.
-pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<()> {
-    let here = view.rank;
+/// Does for each inode what its kind calls for, and returns how many that took in this step.
+pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<usize> {
     if view.closed {
         inodes.iter().for_each(|&ino| view.prefetch(heir, Key::Inode(ino)));
-        return inodes.iter().try_for_each(|&ino| pass_on_stub(view, ino, heir));
     }
-    for &ino in inodes {
-        let Some(mut node) = view.local(ino)? else { continue };
-        if node.directory().is_ok_and(|directory| !directory.removed) {
-            if view.get_raw(here, Key::Export(ino))?.is_none() {
-                view.put(here, Key::Export(ino), &Export::new(heir, true))?;
-            }
-        } else if view.planned(heir).is_none_or(|part| part.bytes < BYTES_PER_STEP) {
-            if view.exact_counts(&node)?.links == 0 {
-                view.part(heir).purges.push(Purge::Orphan(ino));
-            }
-            view.relocate(&mut node, heir)?;
+    for (done, &ino) in inodes.iter().enumerate() {
+        if done > 0 && !view.has_room() {
+            return Ok(done);
         }
+        if view.closed { pass_on_stub(view, ino, heir) } else { send_off(view, ino, heir) }?;
+    }
+    Ok(inodes.len())
+}
+
+/// Moves an inode now if that takes one step, and otherwise leaves it to migration.
+fn send_off(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
+    let Some(mut node) = view.local(ino)? else { return Ok(()) };
+    if !node.directory().is_ok_and(|directory| !directory.removed) {
+        let is_orphan = view.exact_counts(&node)?.links == 0;
+        if node.is_directory() {
+            view.move_directory(&mut node, heir)?;
+        } else {
+            view.move_if_small(&mut node, heir)?;
+        }
+        if node.rank == heir {
+            view.part(heir).purges.extend(is_orphan.then_some(Purge::Orphan(ino)));
+            return Ok(());
+        }
+    }
+    let (here, key) = (view.rank, Key::Export(ino));
+    if view.get_raw(here, key.clone())?.is_none() {
+        view.put(here, key, &Export::new(heir, true))?;
     }
     Ok(())
 }

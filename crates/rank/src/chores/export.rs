@@ -1,20 +1,23 @@
-//! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over a
-//! thousand names at most, so nothing is frozen for longer than a commit, and every name always has one owner.
+//! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over
+//! about a thousand names, so nothing is frozen for longer than a commit, and every name always has one owner.
 
 use rankfs_proto::{Entry, Ino, Kind, Name, RankId, Topic, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, shadows},
-    rows::{Export, Key, Table},
+    rows::{Export, Key, Purge, Table},
 };
 
-const NAMES_PER_STEP: usize = 1024;
-const BYTES_PER_STEP: usize = 1 << 20;
+/// About what it costs to move a name and its small file.
+const WORK_PER_NAME: usize = 16;
 
 pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     let (here, key) = (view.rank, Key::Export(dir));
     let Some(mut export) = view.get::<Export>(here, key.clone())? else { return Ok(()) };
     let Some(mut dir) = view.local(dir)? else { return view.delete(here, key) };
+    if !dir.is_directory() {
+        return export_file(view, dir, export);
+    }
     if dir.directory()?.leaving && view.map.resolve(export.to) != export.to {
         // A rank retires only when it is empty, so none of the copied names can be left.
         dir.directory_mut()?.leaving = false;
@@ -30,7 +33,8 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     if directory.removed || stays || export.to == here {
         return view.delete(here, key);
     }
-    let (entries, next) = view.entries(dir.ino, &export.copied_through, NAMES_PER_STEP)?;
+    let limit = view.budget.step() / WORK_PER_NAME;
+    let (entries, next) = view.entries(dir.ino, &export.copied_through, limit)?;
     if next.is_none() {
         view.vacating.require(dir.ino, view.now)?;
         view.prefetch(view.map.resolve(dir.parent().rank), Key::Inode(dir.inode.parent));
@@ -53,6 +57,18 @@ pub fn export(view: &mut View, dir: Ino, draining: bool) -> Step<()> {
     view.put(here, key, &Export { copied_through, ..export })
 }
 
+/// A step in the move of a file that is too large for one. Only a drain asks for that.
+fn export_file(view: &mut View, mut file: Node, export: Export) -> Step<()> {
+    let (here, key) = (view.rank, Key::Export(file.ino));
+    let is_orphan = view.exact_counts(&file)?.links == 0;
+    let cursor = file.inode.leaving_for.map(|_| export.copied_through[..].into());
+    if let Some(next) = view.move_in_steps(&mut file, export.to, cursor)? {
+        return view.put(here, key, &Export { copied_through: Name::new(&next[..]), ..export });
+    }
+    view.part(export.to).purges.extend(is_orphan.then_some(Purge::Orphan(file.ino)));
+    view.delete(here, key)
+}
+
 /// Copies as many as fit in one step, which is at least one, and returns their names.
 fn copy_entries(view: &mut View, dir: &Node, entries: Vec<(Name, Entry)>, to: RankId) -> Step<Vec<Name>> {
     for (_, entry) in &entries {
@@ -62,7 +78,7 @@ fn copy_entries(view: &mut View, dir: &Node, entries: Vec<(Name, Entry)>, to: Ra
     for (name, entry) in entries {
         // Files that transactions keep linking might never be free all at once, so each begins a step.
         let busy = view.locks.is_held(Topic::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
-        if !names.is_empty() && (busy || view.part(to).bytes > BYTES_PER_STEP) {
+        if !names.is_empty() && (busy || !view.has_room()) {
             break;
         }
         copy_entry(view, dir, &name, entry, to)?;
@@ -106,18 +122,21 @@ fn hand_over(view: &mut View, mut dir: Node, to: RankId, last_names: Vec<Name>) 
     view.plan.vacates = Some(dir.ino);
 
     let parent = view.node(dir.parent())?;
-    view.relocate(&mut dir, to)?;
+    view.move_directory(&mut dir, to)?;
     shadows::settle(view, &mut dir, parent.handle())?;
     view.set_entry(&parent, &dir.directory()?.name, Some(dir.entry()))
 }
 
-/// Deletes some of the entries that a large directory left behind.
+/// Deletes some of the rows that a large directory or file left behind.
 pub fn sweep(view: &mut View, dir: Ino) -> Step<()> {
     let here = view.rank;
     // The row holds the key to go on from.
     let Some(resume) = view.get_raw(here, Key::Sweep(dir))? else { return Ok(()) };
     let from = if resume.is_empty() { Key::Entry(dir, Name::default()).encode() } else { resume };
-    let scanned = view.scan(&from, &Table::Entries.end_of(dir.0), NAMES_PER_STEP)?;
+    let bulk = Key::bulk_of(dir);
+    let end = if from < bulk.start { Table::Entries.end_of(dir.0) } else { bulk.end };
+    // Deleting a row costs no more than reading it did.
+    let scanned = view.scan_within(&from, &end, usize::MAX, view.budget.step() / 4)?;
     scanned.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
     view.write(here, Key::Sweep(dir), scanned.resume)
 }

@@ -2,6 +2,7 @@
 //! successor carries on simply by looking.
 
 mod balance;
+mod cast;
 mod drain;
 mod export;
 mod patrol;
@@ -15,6 +16,7 @@ use std::{
 
 use rankfs_proto::{Ino, Instant, ops::Outcome};
 
+pub use cast::Cast;
 pub use purge::BlocksDeleted;
 
 use self::{
@@ -38,13 +40,22 @@ const EXPORTS_AT_ONCE: usize = 1024;
 const EXPORT_REST: Duration = Duration::from_millis(100);
 const SHADOW_REST: Duration = Duration::from_secs(20);
 
-/// One bounded step, which commits like a client's change.
+/// One bounded step, which commits like a client's change. Some note how far they got, for the next.
 pub enum Chore {
     Export(Ino),
     Sweep(Ino),
     Attach(Ino),
-    Unshadow(Ino),
-    Evacuate(Vec<Ino>),
+    /// Drops shadows from `dir` upwards, and leaves off at `next`.
+    Unshadow {
+        dir: Ino,
+        next: Option<Ino>,
+    },
+    Cast(Cast),
+    /// The first `done` of these inodes fitted in the step.
+    Evacuate {
+        inodes: Vec<Ino>,
+        done: usize,
+    },
     Survey(Survey),
     /// Drops some of a file's locks whose sessions have ended.
     SweepLocks(Ino),
@@ -57,6 +68,23 @@ pub enum Chore {
 impl Chore {
     pub fn sheds_load(&self) -> bool {
         matches!(self, Chore::Export(_) | Chore::Survey(_))
+    }
+
+    pub fn builds_on_its_last_step(&self) -> bool {
+        matches!(self, Chore::Cast(_) | Chore::Unshadow { .. })
+    }
+
+    /// Moves on to what the step that has just ended left undone, and says whether there is any.
+    fn advance(&mut self) -> bool {
+        match self {
+            Chore::Unshadow { dir, next } => next.take().map(|next| *dir = next).is_some(),
+            Chore::Cast(cast) => cast.advance(),
+            Chore::Evacuate { inodes, done } => {
+                inodes.drain(..std::mem::take(done));
+                !inodes.is_empty()
+            }
+            _ => false,
+        }
     }
 }
 
@@ -93,14 +121,15 @@ impl Chores {
         self.exports.hurry(now);
     }
 
-    pub fn finished(&mut self, chore: &Chore) {
+    fn finished(&mut self, chore: &Chore) {
         let patrol = match chore {
             &Chore::Export(dir) => return self.export_finished(&Key::Export(dir)),
             &Chore::Sweep(dir) => return self.export_finished(&Key::Sweep(dir)),
             &Chore::Attach(dir) => return self.export_finished(&Key::Arrival(dir)),
             &Chore::SweepLocks(file) => return self.lock_sweeps.extend([(file, true)]),
-            Chore::Unshadow(_) => &mut self.shadows,
-            Chore::Evacuate(_) | Chore::Bequeath(_) => &mut self.drain.patrol,
+            Chore::Cast(_) => return,
+            Chore::Unshadow { .. } => &mut self.shadows,
+            Chore::Evacuate { .. } | Chore::Bequeath(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
             Chore::Survey(_) => return self.balancer.surveying = false,
         };
@@ -171,7 +200,7 @@ impl Rank {
         for (key, _) in rows {
             if let Key::Shadow(dir) = key {
                 self.chores.shadows.started();
-                self.spawn(Goal::Chore(Chore::Unshadow(dir)));
+                self.spawn(Goal::Chore(Chore::Unshadow { dir, next: None }));
             }
         }
         if self.chores.shadows.end_of_pass().is_some() {
@@ -180,32 +209,48 @@ impl Rank {
         }
     }
 
-    pub(crate) fn attempt_chore(&mut self, chore: &Chore, remote: &mut RemoteRows) -> Step<Option<Proposal>> {
+    /// Its step has committed, or had nothing to commit.
+    pub(crate) fn finish_chore(&mut self, mut chore: Chore) {
+        if chore.advance() {
+            return self.spawn(Goal::Chore(chore));
+        }
+        if let Chore::Cast(cast) = &chore {
+            self.tasks.wake(Wait::Shadows(cast.dir()));
+        }
+        self.chores.finished(&chore);
+    }
+
+    pub(crate) fn attempt_chore(
+        &mut self,
+        chore: &mut Chore,
+        remote: &mut RemoteRows,
+    ) -> Step<Option<Proposal>> {
         self.admit()?;
         let heir = self.heir();
         let mut view = self.view(None, remote);
         let mut hottest = None;
         match chore {
-            Chore::Survey(survey) => hottest = Some(balance::survey(&mut view, survey)?),
+            Chore::Survey(survey) => hottest = Some(survey.run(&mut view)?),
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
             Chore::SweepLocks(file) => FileLocks::open(&mut view, *file)?.sweep()?,
             Chore::Attach(dir) => import::attach(&mut view, *dir)?,
-            Chore::Unshadow(dir) => unshadow::unshadow(&mut view, *dir, heir.is_some())?,
-            Chore::Evacuate(inodes) => {
-                heir.map_or(Ok(()), |heir| drain::evacuate(&mut view, inodes, heir))?
+            Chore::Unshadow { dir, next } => *next = unshadow::unshadow(&mut view, *dir, heir.is_some())?,
+            Chore::Cast(cast) => cast.run(&mut view)?,
+            Chore::Evacuate { inodes, done } => {
+                *done = heir.map_or(Ok(inodes.len()), |heir| drain::evacuate(&mut view, inodes, heir))?
             }
             Chore::Bequeath(sessions) => {
                 heir.into_iter().for_each(|heir| drain::bequeath(&mut view, sessions, heir))
             }
             Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
         }
+        view.count_plan()?;
         let plan = view.plan;
         if let Some(hottest) = hottest {
             self.chores.balancer.hottest = hottest;
         }
         if plan.local.changes_nothing() && plan.remote.values().all(|part| part.changes_nothing()) {
-            self.chores.finished(chore);
             return Ok(None);
         }
         self.clear_caches(&plan, None, false)?;

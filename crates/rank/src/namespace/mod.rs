@@ -8,12 +8,13 @@ mod entries;
 mod files;
 mod inherited;
 mod lock_table;
+mod moves;
 mod nodes;
 mod plan;
 pub mod shadows;
 mod view;
 
-use rankfs_proto::{Errno, RankId};
+use rankfs_proto::{Errno, Handle, RankId};
 
 pub use files::blocks_in;
 pub use lock_table::FileLocks;
@@ -33,6 +34,12 @@ pub enum Stop {
     Fetch(RankId),
     /// The rows that it fetched cannot be right, or forbid it for now: start afresh, a little later.
     Retry,
+    /// These ranks need shadows of this directory and those above it, which take more than one step to cast.
+    NeedsShadows(Handle, Vec<RankId>),
+    /// It has used up its step and kept a cursor, and goes on when others have had their turn.
+    Yield,
+    /// It needs more work than any task may do.
+    OverBudget,
     Wait(Wait),
 }
 

@@ -7,9 +7,6 @@ use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark};
 use super::{Node, Step, Stop, View};
 use crate::rows::{self, Inode, Key, Place, Shadow};
 
-/// No real path is this deep, so a longer chain is a loop made of rows fetched at different times.
-const MAX_DEPTH: usize = 4096;
-
 fn ranks(node: &Node) -> &[RankId] {
     node.inode.directory.as_ref().map_or(&[], |directory| &directory.shadows)
 }
@@ -44,23 +41,30 @@ pub fn remove(view: &mut View, dir: &mut Node, rank: RankId) -> Step<()> {
     Ok(())
 }
 
-/// Gives each of `wanted` a shadow of this directory and of all above it.
+/// Gives each of `wanted` a shadow of this directory and of all above it. If those are too many for one
+/// step, it stops for a chore to cast the upper ones first.
 pub fn cast(view: &mut View, mut dir: Handle, wanted: &[RankId]) -> Step<()> {
     if wanted.is_empty() {
         return Ok(());
     }
-    for _ in 0..MAX_DEPTH {
+    view.remote.climbs = true;
+    let enough = view.budget.spent_in_task() + view.budget.limits().step / 2;
+    loop {
+        let has_room = view.budget.spent_in_task() < enough;
         let mut node = view.node(dir)?;
         let missing: Vec<_> = wanted.iter().copied().filter(|rank| !ranks(&node).contains(rank)).collect();
         if missing.is_empty() {
             return require_parents(view);
+        } else if node.directory()?.removed {
+            return Err(Stop::Retry);
+        } else if !has_room {
+            return Err(Stop::NeedsShadows(node.handle(), missing));
         }
         missing.iter().try_for_each(|&rank| put(view, &node, rank))?;
         node.directory_mut()?.shadows.extend(missing);
         view.save_alone(&node)?;
         dir = node.parent();
     }
-    Err(Errno::Loop.into())
 }
 
 /// A directory still lists a shadow for a moment after its rank has dropped it, and readers do not wait for that.
@@ -113,9 +117,11 @@ pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
 
 /// Shows `visit` each directory from `dir` up to the root, with its name, until it returns false.
 /// It stays on one rank for as long as that rank has the directories or their shadows.
+/// A path that is too long for one task gives `Loop`, as does a circle of rows fetched at different times.
 pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name) -> bool) -> Step<()> {
     let (mut at, mut near) = (dir, view.map.resolve(dir.rank));
-    for _ in 0..MAX_DEPTH {
+    view.remote.climbs = true;
+    for _ in 0..view.budget.limits().depth() {
         view.prefetch(near, Key::Inode(at.ino));
         let (name, parent) = match view.peek::<Shadow>(near, &Key::Shadow(at.ino))? {
             Some(shadow) => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::{Database, Key as RawKey, Value};
 use rankfs_proto::{
-    Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, machine::Conn,
+    Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, machine::Conn, mark,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
@@ -14,17 +14,20 @@ use crate::{
     coherence::{Capabilities, Grant, Inherited, Portion, Undurable, Vacating},
     ledger::Ledger,
     rows::{self, Key, Place, SessionNo},
-    tasks::Wait,
+    tasks::{Budget, Wait, cost_of_row},
     txn::Locks,
 };
 
-const SHORT_SCAN_ROWS: usize = 256;
+/// A scan that stops short has probably stepped over as many tombstones as it may. So many of those fill a step.
+const SHORT_SCANS_PER_STEP: usize = 32;
 
 /// What a task has fetched from other ranks so far, and what it will ask for next.
 #[derive(Default)]
 pub struct RemoteRows {
     pub fetched: BTreeMap<(RankId, Key), Option<Value>>,
     pub wanted: BTreeSet<(RankId, Key)>,
+    /// It follows a path upwards, so the directories above those that it wants should come with them.
+    pub climbs: bool,
     /// The connections that it has asked on.
     pub sources: Vec<(RankId, Conn)>,
 }
@@ -45,8 +48,7 @@ pub struct View<'a> {
     pub inherited: &'a Inherited,
     pub capabilities: &'a mut Capabilities,
     pub vacating: &'a mut Vacating,
-    /// Counts the work done.
-    pub rows_touched: &'a mut usize,
+    pub budget: &'a mut Budget,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
     /// The last few local inodes that it read, as they are stored.
@@ -59,14 +61,18 @@ pub struct Whereabouts {
     core: Core,
     pub(super) parent: Ino,
     pub(super) scope: Ino,
+    pub(super) leaving_for: Option<RankId>,
 }
 
 impl Whereabouts {
     fn of(ino: Ino, value: Option<&[u8]>) -> Option<Whereabouts> {
         match rows::decode(value?)? {
-            Place::Here(inode) => {
-                Some(Whereabouts { core: inode.core, parent: inode.parent, scope: inode.scope(ino) })
-            }
+            Place::Here(inode) => Some(Whereabouts {
+                core: inode.core,
+                parent: inode.parent,
+                scope: inode.scope(ino),
+                leaving_for: inode.leaving_for,
+            }),
             Place::Moved { .. } => None,
         }
     }
@@ -79,6 +85,19 @@ pub struct Scanned {
 }
 
 impl View<'_> {
+    /// Whether long work should take on another item, or leave the rest to a later task.
+    pub fn has_room(&self) -> bool {
+        self.budget.has_room()
+    }
+
+    /// Counts what the operation has put in its plan besides rows. It comes last, so that no record is
+    /// larger than a task's budget.
+    pub fn count_plan(&mut self) -> Step<()> {
+        let parts = self.plan.remote.values().chain([&self.plan.local]);
+        let queued: usize = parts.map(|part| part.purges.len() + part.adjusts.len()).sum();
+        self.budget.spend(queued + self.plan.notes.len())
+    }
+
     pub fn part(&mut self, rank: RankId) -> &mut Part {
         if rank == self.rank { &mut self.plan.local } else { self.plan.remote.entry(rank).or_default() }
     }
@@ -104,7 +123,13 @@ impl View<'_> {
     }
 
     pub fn peek_raw(&mut self, rank: RankId, key: &Key) -> Step<Option<Value>> {
-        *self.rows_touched += 1;
+        let value = self.read(rank, key);
+        let bytes = value.as_ref().map_or(0, |value| value.as_ref().map_or(0, |value| value.len()));
+        self.budget.spend(cost_of_row(bytes))?;
+        value
+    }
+
+    fn read(&mut self, rank: RankId, key: &Key) -> Step<Option<Value>> {
         if let Some(written) = self.planned(rank).and_then(|part| part.writes.get(key)) {
             return Ok(written.clone());
         }
@@ -143,29 +168,44 @@ impl View<'_> {
 
     /// Starts on a row that will be needed, so that it comes together with the others.
     pub fn prefetch(&mut self, rank: RankId, key: Key) {
-        if rank == self.rank {
+        if self.budget.spend(1).is_err() {
+            // The next read says so.
+        } else if rank == self.rank {
             _ = self.db.get(&key.encode());
         } else if !self.remote.fetched.contains_key(&(rank, key.clone())) {
             self.remote.wanted.insert((rank, key));
         }
     }
 
-    /// Up to `limit` local rows. The caller claims whatever keeps the range from changing.
+    /// Up to `limit` local rows, but only one if there is no room for more. The caller claims whatever
+    /// keeps the range from changing.
     pub fn scan(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
-        let mut rows = Vec::new();
+        self.scan_within(from, to, limit, self.budget.step())
+    }
+
+    /// Like `scan`, but it has room until the task has done this much `work`.
+    pub fn scan_within(&mut self, from: &[u8], to: &[u8], limit: usize, work: usize) -> Step<Scanned> {
+        let (mut rows, budget) = (Vec::new(), &mut *self.budget);
+        let mut wants_more = true;
         let resume = self.db.scan(from, to, |key, value| {
+            budget.count(cost_of_row(key.len() + value.len()));
             rows.extend(Key::decode(key).map(|key| (key, Value::from_slice(value))));
-            rows.len() < limit
+            wants_more = rows.len() < limit && budget.spent_in_task() < work;
+            wants_more
         })?;
-        // One that stops short has probably stepped over as many tombstones as it may.
-        *self.rows_touched += if resume.is_some() { rows.len().max(SHORT_SCAN_ROWS) } else { rows.len() };
+        let stopped_short = wants_more && resume.is_some();
+        budget.spend(if stopped_short { budget.limits().step / SHORT_SCANS_PER_STEP } else { 0 })?;
+        // A replay would not stop at the same row.
+        self.plan.safe_only |= resume.is_some() && budget.spent_in_task() >= work;
         Ok(Scanned { rows, resume })
     }
 
-    /// Like `scan`, but it goes on until it has `limit` rows or the range ends.
+    /// Like `scan`, but it goes on past cold blocks and tombstones. It finds a row if there is one.
     pub fn scan_fully(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
         let mut all = self.scan(from, to, limit)?;
-        while let Some(from) = all.resume.take_if(|_| all.rows.len() < limit) {
+        while let Some(from) =
+            all.resume.take_if(|_| all.rows.is_empty() || (all.rows.len() < limit && self.has_room()))
+        {
             let more = self.scan(&from, to, limit - all.rows.len())?;
             all.rows.extend(more.rows);
             all.resume = more.resume;
@@ -188,12 +228,22 @@ impl View<'_> {
     }
 
     pub fn write(&mut self, rank: RankId, key: Key, value: Option<Value>) -> Step<()> {
+        if let Some(to) = self.mirror_of(rank, &key)? {
+            mark!("rank: writes a large file's row on both sides of its move");
+            self.write_one(to, key.clone(), value.clone())?;
+        }
+        self.write_one(rank, key, value)
+    }
+
+    /// Like `write`, for a caller that has seen to the row's copy on another rank.
+    pub fn write_one(&mut self, rank: RankId, key: Key, value: Option<Value>) -> Step<()> {
         if rank == self.rank {
             self.claim_for_writing(&key, value.as_deref())?;
         }
-        *self.rows_touched += 1;
+        let bytes = key.name().len() + value.as_ref().map_or(0, |value| value.len());
+        self.budget.spend(cost_of_row(bytes))?;
         let part = self.part(rank);
-        part.bytes += value.as_ref().map_or(0, |value| value.len());
+        part.bytes += bytes;
         part.writes.insert(key, value);
         Ok(())
     }

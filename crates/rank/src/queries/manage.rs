@@ -102,6 +102,7 @@ impl Rank {
             ),
             Wait::Session(no) => format!("{} to empty its cache", self.name_of(no)),
             Wait::Vacated(_) => "clients to empty their caches".into(),
+            Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Throttle => "the journal and the tables to catch up".into(),
             Wait::LockSweep(_) => "the file locks of ended sessions to be dropped".into(),

@@ -6,9 +6,8 @@ use rankfs_proto::ops::Answer;
 use crate::{
     namespace::{Step, View},
     rows::{Key, Table},
+    tasks::cost_of_row,
 };
-
-const PAGE_BYTES: usize = 256 << 10;
 
 pub fn usage(view: &mut View) -> Step<Answer> {
     view.plan.depends_on = view.db.submitted();
@@ -18,13 +17,12 @@ pub fn usage(view: &mut View) -> Step<Answer> {
 
 pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {
     view.plan.depends_on = view.db.submitted();
-    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let mut rows = Vec::new();
     let next = view.db.scan(from, &[u8::MAX], |key, value| {
         rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-        bytes += key.len() + value.len();
-        bytes < PAGE_BYTES
+        view.budget.count(cost_of_row(key.len() + value.len()));
+        view.budget.has_room()
     })?;
-    *view.rows_touched += rows.len();
     if next.is_none() {
         let ledger = view.db.ledger();
         let open = ledger.prepared.keys().chain(ledger.decisions.keys());

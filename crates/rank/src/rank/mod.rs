@@ -25,7 +25,7 @@ use crate::{
     rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
     sessions::Session,
     takeover::Takeover,
-    tasks::{Tasks, Wait},
+    tasks::{Budget, Limits, Tasks, Wait},
     txn::{Locks, Peers, Transactions},
 };
 
@@ -42,6 +42,7 @@ pub struct Setup {
     pub data: SharedStore,
     pub map: Arc<RankMap>,
     pub key: ClusterKey,
+    pub limits: Limits,
     pub replay_took: Duration,
     /// The rank numbers the connections that it dials from here up.
     pub first_dial: u64,
@@ -69,6 +70,7 @@ pub struct Rank {
     pub(crate) last_straggler: Instant,
     pub(crate) hears_monitors: bool,
     pub(crate) tasks: Tasks,
+    pub(crate) budget: Budget,
     pub(crate) chores: Chores,
     pub(crate) outbox: Outbox,
     pub(crate) out: Vec<Effect<RankDone>>,
@@ -101,10 +103,8 @@ enum Handover {
 }
 
 impl Rank {
-    pub fn new(
-        now: Now,
-        Setup { rank, epoch, database, data, map, key, replay_took, first_dial }: Setup,
-    ) -> Rank {
+    pub fn new(now: Now, setup: Setup) -> Rank {
+        let Setup { rank, epoch, database, data, map, key, limits, replay_took, first_dial } = setup;
         let inherited = || database.ledger().sessions.keys().copied();
         let mut capabilities = Capabilities::default();
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
@@ -124,6 +124,7 @@ impl Rank {
             last_straggler: now.instant,
             hears_monitors: true,
             tasks: Tasks::default(),
+            budget: Budget::new(limits),
             chores: Chores::new(now.instant, epoch),
             outbox: Outbox::default(),
             out: Vec::new(),
@@ -233,6 +234,7 @@ impl Rank {
 
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
+        self.budget.begin_turn();
         if std::mem::take(&mut self.map_changed) {
             self.follow_map();
             self.expel_where(|map, _, record| map.revoked.contains(&record.credential));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rankfs_proto::control::{Phase, RankCounters, RankStatus};
 
-use crate::{Rank, tasks::Wait};
+use crate::{Peaks, Rank, tasks::Wait};
 
 impl Rank {
     pub fn status(&self) -> RankStatus {
@@ -29,6 +29,10 @@ impl Rank {
             counters,
             hot_subtrees: self.chores.balancer.hottest.clone(),
         }
+    }
+
+    pub fn peaks(&self) -> Peaks {
+        self.budget.peaks()
     }
 
     pub fn phase(&self) -> Phase {

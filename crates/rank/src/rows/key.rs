@@ -32,7 +32,7 @@ pub enum Key {
     ShadowName(Ino, Name),
     /// An [`Export`](super::Export).
     Export(Ino),
-    /// The directory has left, and its old entries are still to be deleted, from this key on if any.
+    /// The inode has left, and its old entries or bulk rows are still to be deleted, from this key on if any.
     Sweep(Ino),
     /// An [`Arrival`](super::Arrival).
     Arrival(Ino),
@@ -127,6 +127,27 @@ impl Key {
             (8, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
             _ => return None,
         })
+    }
+
+    /// The range of an inode's rows of which there can be any number: its locks and its chunks.
+    pub fn bulk_of(ino: Ino) -> std::ops::Range<RawKey> {
+        Table::Inodes.key(ino.0, &[4], &[])..Table::Inodes.end_of(ino.0)
+    }
+
+    /// The inode among whose bulk rows this one lies.
+    pub fn bulk_owner(&self) -> Option<Ino> {
+        match *self {
+            Key::Locks(ino) | Key::Lock(ino, _) | Key::Chunk(ino, _) => Some(ino),
+            _ => None,
+        }
+    }
+
+    /// The part of a key that can be long. Most have none.
+    pub fn name(&self) -> &[u8] {
+        match self {
+            Key::Entry(_, name) | Key::ShadowName(_, name) | Key::Lock(_, name) => name,
+            _ => &[],
+        }
     }
 
     /// What must be locked, or revoked, to change this row.

@@ -44,6 +44,8 @@ pub struct Inode {
     pub parent_rank: RankId,
     /// Ranks that forward old handles here.
     pub came_from: SmallVec<[RankId; 2]>,
+    /// It is a large file, some of whose rows are already copied to this rank.
+    pub leaving_for: Option<RankId>,
     pub directory: Option<Box<Directory>>,
 }
 
@@ -51,7 +53,14 @@ impl Inode {
     /// One that has never moved.
     pub fn new(core: Core, parent: Handle, directory: Option<Directory>) -> Inode {
         let (parent, parent_rank) = (parent.ino, parent.rank);
-        Inode { core, parent, parent_rank, came_from: SmallVec::new(), directory: directory.map(Box::new) }
+        Inode {
+            core,
+            parent,
+            parent_rank,
+            came_from: SmallVec::new(),
+            leaving_for: None,
+            directory: directory.map(Box::new),
+        }
     }
 
     /// The directory whose grants cover this inode.
@@ -145,13 +154,13 @@ impl Shadow {
     }
 }
 
-/// A directory that is to move to another rank.
+/// A directory, or a large file, that is to move to another rank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Export {
     pub to: RankId,
     /// It moves even if it is pinned.
     pub forced: bool,
-    /// Names up to this one are on both ranks.
+    /// Names up to this one are on both ranks. For a file, it is the key of the first row that is not.
     pub copied_through: Name,
 }
 

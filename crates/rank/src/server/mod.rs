@@ -19,7 +19,7 @@ use rankfs_proto::{
 use rankfs_store::SharedStore;
 
 use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probe};
-use crate::{Ledger, Rank, RankDone};
+use crate::{Ledger, Limits, Rank, RankDone};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
 const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
@@ -32,6 +32,7 @@ pub struct ServerConfig {
     pub pid: u32,
     pub monitors: Vec<String>,
     pub tuning: Tuning,
+    pub limits: Limits,
 }
 
 /// What a server's jobs return.
@@ -79,7 +80,7 @@ impl Server {
             pid: config.pid,
             life: Life::Running,
             orders: None,
-            post: Post::new(metadata.clone(), data, config.tuning),
+            post: Post::new(metadata.clone(), data, config.tuning, config.limits),
             lobby: Lobby::default(),
             monitors: Monitors::new(config.monitors),
             probe: Probe::new(metadata),

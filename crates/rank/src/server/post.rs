@@ -14,7 +14,7 @@ use rankfs_proto::{
 use rankfs_store::SharedStore;
 
 use super::{Done, Out, ServerDone, lobby::Seat, monitors::DIALS_PER_TERM};
-use crate::{Ledger, Rank, RankDone, Setup};
+use crate::{Ledger, Limits, Rank, RankDone, Setup};
 
 /// A standby that has found damage reports it for this long, then reads the rank afresh.
 const REREAD_AFTER: Duration = Duration::from_secs(10);
@@ -39,6 +39,7 @@ pub struct Post {
     metadata: SharedStore,
     data: SharedStore,
     tuning: Tuning,
+    limits: Limits,
     map: Arc<RankMap>,
     key: ClusterKey,
     state: State,
@@ -48,11 +49,12 @@ pub struct Post {
 }
 
 impl Post {
-    pub fn new(metadata: SharedStore, data: SharedStore, tuning: Tuning) -> Post {
+    pub fn new(metadata: SharedStore, data: SharedStore, tuning: Tuning, limits: Limits) -> Post {
         Post {
             metadata,
             data,
             tuning,
+            limits,
             map: Arc::default(),
             key: ClusterKey::default(),
             state: State::Idle,
@@ -227,6 +229,7 @@ impl Post {
             data: self.data.clone(),
             map: self.map.clone(),
             key: self.key,
+            limits: self.limits,
             replay_took: now.instant - since,
             first_dial: self.term * DIALS_PER_TERM,
         };

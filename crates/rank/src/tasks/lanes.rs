@@ -1,4 +1,4 @@
-//! Which ready task runs next. Sessions, peers and migrations get equal shares of a turn's rows, if they
+//! Which ready task runs next. Sessions, peers and migrations get equal shares of a turn's work, if they
 //! want them. A peer holds locks while it waits, and a migration is the way out of an overload, so
 //! neither should have to queue behind thousands of sessions.
 
@@ -26,9 +26,9 @@ pub struct Lanes {
     peers: VecDeque<Task>,
     sessions: FairQueue<Option<SessionNo>, Task>,
     migration: VecDeque<Task>,
-    /// The rows that each of those three has touched in this turn.
+    /// The work that each of those three has done in this turn.
     spent: [usize; 3],
-    /// Which ran last, and how many rows the turn had touched before.
+    /// Which ran last, and how much the turn had done before.
     last: (usize, usize),
 }
 
@@ -50,8 +50,8 @@ impl Lanes {
         (self.spent, self.last) = Default::default();
     }
 
-    pub fn pop(&mut self, rows_touched: usize) -> Option<Task> {
-        self.spent[self.last.0] += rows_touched - self.last.1;
+    pub fn pop(&mut self, spent: usize) -> Option<Task> {
+        self.spent[self.last.0] += spent - self.last.1;
         let lanes = [
             (PEERS, self.peers.is_empty()),
             (SESSIONS, self.sessions.is_empty()),
@@ -59,7 +59,7 @@ impl Lanes {
         ];
         let waiting = lanes.into_iter().filter_map(|(lane, is_empty)| (!is_empty).then_some(lane));
         let lane = waiting.min_by_key(|&lane| self.spent[lane]);
-        self.last = (lane.unwrap_or_default(), rows_touched);
+        self.last = (lane.unwrap_or_default(), spent);
         match lane? {
             PEERS => self.peers.pop_front(),
             SESSIONS => self.sessions.pop(),

@@ -1,6 +1,7 @@
 //! Everything that a rank does on request or by itself is a task: it runs to its end at once, or says
 //! what it waits for and is run again from the start when that has changed.
 
+mod budget;
 mod fair_queue;
 mod lanes;
 mod run;
@@ -11,6 +12,7 @@ use rankfs_database::Cold;
 use rankfs_proto::{Ino, Instant, RankId, Timestamp, Topic, machine::Conn};
 use rustc_hash::FxHashMap;
 
+pub use self::budget::{Budget, Limits, Peaks, cost_of_row};
 use self::lanes::{Lane, Lanes};
 use crate::{
     changes::ChangeTask,
@@ -33,6 +35,8 @@ pub enum Wait {
     Vacated(Ino),
     /// For some of a file's locks of ended sessions to be dropped.
     LockSweep(Ino),
+    /// For a chore to cast the shadows of this directory.
+    Shadows(Ino),
     Peer(RankId),
     Throttle,
     Until(Instant),
@@ -70,7 +74,6 @@ pub struct Tasks {
     ready: Lanes,
     parked: FxHashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
-    rows_touched: usize,
 }
 
 impl Tasks {

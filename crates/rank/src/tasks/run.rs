@@ -8,16 +8,14 @@ use rankfs_proto::{Topic, mark, probe::Breach};
 use super::{Goal, Task, Wait};
 use crate::{
     Rank,
-    chores::Chore,
+    chores::{Cast, Chore},
     namespace::{Plan, RemoteRows, Step, Stop, View},
     rows::SessionNo,
 };
 
-/// Tasks run until they have touched this many rows, a few milliseconds' worth. Then the driver gets its turn,
-/// so that beacons go out however costly the requests are.
-const ROWS_PER_TURN: usize = 4096;
 /// A task that has waited for more blocks than this may be losing them as fast as it gets them.
 const USUAL_MISSES: u32 = 32;
+const CAST_RETRIES: u32 = 4;
 
 impl Rank {
     pub(crate) fn spawn(&mut self, goal: Goal) {
@@ -34,16 +32,15 @@ impl Rank {
 
     pub(crate) fn run_tasks(&mut self) {
         let serving = self.is_serving() && !(Breach::StallWithPeer.planted() && self.lacks_a_peer());
-        self.tasks.rows_touched = 0;
         self.tasks.ready.begin_turn();
-        while self.tasks.rows_touched < ROWS_PER_TURN {
-            self.tasks.rows_touched += 1;
+        while !self.budget.turn_is_over() {
             let next = self.tasks.settling.pop_front();
             let Some(task) =
-                next.or_else(|| serving.then(|| self.tasks.ready.pop(self.tasks.rows_touched))?)
+                next.or_else(|| serving.then(|| self.tasks.ready.pop(self.budget.spent_in_turn()))?)
             else {
                 return;
             };
+            self.budget.begin_task();
             self.run(task);
         }
     }
@@ -67,7 +64,11 @@ impl Rank {
         };
         match proposal {
             Ok(Some(proposal)) => self.propose(task, proposal),
-            Ok(None) => {}
+            Ok(None) => {
+                if let Goal::Chore(chore) = task.goal {
+                    self.finish_chore(chore);
+                }
+            }
             Err(stop) => self.suspend(task, stop),
         }
     }
@@ -85,8 +86,15 @@ impl Rank {
                 self.tasks.park(wait, task);
             }
             Stop::Fetch(rank) => self.fetch(rank, task),
-            // Requests turn a failure into their result. For anything else it came from stale rows.
-            Stop::Retry | Stop::Fail(_) | Stop::Moved(_) => self.retry(task),
+            Stop::NeedsShadows(dir, ranks) => {
+                task.remote = RemoteRows::default();
+                self.tasks.park(Wait::Shadows(dir.ino), task);
+                self.spawn(Goal::Chore(Chore::Cast(Cast::new(dir, ranks))));
+            }
+            Stop::Yield => self.tasks.push(task),
+            // Requests turn a failure into their result. For anything else it came from stale rows, or
+            // from deleted ones that a compaction will drop. If it lasts, the task is reported as stuck.
+            Stop::Retry | Stop::Fail(_) | Stop::Moved(_) | Stop::OverBudget => self.retry(task),
         }
     }
 
@@ -114,8 +122,15 @@ impl Rank {
 
     /// Runs the task afresh after a pause that doubles each time, up to a quarter of a second.
     pub(crate) fn retry(&mut self, mut task: Task) {
-        if let Goal::Chore(Chore::Evacuate(inodes)) = &mut task.goal {
+        if let Goal::Chore(Chore::Evacuate { inodes, .. }) = &mut task.goal {
             self.halve_evacuation(inodes);
+        }
+        if let Goal::Chore(Chore::Cast(cast)) = &task.goal
+            && task.retries >= CAST_RETRIES
+        {
+            // What it was asked for may no longer be wanted, so the operation itself tries again.
+            let waiting = self.tasks.parked.remove(&Wait::Shadows(cast.dir()));
+            return waiting.into_iter().flatten().for_each(|task| self.retry(task));
         }
         let pause = 250 << task.retries.min(10);
         let jitter = (u64::from(task.born.nanos) ^ self.now.instant.0) % pause;
@@ -138,7 +153,7 @@ impl Rank {
             inherited: &self.inherited,
             capabilities: &mut self.capabilities,
             vacating: &mut self.vacating,
-            rows_touched: &mut self.tasks.rows_touched,
+            budget: &mut self.budget,
             remote,
             plan: Plan::default(),
             recent: Default::default(),

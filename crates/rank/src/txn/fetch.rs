@@ -1,13 +1,13 @@
 //! Reading another rank's rows. It takes no lock, so a task that waits for a dead peer blocks nobody.
 
 use rankfs_database::Value;
-use rankfs_proto::{RankId, machine::Conn};
+use rankfs_proto::{Ino, RankId, machine::Conn};
 
 use super::PeerMessage;
 use crate::{
     Rank,
-    namespace::{RemoteRows, Step},
-    rows::Key,
+    namespace::{RemoteRows, Step, View},
+    rows::{self, Key, Place, Shadow},
     tasks::Task,
 };
 
@@ -21,6 +21,7 @@ pub struct PeerRead {
     pub conn: Conn,
     pub id: u64,
     pub keys: Vec<Key>,
+    pub ancestors: bool,
 }
 
 impl Rank {
@@ -35,20 +36,31 @@ impl Rank {
             *owner != rank
         });
         let id = self.txns.next_serial();
-        self.send(conn, PeerMessage::Read { id, keys: keys.clone() });
+        self.send(
+            conn,
+            PeerMessage::Read { id, keys: keys.clone(), ancestors: std::mem::take(&mut task.remote.climbs) },
+        );
         self.txns.fetches.insert(id, Fetch { rank, task, keys });
     }
 
-    pub(super) fn fetched(&mut self, id: u64, values: Vec<Option<Value>>) {
+    pub(super) fn fetched(
+        &mut self,
+        id: u64,
+        values: Vec<Option<Value>>,
+        ancestors: Vec<(Key, Option<Value>)>,
+    ) {
         let Some(Fetch { rank, mut task, keys }) = self.txns.fetches.remove(&id) else { return };
         task.remote.fetched.extend(keys.into_iter().map(|key| (rank, key)).zip(values));
+        for (key, value) in ancestors {
+            task.remote.fetched.entry((rank, key)).or_insert(value);
+        }
         self.tasks.push(task);
     }
 
     pub(super) fn abandon_fetches(&mut self, rank: RankId) {
         let lost = self.txns.fetches.iter().filter(|(_, fetch)| fetch.rank == rank);
         for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.fetched(id, Vec::new());
+            self.fetched(id, Vec::new(), Vec::new());
         }
     }
 
@@ -60,6 +72,10 @@ impl Rank {
         let (mut values, mut depends_on) = (Vec::new(), 0);
         read.keys.iter().for_each(|key| view.prefetch(view.rank, key.clone()));
         for key in &read.keys {
+            // The peer asks again for the rest.
+            if !values.is_empty() && view.budget.spent_in_task() > view.budget.limits().task / 2 {
+                break;
+            }
             if let Key::Counts(ino) = *key {
                 view.require_current_counts(ino)?;
             }
@@ -69,12 +85,39 @@ impl Rank {
             depends_on =
                 if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };
         }
+        let mut ancestors = Vec::new();
+        if let Some(&Key::Inode(dir)) =
+            read.keys.iter().find(|key| read.ancestors && matches!(key, Key::Inode(_)))
+        {
+            // Whatever stops this early, the peer asks for the rest if it needs it.
+            _ = read_ancestors(&mut view, dir, &mut ancestors);
+        }
         drop(view);
         if read.keys.iter().any(|key| matches!(key, Key::Session(..))) {
             // No vote will confirm what a test of a file lock is told, and a successor may be serving already.
             depends_on = self.db.commit([], []);
         }
-        self.send_after(depends_on, read.conn, PeerMessage::Rows { id: read.id, values });
+        self.send_after(depends_on, read.conn, PeerMessage::Rows { id: read.id, values, ancestors });
         Ok(())
     }
+}
+
+/// The durable rows that a walk up from `dir` reads on this rank, which would otherwise be a round trip each.
+fn read_ancestors(view: &mut View, mut dir: Ino, found: &mut Vec<(Key, Option<Value>)>) -> Step<()> {
+    // The peer reads each of them several times, and within one step.
+    while view.budget.spent_in_task() < view.budget.step() / 4 {
+        let (inode, shadow) = (Key::Inode(dir), Key::Shadow(dir));
+        let (place, copy) = (view.peek_raw(view.rank, &inode)?, view.peek_raw(view.rank, &shadow)?);
+        if view.plan.depends_on > view.db.durable() {
+            break;
+        }
+        let parent = match place.as_deref().and_then(rows::decode) {
+            Some(Place::Here(inode)) => Some(inode.parent),
+            _ => copy.as_deref().and_then(rows::decode::<Shadow>).map(|shadow| shadow.parent),
+        };
+        found.extend([(inode, place), (shadow, copy)]);
+        let Some(parent) = parent.filter(|_| dir != Ino::ROOT) else { break };
+        dir = parent;
+    }
+    Ok(())
 }

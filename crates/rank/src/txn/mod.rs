@@ -58,10 +58,14 @@ pub enum PeerMessage {
     Read {
         id: u64,
         keys: Vec<Key>,
+        /// The directories above the first that `keys` name are wanted too.
+        ancestors: bool,
     },
     Rows {
         id: u64,
+        /// For the first of the keys, if not for all.
         values: Vec<Option<Value>>,
+        ancestors: Vec<(Key, Option<Value>)>,
     },
     /// Sent once only. If its connection breaks, the transaction aborts and is tried under a new id.
     Prepare {
@@ -156,8 +160,10 @@ impl Rank {
             PeerMessage::Load { requests_per_s, moving } => {
                 self.chores.balancer.peer_load(from, requests_per_s, moving, self.now.instant)
             }
-            PeerMessage::Read { id, keys } => self.spawn(Goal::PeerRead(PeerRead { conn, id, keys })),
-            PeerMessage::Rows { id, values } => self.fetched(id, values),
+            PeerMessage::Read { id, keys, ancestors } => {
+                self.spawn(Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
+            }
+            PeerMessage::Rows { id, values, ancestors } => self.fetched(id, values, ancestors),
             PeerMessage::Prepare { txn, born, part } => self.accept_prepare(conn, txn, born, *part),
             PeerMessage::Vote { txn, yes } => self.vote(from, txn, yes),
             PeerMessage::Decide { txn, commit } => self.decided(txn, commit),

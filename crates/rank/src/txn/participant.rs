@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_proto::{Counts, Instant, Timestamp, Topic, machine::Conn, mark};
+use rankfs_proto::{Counts, Instant, Timestamp, Topic, control::Service, machine::Conn, mark};
 use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, Pending, TxnId};
@@ -82,6 +82,7 @@ impl Rank {
             self.reopen_for_migration();
         }
         let mut view = self.view(None, remote);
+        view.budget.allow_repetition();
         stage(&mut view, &incoming.part)?;
         let acknowledged_durably = counts_a_popular_file(&mut view, &incoming.part)?;
         let mut plan: Plan = view.plan;
@@ -189,6 +190,13 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
     // Many inodes arrive at once in a migration, and each is looked for first.
     for key in part.writes.keys().filter(|key| matches!(key, Key::Inode(_))) {
         view.prefetch(rank, key.clone());
+        // A file that has left in steps must not come back among the rows that it left behind.
+        if let (&Key::Inode(ino), Some(Service::Draining { .. })) = (key, view.map.service(rank))
+            && view.scope(key)?.is_none()
+            && view.peek_raw(rank, &Key::Sweep(ino))?.is_some()
+        {
+            return Err(Stop::Retry);
+        }
     }
     for (key, expected) in &part.reads {
         if view.get_raw(rank, key.clone())? != *expected {
@@ -202,6 +210,6 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
         }
         view.adjust(rank, *adjust)?;
     }
-    part.writes.iter().try_for_each(|(key, value)| view.write(rank, key.clone(), value.clone()))?;
+    part.writes.iter().try_for_each(|(key, value)| view.write_one(rank, key.clone(), value.clone()))?;
     shadows::require_parents(view)
 }

@@ -35,8 +35,13 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(name: &str, store: &MemoryStore) -> Rig {
-        let config =
-            ServerConfig { id: id(name), pid: 1, monitors: vec!["a".into()], tuning: Tuning::default() };
+        let config = ServerConfig {
+            id: id(name),
+            pid: 1,
+            monitors: vec!["a".into()],
+            tuning: Tuning::default(),
+            limits: Default::default(),
+        };
         let mut rig = Rig {
             server: Server::new(config, Arc::new(store.clone()), Arc::new(MemoryStore::new())),
             now: Now::default(),

@@ -48,7 +48,13 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let data = daemon::open_store(|| store.open_data())?;
     tracing::info!("server {} listens on {bound}", id.name);
 
-    let config = ServerConfig { id, pid: std::process::id(), monitors, tuning: database_tuning(&tuning) };
+    let config = ServerConfig {
+        id,
+        pid: std::process::id(),
+        monitors,
+        tuning: database_tuning(&tuning),
+        limits: Default::default(),
+    };
     block_on(async {
         let mut stop = StopRequests::new()?;
         let driver =

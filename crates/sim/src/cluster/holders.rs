@@ -6,7 +6,7 @@ use rankfs_proto::{
     Epoch, RankId,
     control::{Phase, RankMap, ServerId},
 };
-use rankfs_rank::server::Server;
+use rankfs_rank::{Rank, server::Server};
 
 use super::Cluster;
 use crate::{
@@ -98,6 +98,14 @@ impl Cluster {
             self.count_prepared(rank, epoch, count);
         }
         self.notice_evictions(node, rank, epoch);
+        self.check_limits(node, rank);
+    }
+
+    fn check_limits(&self, node: NodeId, rank: RankId) {
+        let Some(peaks) = self.world.machine(node).and_then(Server::rank).map(Rank::peaks) else { return };
+        let limits = self.shape.limits;
+        promise!(peaks.overruns == 0, "a task of rank {rank} did not keep within its budget, {limits:?}");
+        promise!(peaks.turn <= limits.turn + limits.task, "rank {rank} did {} work in one turn", peaks.turn);
     }
 
     fn notice_evictions(&mut self, node: NodeId, rank: RankId, epoch: Epoch) {

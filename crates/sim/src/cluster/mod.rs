@@ -22,7 +22,10 @@ use rankfs_proto::{
     ops::Query,
     token::ClusterKey,
 };
-use rankfs_rank::server::{Server, ServerConfig};
+use rankfs_rank::{
+    Limits,
+    server::{Server, ServerConfig},
+};
 use rankfs_store::MemoryStore;
 use std::sync::Arc;
 
@@ -47,12 +50,13 @@ pub struct Shape {
     pub ranks: RankId,
     pub standbys: usize,
     pub tuning: Tuning,
+    pub limits: Limits,
     pub weather: Weather,
 }
 
 impl Shape {
     pub fn new(ranks: RankId, standbys: usize) -> Shape {
-        Shape { ranks, standbys, tuning: Tuning::tiny(), weather: Weather::FAIR }
+        Shape { ranks, standbys, tuning: Tuning::tiny(), limits: Limits::default(), weather: Weather::FAIR }
     }
 }
 
@@ -159,7 +163,13 @@ impl Cluster {
         } else {
             let name = self.world.name(node).to_owned();
             let id = ServerId { address: name.clone(), name, incarnation };
-            let config = ServerConfig { id, pid, monitors, tuning: self.shape.tuning.clone() };
+            let config = ServerConfig {
+                id,
+                pid,
+                monitors,
+                tuning: self.shape.tuning.clone(),
+                limits: self.shape.limits,
+            };
             self.world.start(node, Server::new(config, metadata, data));
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rankfs_database::Tuning;
 use rankfs_proto::RankId;
+use rankfs_rank::Limits;
 
 use super::{calls::Kind, storm::Blow};
 use crate::{
@@ -101,9 +102,15 @@ impl Plan {
 
     fn mixed(dice: &mut Dice) -> Plan {
         let ranks = dice.one_of(&[1, 2, 2, 3, 3, 3, 4, 5]);
-        let tuning = if dice.chance(0.85) { Tuning::tiny() } else { Tuning::default() };
-        let shape =
-            Shape { ranks, standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]), tuning, weather: weather(dice) };
+        let (tuning, limits) =
+            if dice.chance(0.85) { (Tuning::tiny(), Limits::tiny()) } else { Default::default() };
+        let shape = Shape {
+            ranks,
+            standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]),
+            tuning,
+            limits,
+            weather: weather(dice),
+        };
         let mut clients: Vec<_> =
             (0..dice.within(2..=5)).map(|_| (dice.one_of(&[0, 6, 1000, 1000]), 1)).collect();
         for _ in 0..dice.below(4) {

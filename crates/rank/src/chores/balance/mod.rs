@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{Ino, Instant, RankId, control::HotSubtree};
 
-pub use self::survey::{Survey, survey};
+pub use self::survey::Survey;
 use super::Chore;
 use crate::{Rank, tasks::Goal, txn::PeerMessage};
 
@@ -79,7 +79,7 @@ impl Rank {
         if samples.is_empty() {
             balancer.hottest.clear();
         } else if !std::mem::replace(&mut balancer.surveying, true) {
-            self.spawn(Goal::Chore(Chore::Survey(Survey { samples, requests_per_s, offers })));
+            self.spawn(Goal::Chore(Chore::Survey(Survey::new(samples, requests_per_s, offers))));
         }
     }
 

@@ -1,8 +1,11 @@
 //! From sampled requests to the subtrees that are hot, and to those that are to move.
+//!
+//! All that it reads is a hint. So it may take many turns, need not see one moment's tree, and stops climbing
+//! where a tree is deeper than it can afford.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use rankfs_proto::{Handle, Ino, RankId, control::HotSubtree};
+use rankfs_proto::{Handle, Ino, Name, RankId, control::HotSubtree, mark, probe::Breach};
 
 use crate::{
     namespace::{Step, Stop, View, shadows},
@@ -13,12 +16,21 @@ use crate::{
 /// Fewer samples than this say nothing about where the next requests will go.
 const MIN_SAMPLES_TO_MOVE: u64 = 2;
 const SHOWN: usize = 5;
+/// A longer path is shown by its end.
+const MAX_PATH_BYTES: usize = 256;
 
 pub struct Survey {
-    pub(super) samples: Vec<Ino>,
-    pub(super) requests_per_s: u64,
+    samples: u64,
+    requests_per_s: u64,
     /// How many requests a second each cooler rank should get.
-    pub(super) offers: Vec<(RankId, u64)>,
+    offers: Vec<(RankId, u64)>,
+    /// The directories to read, lowest first, each with the samples that were taken in it.
+    unread: VecDeque<(Ino, u64)>,
+    tree: Tree,
+    hottest: Vec<HotSubtree>,
+    /// The hottest directories that have no path yet, and then the moves to order. Each has the next last.
+    unnamed: Vec<Ino>,
+    moves: Vec<(Ino, RankId)>,
 }
 
 /// The sampled directories of this rank, and those above them on this rank.
@@ -30,100 +42,142 @@ struct Tree {
 
 #[derive(Default)]
 struct Branch {
-    /// In the whole subtree.
+    /// In the whole subtree, once the tree is joined up.
     samples: u64,
     parent: Option<Ino>,
     children: Vec<Ino>,
     pinned: bool,
 }
 
-pub fn survey(view: &mut View, survey: &Survey) -> Step<Vec<HotSubtree>> {
-    let tree = Tree::of(view, &survey.samples)?;
-    let rate = |samples: u64| samples * survey.requests_per_s / survey.samples.len() as u64;
-    let hottest = tree
-        .hottest()
-        .into_iter()
-        .map(|dir| Ok(HotSubtree { path: path(view, dir)?, requests_per_s: rate(tree.dirs[&dir].samples) }));
-    let hottest = hottest.collect::<Step<_>>()?;
-    // These are only hints, so the moves need not depend on what was read.
-    view.plan = Default::default();
-    for (dir, to) in tree.choose(survey.offers.clone(), rate) {
-        if view.get_raw(view.rank, Key::Export(dir))?.is_none() {
-            tracing::info!(rank = view.rank, %dir, to, "the balancer moves a subtree");
-            view.put(view.rank, Key::Export(dir), &Export::new(to, false))?;
-        }
+impl Survey {
+    pub(super) fn new(samples: Vec<Ino>, requests_per_s: u64, offers: Vec<(RankId, u64)>) -> Survey {
+        let mut counts = BTreeMap::new();
+        samples.iter().for_each(|&dir| *counts.entry(dir).or_default() += 1);
+        let (tree, hottest, unnamed, moves) = Default::default();
+        let (samples, unread) = (samples.len() as u64, counts.into_iter().collect());
+        Survey { samples, requests_per_s, offers, unread, tree, hottest, unnamed, moves }
     }
-    Ok(hottest)
+
+    /// Takes a step. The last orders the moves, and returns the hottest subtrees.
+    pub fn run(&mut self, view: &mut View) -> Step<Vec<HotSubtree>> {
+        if !self.unread.is_empty() {
+            self.read_tree(view)?;
+            self.unnamed = self.tree.hottest().into_iter().rev().collect();
+            self.moves = self.tree.choose(self.offers.clone(), |samples| self.rate(samples));
+        }
+        while let Some(&dir) = self.unnamed.last() {
+            require_room(view)?;
+            let requests_per_s = self.rate(self.tree.dirs[&dir].samples);
+            self.hottest.push(HotSubtree { path: path(view, dir)?, requests_per_s });
+            self.unnamed.pop();
+        }
+        require_room(view)?;
+        view.plan = Default::default();
+        // The largest come first. A later survey finds those for which there is no room.
+        for &(dir, to) in &self.moves {
+            if view.has_room() && view.get_raw(view.rank, Key::Export(dir))?.is_none() {
+                tracing::info!(rank = view.rank, %dir, to, "the balancer moves a subtree");
+                view.put(view.rank, Key::Export(dir), &Export::new(to, false))?;
+            }
+        }
+        Ok(self.hottest.clone())
+    }
+
+    fn rate(&self, samples: u64) -> u64 {
+        samples * self.requests_per_s / self.samples
+    }
+
+    fn read_tree(&mut self, view: &mut View) -> Step<()> {
+        // Joining it up and choosing from it are done in one turn.
+        let most = if Breach::UnboundedSurvey.planted() { usize::MAX } else { view.budget.limits().step };
+        while let Some(&(dir, samples)) = self.unread.front().filter(|_| self.tree.dirs.len() < most) {
+            require_room(view)?;
+            if !self.tree.dirs.contains_key(&dir)
+                && let Some(node) = unless_busy(view.local(dir))?.flatten()
+                && let Some(directory) = node.inode.directory.filter(|directory| !directory.removed)
+            {
+                let parent = (dir != Ino::ROOT).then_some(node.inode.parent);
+                let branch = Branch { samples, parent, children: Vec::new(), pinned: directory.pinned };
+                self.tree.dirs.insert(dir, branch);
+                self.unread.extend(parent.map(|parent| (parent, 0)));
+            }
+            self.unread.pop_front();
+        }
+        for (dir, _) in self.unread.drain(..) {
+            mark!("rank: a survey stops short of the top of a deep tree");
+            // It might be pinned, or lie inside a pinned directory.
+            self.tree.dirs.entry(dir).or_insert(Branch { pinned: true, ..Branch::default() });
+        }
+        view.budget.count(self.tree.dirs.len());
+        self.tree.join_up();
+        Ok(())
+    }
+}
+
+fn require_room(view: &View) -> Step<()> {
+    let has_room = view.budget.spent_in_task() < view.budget.step() / 4;
+    if has_room || Breach::UnboundedSurvey.planted() { Ok(()) } else { Err(Stop::Yield) }
 }
 
 fn path(view: &mut View, ino: Ino) -> Step<String> {
-    let mut path = String::new();
-    let climbed = shadows::climb(view, Handle { ino, rank: view.rank }, |_, name| {
-        path = if name.is_empty() && !path.is_empty() { path.clone() } else { format!("/{name}{path}") };
-        true
+    let (mut path, mut whole) = (String::new(), true);
+    let climbed = shadows::climb(view, Handle { ino, rank: view.rank }, |_, name: &Name| {
+        whole = path.len() + name.len() < MAX_PATH_BYTES;
+        if whole && (path.is_empty() || !name.is_empty()) {
+            path = format!("/{name}{path}");
+        }
+        whole
     });
     // A name is not worth waiting for another rank or an absent client.
-    Ok(unless_busy(climbed)?.map_or(format!("{ino}"), |()| path))
+    Ok(match unless_busy(climbed)? {
+        Some(()) if whole => path,
+        _ if path.is_empty() => format!("{ino}"),
+        _ => format!("...{path}"),
+    })
 }
 
 fn unless_busy<T>(step: Step<T>) -> Step<Option<T>> {
     match step {
-        Err(cold @ Stop::Wait(Wait::Block(_))) => Err(cold),
+        Err(stop @ (Stop::Wait(Wait::Block(_)) | Stop::OverBudget)) => Err(stop),
         other => Ok(other.ok()),
     }
 }
 
 impl Tree {
-    fn of(view: &mut View, samples: &[Ino]) -> Step<Tree> {
-        let mut tree = Tree::default();
-        for &sampled in samples {
-            let mut at = tree.add(view, sampled)?.then_some(sampled);
-            while let Some(branch) = at.and_then(|dir| tree.dirs.get_mut(&dir)) {
-                branch.samples += 1;
-                at = branch.parent;
+    /// Links each directory to its parent, and adds up the samples. Renames during the survey can make a
+    /// circle of parents, which no root leads to, and which is therefore ignored.
+    fn join_up(&mut self) {
+        for (dir, parent) in self.dirs.iter().map(|(&dir, branch)| (dir, branch.parent)).collect::<Vec<_>>() {
+            match parent.and_then(|parent| self.dirs.get_mut(&parent)) {
+                Some(parent) => parent.children.push(dir),
+                None => self.roots.push(dir),
             }
         }
-        Ok(tree)
-    }
-
-    /// Adds the directory and those above it. False if it is not a live directory of this rank.
-    fn add(&mut self, view: &mut View, dir: Ino) -> Step<bool> {
-        let (mut at, mut below) = (dir, None);
-        loop {
-            let known = self.dirs.contains_key(&at);
-            let mut parent = None;
-            if !known {
-                let node = unless_busy(view.local(at))?.flatten();
-                let Some(node) =
-                    node.filter(|node| node.directory().is_ok_and(|directory| !directory.removed))
-                else {
-                    self.roots.extend(below);
-                    return Ok(below.is_some());
-                };
-                self.dirs.insert(at, Branch { pinned: node.directory()?.pinned, ..Branch::default() });
-                parent = (at != Ino::ROOT).then_some(node.inode.parent);
+        let (mut top_down, mut next) = (self.roots.clone(), 0);
+        while let Some(dir) = top_down.get(next) {
+            top_down.extend(&self.dirs[dir].children);
+            next += 1;
+        }
+        for dir in top_down.iter().rev() {
+            let Branch { samples, parent, .. } = self.dirs[dir];
+            if let Some(parent) = parent.and_then(|parent| self.dirs.get_mut(&parent)) {
+                parent.samples += samples;
             }
-            if let Some(child) = below {
-                self.dirs.entry(at).or_default().children.push(child);
-                self.dirs.entry(child).or_default().parent = Some(at);
-            }
-            let Some(parent) = parent else {
-                self.roots.extend((!known).then_some(at));
-                return Ok(true);
-            };
-            (at, below) = (parent, Some(at));
         }
     }
 
     /// Opens up the busiest subtree for as long as its load lies mostly further down.
     fn hottest(&self) -> Vec<Ino> {
-        let (mut open, mut shown) = (self.roots.clone(), Vec::new());
-        while shown.len() < SHOWN {
-            open.sort_by_key(|dir| self.dirs[dir].samples);
-            let Some(dir) = open.pop() else { break };
+        let by_load = |dir: &Ino| (self.dirs[dir].samples, *dir);
+        let (mut open, mut shown) = (self.roots.iter().map(by_load).collect::<BinaryHeap<_>>(), Vec::new());
+        while let Some((_, dir)) = open.pop().filter(|_| shown.len() < SHOWN) {
             let Branch { samples, children, .. } = &self.dirs[&dir];
             let hottest_child = children.iter().map(|child| self.dirs[child].samples).max().unwrap_or(0);
-            if 2 * hottest_child > *samples { open.extend(children) } else { shown.push(dir) }
+            if 2 * hottest_child > *samples {
+                open.extend(children.iter().map(by_load))
+            } else {
+                shown.push(dir)
+            }
         }
         shown
     }

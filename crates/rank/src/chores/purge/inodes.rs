@@ -99,7 +99,9 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
     for (index, extents) in chunks {
         view.save_chunk(orphan, index, &[], blocks_in(&extents))?;
     }
-    if more.is_some() {
+    let locks = view.scan_fully(&Key::Locks(ino).encode(), &Key::Chunk(ino, 0).encode(), usize::MAX)?;
+    locks.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
+    if more.is_some() || locks.resume.is_some() {
         view.plan.local.purges.push(Purge::Orphan(ino));
         return Ok(());
     }
