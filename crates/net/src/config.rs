@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankfs_proto::{RankId, ids::MAX_RANKS};
-use rankfs_store::{StoreConfig, replace_file};
+use rankfs_store::{Pools, SetupError, StoreConfig, replace_file};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, thiserror::Error)]
@@ -17,12 +17,16 @@ pub enum ConfigError {
     Io(PathBuf, io::Error),
     #[error("{0} is wrong: {1}")]
     Wrong(PathBuf, String),
+    #[error(transparent)]
+    Store(#[from] SetupError),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub version: u32,
+    /// Chosen at random when the cluster is made. Its pools are labelled with it.
+    pub id: String,
     /// Each as `host:port`. They are named a, b, c and so on, in this order.
     pub monitors: Vec<String>,
     /// Where the monitors serve metrics and the status page, as `host:port`. Each that can listens
@@ -70,6 +74,22 @@ impl ClusterConfig {
         }?;
         config.store.anchor(dir.as_ref());
         Ok(config)
+    }
+
+    pub fn new_id() -> String {
+        format!("{:032x}", rand::random::<u128>())
+    }
+
+    pub fn pools(&self) -> Pools {
+        Pools { cluster: self.id.clone(), store: self.store.clone() }
+    }
+
+    /// Takes the pools for a new cluster, unless another has them, and saves. It blocks the thread.
+    pub fn create(&self, dir: &Path) -> Result<(), ConfigError> {
+        // Pools that were labelled for a configuration which then proved wrong could not be used again.
+        self.check().map_err(|why| ConfigError::Wrong(ClusterConfig::path(dir), why))?;
+        self.pools().claim()?;
+        self.save(dir)
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), ConfigError> {

@@ -53,7 +53,15 @@ impl StoreConfig {
         paths.into_iter().for_each(|path| *path = base.join(&path));
     }
 
-    /// Journals, tables, manifests and the rank map. Opening it blocks the thread.
+    pub(crate) fn without_data_user(&self) -> Self {
+        let mut config = self.clone();
+        if let Self::Rados { data_user, .. } = &mut config {
+            *data_user = None;
+        }
+        config
+    }
+
+    /// The metadata pool, whoever it belongs to. Opening it blocks the thread.
     pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
         Ok(match self {
             Self::Local { dir } => Arc::new(LocalStore::open(dir.join("metadata"))?),
@@ -65,7 +73,7 @@ impl StoreConfig {
         })
     }
 
-    /// File contents. Opening it blocks the thread.
+    /// The data pool, whoever it belongs to. Opening it blocks the thread.
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
         Ok(match self.clone() {
             Self::Local { dir } => Arc::new(LocalStore::open(dir.join("data"))?),

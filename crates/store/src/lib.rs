@@ -2,12 +2,15 @@
 //!
 //! [`Store`] is the contract, and [`conformance`] tests it. [`RadosStore`] keeps it on a Ceph pool,
 //! [`LocalStore`] in a directory, and [`MemoryStore`] for tests. [`ceph`] starts a Ceph cluster on loopback.
+//! A cluster opens its stores through [`Pools`], which checks that they are its own.
 
 pub mod ceph;
 mod config;
 pub mod conformance;
+mod layer;
 mod local;
 mod memory;
+mod pools;
 mod ports;
 mod rados;
 mod settings;
@@ -20,6 +23,7 @@ use futures::future::BoxFuture;
 pub use config::StoreConfig;
 pub use local::LocalStore;
 pub use memory::MemoryStore;
+pub use pools::Pools;
 pub use ports::free_port;
 pub use rados::{Login, RadosStore};
 pub use settings::replace_file;
@@ -44,6 +48,9 @@ pub enum StoreError {
     /// A write that fails like this may have taken effect, or may yet.
     #[error("the object store gave no answer: {0}")]
     Unknown(String),
+    /// The pool is not this cluster's. Nothing was sent.
+    #[error("{0}")]
+    Foreign(String),
 }
 
 /// A store could not be opened or started. The text says what to do about it.

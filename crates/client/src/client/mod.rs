@@ -13,7 +13,7 @@ use std::{
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
-use rankfs_store::{SetupError, SharedStore, StoreConfig};
+use rankfs_store::{Pools, SetupError, SharedStore};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
     time::sleep,
@@ -59,7 +59,7 @@ pub struct Connector(Arc<Cluster>);
 
 struct Cluster {
     monitors: Vec<String>,
-    store: StoreConfig,
+    pools: Pools,
     credential: Credential,
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
@@ -72,8 +72,8 @@ impl Connector {
         let setup = |error: &dyn std::fmt::Display| ConnectError::Setup(format!("{error:#}"));
         let config = ClusterConfig::load(dir).map_err(|error| setup(&error))?;
         let credential = Credential::load(dir, &options.credential).map_err(|error| setup(&error))?;
-        let (monitors, store) = (config.monitors, config.store);
-        Ok(Connector(Arc::new(Cluster { monitors, store, credential, options, data: Default::default() })))
+        let (pools, monitors) = (config.pools(), config.monitors);
+        Ok(Connector(Arc::new(Cluster { monitors, pools, credential, options, data: Default::default() })))
     }
 
     /// Starts a new client on the current runtime, and returns once it has a rank map.
@@ -226,8 +226,8 @@ impl Client {
         let cluster = &self.0.cluster;
         let open = || async {
             loop {
-                let store = cluster.store.clone();
-                match tokio::task::spawn_blocking(move || store.open_data())
+                let pools = cluster.pools.clone();
+                match tokio::task::spawn_blocking(move || pools.open_data())
                     .await
                     .map_err(|_| Error::Closed)?
                 {

@@ -9,6 +9,7 @@ use crate::probe::Cluster;
 
 const GOOD: &str = r#"
 version = 1
+id = "a1"
 monitors = ["127.0.0.1:7000", "mon-b:7000"]
 initial_ranks = 2
 [store]
@@ -34,7 +35,7 @@ fn a_wrong_configuration_is_explained() {
         ("initial_ranks = 2", "initial_ranks = 0", "between 1 and 1024"),
         ("cache_bytes", "cash_bytes", "unknown field `cash_bytes`"),
         ("1000000", "64", "in bytes"),
-        ("[store]", "[store", "line 5"),
+        ("[store]", "[store", "line 6"),
     ] {
         fs::write(ClusterConfig::path(dir.path()), GOOD.replace(right, wrong)).unwrap();
         let error = ClusterConfig::load(&dir).unwrap_err().to_string();

@@ -38,13 +38,15 @@ impl LocalCluster {
         // Written last, so that a failure before it leaves a folder that can be tried again.
         let config = ClusterConfig {
             version: ClusterConfig::VERSION,
+            id: ClusterConfig::new_id(),
             monitors: MONITORS.into_iter().map(address).collect::<Result<_>>()?,
             web: Some(address(MONITORS[0])?),
             initial_ranks: plan.ranks,
             store: create_store(dir, plan.store).await?,
             tuning: plan.tuning,
         };
-        config.save(dir)?;
+        let folder = dir.clone();
+        tokio::task::spawn_blocking(move || config.create(&folder)).await??;
         LocalCluster::open(dir, launch)
     }
 }
@@ -61,7 +63,7 @@ fn issue_credentials(dir: &Path) -> Result<()> {
 }
 
 async fn create_store(dir: &Path, choice: StoreChoice) -> Result<StoreConfig> {
-    let store = match choice {
+    Ok(match choice {
         StoreChoice::Folder => StoreConfig::Local { dir: dir.join("store") },
         StoreChoice::OwnCeph => {
             let ceph = own_ceph(dir);
@@ -69,8 +71,5 @@ async fn create_store(dir: &Path, choice: StoreChoice) -> Result<StoreConfig> {
             ceph.store_config()
         }
         StoreChoice::Given(store) => store,
-    };
-    let trial = store.clone();
-    tokio::task::spawn_blocking(move || trial.open_metadata().map(drop)).await??;
-    Ok(store)
+    })
 }

@@ -53,7 +53,7 @@ pub async fn run(dir: &Path, Args { path, tree, listing, generate, seed, rank, j
     let generated = generate.map(|files| Source::Generated(Archive { files, seed }));
     let source = tree.map(Source::Directory).or(listing.map(Source::Listing)).or(generated);
     let source = source.expect("clap requires one of the three");
-    let (store, began) = (ClusterConfig::load(dir)?.store.open_metadata()?, Instant::now());
+    let (store, began) = (ClusterConfig::load(dir)?.pools().open_metadata()?, Instant::now());
     let imported = session::as_admin(dir, async |paths| {
         let imported @ Imported { rank, inodes, stored_bytes } =
             import(paths, store, source, path.as_bytes(), rank).await?;

@@ -51,6 +51,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
 
     let config = ClusterConfig {
         version: ClusterConfig::VERSION,
+        id: ClusterConfig::new_id(),
         monitors: args.monitors,
         web: args.web,
         initial_ranks: args.ranks,
@@ -66,7 +67,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         tuning: Default::default(),
     };
     let authority = Authority::open_or_create(dir)?;
-    config.save(dir)?;
+    config.create(dir)?;
     authority.issue(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
     say(format_args!(
         "{} is ready; keep it safe, and give each machine a `rankfs credential issue`",

@@ -34,7 +34,7 @@ pub enum Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let store = ClusterConfig::load(dir)?.store.open_metadata()?;
+    let store = ClusterConfig::load(dir)?.pools().open_metadata()?;
     match args {
         Args::Inspect { rank } => inspect(store, rank).await,
         Args::Verify { rank: Some(rank) } => verify(&store, rank..=rank).await,

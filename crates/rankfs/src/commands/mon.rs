@@ -26,14 +26,16 @@ pub struct Args {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
-    let ClusterConfig { monitors, initial_ranks, store, tuning, web, .. } = ClusterConfig::load(dir)?;
+    let config = ClusterConfig::load(dir)?;
+    let pools = config.pools();
+    let ClusterConfig { monitors, initial_ranks, tuning, web, .. } = config;
     let index = ('a'..).take(monitors.len()).position(|name| name == args.name).with_context(|| {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
     })?;
     let credential = daemon::credential(dir, Role::Monitor)?;
     args.daemon.prepare_process();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
-    let metadata = daemon::open_store(|| store.open_metadata())?;
+    let metadata = daemon::open_store(|| pools.open_metadata())?;
     let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);
 

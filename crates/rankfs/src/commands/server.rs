@@ -29,7 +29,9 @@ pub struct Args {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
-    let ClusterConfig { monitors, store, tuning, .. } = ClusterConfig::load(dir)?;
+    let config = ClusterConfig::load(dir)?;
+    let pools = config.pools();
+    let ClusterConfig { monitors, tuning, .. } = config;
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
@@ -44,8 +46,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         incarnation: rand::random(),
         address: args.advertise.unwrap_or(bound.to_string()),
     };
-    let metadata = daemon::open_store(|| store.open_metadata())?;
-    let data = daemon::open_store(|| store.open_data())?;
+    let metadata = daemon::open_store(|| pools.open_metadata())?;
+    let data = daemon::open_store(|| pools.open_data())?;
     tracing::info!("server {} listens on {bound}", id.name);
 
     let config = ServerConfig {

@@ -130,7 +130,7 @@ impl Testbed for Rankfs {
 
     fn import(&mut self, top: &Place, archive: Archive, rank: RankId) -> Result<u64> {
         let (store, source) =
-            (ClusterConfig::load(&self.dir)?.store.open_metadata()?, Source::Generated(archive));
+            (ClusterConfig::load(&self.dir)?.pools().open_metadata()?, Source::Generated(archive));
         let imported =
             self.as_admin(async |paths| import(paths, store, source, top.path.as_bytes(), Some(rank)).await);
         Ok(imported.with_context(|| format!("cannot import {top}"))?.stored_bytes)

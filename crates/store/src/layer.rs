@@ -1,0 +1,61 @@
+//! A store with something done around each operation of another.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+use crate::{Guard, Pending, SharedStore, Space, Store};
+
+pub trait Layer: Send + Sync + 'static {
+    /// `object` is None for an operation on the whole store. Nothing has been sent until `operation` is polled.
+    fn around<T: Send + 'static>(&self, object: Option<&str>, operation: Pending<T>) -> Pending<T>;
+}
+
+pub struct Layered<L>(pub L, pub SharedStore);
+
+impl<L: Layer> Store for Layered<L> {
+    fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        self.0.around(Some(name), self.1.read(name, offset, length))
+    }
+
+    fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
+        self.0.around(Some(name), self.1.load(name))
+    }
+
+    fn guard(&self, name: &str) -> Pending<Guard> {
+        self.0.around(Some(name), self.1.guard(name))
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
+        self.0.around(Some(name), self.1.create(name, epoch, data))
+    }
+
+    fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.0.around(Some(name), self.1.append(name, expected, data))
+    }
+
+    fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
+        self.0.around(Some(name), self.1.swap(name, expected, data))
+    }
+
+    fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.0.around(Some(name), self.1.seal(name, epoch))
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.0.around(Some(name), self.1.delete(name))
+    }
+
+    fn list(&self, prefix: &str) -> Pending<Vec<String>> {
+        self.0.around(None, self.1.list(prefix))
+    }
+
+    fn space(&self) -> Pending<Space> {
+        self.0.around(None, self.1.space())
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.1.pause(duration)
+    }
+}

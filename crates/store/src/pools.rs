@@ -1,0 +1,177 @@
+//! A pool belongs to one cluster, and carries a label that says which.
+//!
+//! Two clusters in one pool would give their objects the same names, and each would delete the other's as garbage.
+//! So a new cluster labels its pools before it uses them, and every process reads the label before anything else.
+
+use std::{sync::Arc, time::Duration};
+
+use async_lock::OnceCell;
+use futures::executor::block_on;
+
+use crate::{
+    Pending, SetupError, SharedStore, StoreConfig, StoreError,
+    layer::{Layer, Layered},
+};
+
+/// The object that holds the label.
+const LABEL: &str = "cluster-id";
+const TRIES: u32 = 3;
+const BETWEEN_TRIES: Duration = Duration::from_millis(200);
+
+/// One cluster's two pools, which may be one and the same. Its methods block the thread.
+#[derive(Clone, Debug)]
+pub struct Pools {
+    pub cluster: String,
+    pub store: StoreConfig,
+}
+
+/// What the label of one pool should say.
+#[derive(Clone)]
+struct Label {
+    /// The pool, in words for an error.
+    pool: String,
+    text: String,
+}
+
+impl Pools {
+    /// Labels both pools of a new cluster, or neither.
+    pub fn claim(&self) -> Result<(), SetupError> {
+        let [metadata_label, data_label] = self.labels();
+        let metadata = self.store.open_metadata()?;
+        // As the servers' user, since a client's key need not be allowed to write the label.
+        let data = self.store.without_data_user().open_data()?;
+        block_on(metadata_label.write(&metadata)).map_err(wrong)?;
+        block_on(data_label.write(&data)).inspect_err(|_| _ = block_on(metadata.delete(LABEL))).map_err(wrong)
+    }
+
+    /// Journals, tables, manifests and the rank map.
+    pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
+        let ([label, _], store) = (self.labels(), self.store.open_metadata()?);
+        block_on(label.check(&store)).map_err(wrong)?;
+        Ok(store)
+    }
+
+    /// File contents. The label is checked before the first operation, so that a server can start while this
+    /// pool is down. In another cluster's pool, every operation fails with [`StoreError::Foreign`].
+    pub fn open_data(&self) -> Result<SharedStore, SetupError> {
+        let ([_, label], store) = (self.labels(), self.store.open_data()?);
+        let check = CheckFirst { label, store: store.clone(), passed: OnceCell::new() };
+        Ok(Arc::new(Layered(Arc::new(check), store)))
+    }
+
+    fn labels(&self) -> [Label; 2] {
+        let pools = match &self.store {
+            StoreConfig::Local { dir } => {
+                ["metadata", "data"].map(|name| format!("the folder {}", dir.join(name).display()))
+            }
+            StoreConfig::Rados { metadata_pool, data_pool, .. } => {
+                [metadata_pool, data_pool].map(|name| format!("the pool {name}"))
+            }
+        };
+        let contents = if pools[0] == pools[1] { ["metadata and data"; 2] } else { ["metadata", "data"] };
+        [0, 1].map(|at| Label {
+            pool: pools[at].clone(),
+            text: format!("the {} of the cluster {}", contents[at], self.cluster),
+        })
+    }
+}
+
+impl Label {
+    async fn write(&self, store: &SharedStore) -> Result<(), StoreError> {
+        match persist(store, || store.create(LABEL, 0, self.text.clone().into())).await {
+            Err(StoreError::Exists) => self.check(store).await,
+            other => other.map_err(|error| self.unusable(error)),
+        }
+    }
+
+    async fn check(&self, store: &SharedStore) -> Result<(), StoreError> {
+        let Label { pool, text } = self;
+        match persist(store, || store.read(LABEL, 0, 1024)).await {
+            Ok(found) if found == text.as_bytes() => Ok(()),
+            Ok(found) => Err(StoreError::Foreign(format!(
+                "{pool} holds {}, so it cannot hold {text}: give each cluster empty pools of its own",
+                found.escape_ascii()
+            ))),
+            Err(StoreError::Missing) => Err(StoreError::Foreign(format!(
+                "{pool} has no object `{LABEL}`, so it is not the one that holds {text}: \
+                 correct [store] in rankfs.toml"
+            ))),
+            Err(error) => Err(self.unusable(error)),
+        }
+    }
+
+    fn unusable(&self, error: StoreError) -> StoreError {
+        match error {
+            StoreError::Unknown(why) => StoreError::Unknown(format!("{}: {why}", self.pool)),
+            other => other,
+        }
+    }
+}
+
+async fn persist<T>(store: &SharedStore, operation: impl Fn() -> Pending<T>) -> Result<T, StoreError> {
+    for _ in 1..TRIES {
+        match operation().await {
+            Err(StoreError::Unknown(_)) => store.pause(BETWEEN_TRIES).await,
+            answer => return answer,
+        }
+    }
+    operation().await
+}
+
+fn wrong(error: StoreError) -> SetupError {
+    SetupError::Wrong(error.to_string())
+}
+
+struct CheckFirst {
+    label: Label,
+    store: SharedStore,
+    passed: OnceCell<()>,
+}
+
+impl Layer for Arc<CheckFirst> {
+    fn around<T: Send + 'static>(&self, _: Option<&str>, operation: Pending<T>) -> Pending<T> {
+        if self.passed.is_initialized() {
+            return operation;
+        }
+        let this = self.clone();
+        Box::pin(async move {
+            this.passed.get_or_try_init(|| this.label.check(&this.store)).await?;
+            operation.await
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink, path::Path};
+
+    use super::*;
+
+    fn pools(cluster: &str, dir: &Path) -> Pools {
+        Pools { cluster: cluster.into(), store: StoreConfig::Local { dir: dir.into() } }
+    }
+
+    #[test]
+    fn a_pool_that_another_cluster_uses_is_neither_claimed_nor_used() {
+        let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let first = pools("first", ours.path());
+        first.claim().unwrap();
+        block_on(first.open_data().unwrap().create("block", 0, "kept".into())).unwrap();
+
+        let twin = pools("second", ours.path());
+        assert!(twin.claim().unwrap_err().to_string().contains("holds the metadata of the cluster first"));
+        assert!(twin.open_metadata().is_err());
+
+        symlink(ours.path().join("data"), theirs.path().join("data")).unwrap();
+        let second = pools("second", theirs.path());
+        assert!(second.claim().unwrap_err().to_string().contains("holds the data of the cluster first"));
+        let deleted = block_on(second.open_data().unwrap().delete("block"));
+        assert!(matches!(deleted, Err(StoreError::Foreign(_))), "{deleted:?}");
+        assert_eq!(block_on(first.open_data().unwrap().read("block", 0, 9)).unwrap(), "kept");
+
+        // The refusal has left its metadata pool free for another try.
+        assert!(second.open_metadata().err().unwrap().to_string().contains("has no object `cluster-id`"));
+        fs::remove_file(theirs.path().join("data")).unwrap();
+        pools("third", theirs.path()).claim().unwrap();
+    }
+}
