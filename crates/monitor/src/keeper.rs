@@ -10,6 +10,7 @@ use rankfs_proto::{
     control::MAP_OBJECT,
     machine::{Effect, Job},
     mark,
+    time::Latency,
 };
 use rankfs_store::{Guard, SharedStore, StoreError};
 
@@ -18,7 +19,7 @@ use crate::{Out, record::Record};
 /// Nobody seals the object: its position alone guards it.
 const EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
-/// An operation that takes longer than this is reported, and the lead goes to another monitor.
+/// An operation that takes this much longer than usual is reported, and the lead goes to another monitor.
 const SLOW: Duration = Duration::from_secs(1);
 /// So does this run of failed writes, for a while.
 const FAILURES: u32 = 3;
@@ -47,6 +48,7 @@ pub struct Keeper {
     reading_since: Option<Instant>,
     writing_since: Option<Instant>,
     next_read: Instant,
+    reads: Latency,
     read_error: Option<String>,
     failures: Option<Failures>,
     /// A swap has failed, and no read has ended since.
@@ -64,6 +66,7 @@ impl Keeper {
             reading_since: None,
             writing_since: None,
             next_read: Instant(0),
+            reads: Latency::default(),
             read_error: None,
             failures: None,
             unsure: false,
@@ -82,8 +85,15 @@ impl Keeper {
         }
     }
 
+    /// How long the store has been taking to answer.
+    pub fn latency(&self) -> Duration {
+        self.reads.usual()
+    }
+
     pub fn trouble(&self, now: Instant) -> Option<String> {
-        let slow = [self.reading_since, self.writing_since].into_iter().flatten().any(|at| now - at > SLOW);
+        // A read that finds a new record takes two trips.
+        let overdue = |sent| now - sent > SLOW + 2 * self.latency();
+        let slow = [self.reading_since, self.writing_since].into_iter().flatten().any(overdue);
         let failing =
             self.failures.as_ref().filter(|f| f.count >= FAILURES && now - f.at < REPORT_FAILURES_FOR);
         (self.read_error.clone())
@@ -129,7 +139,7 @@ impl Keeper {
     pub fn finish(&mut self, now: Instant, Done(outcome): Done) -> Option<bool> {
         match outcome {
             Outcome::Read(result) => {
-                self.reading_since = None;
+                self.reading_since.take().into_iter().for_each(|sent| self.reads.record(now - sent));
                 self.unsure &= result.is_err();
                 self.just_answered = result.is_ok();
                 self.read_error = result.as_ref().err().cloned();

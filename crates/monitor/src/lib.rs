@@ -131,7 +131,7 @@ impl Monitor {
         }
         let view = self.view(now.instant);
         self.quorum.poll(now.instant, &view, self.keeper.record(), out);
-        self.requests.poll(now.instant, self.quorum.route_to_leader(now.instant), out);
+        self.requests.poll(now.instant, self.quorum.route_to_leader(now.instant), self.keeper.latency(), out);
         if self.quorum.leads() {
             self.lead(now, &view, out);
         }

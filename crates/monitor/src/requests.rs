@@ -12,6 +12,7 @@ use rankfs_proto::{
 use crate::{Out, send};
 
 const MAX_OPEN: usize = 256;
+/// This, and a few trips to the store.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 enum Stage {
@@ -28,7 +29,7 @@ struct Request {
     action: Action,
     /// Not if another monitor has done so already, lest it go round in circles.
     may_forward: bool,
-    deadline: Instant,
+    arrived: Instant,
     stage: Stage,
 }
 
@@ -45,9 +46,9 @@ impl Requests {
             let response = AdminResponse::Unavailable("too many requests are open".to_owned());
             return send(out, conn, Control::AdminResponse { id, response });
         }
-        let (may_forward, deadline) = (role != Role::Monitor, now + PATIENCE);
+        let (may_forward, arrived) = (role != Role::Monitor, now);
         self.open
-            .insert(self.next, Request { conn, id, action, may_forward, deadline, stage: Stage::Waiting });
+            .insert(self.next, Request { conn, id, action, may_forward, arrived, stage: Stage::Waiting });
         self.next += 1;
     }
 
@@ -77,9 +78,9 @@ impl Requests {
         }
     }
 
-    pub fn poll(&mut self, now: Instant, leader: Option<Conn>, out: &mut Out) {
+    pub fn poll(&mut self, now: Instant, leader: Option<Conn>, store_latency: Duration, out: &mut Out) {
         self.open.retain(|number, request| {
-            let Some(response) = request.response(now) else {
+            let Some(response) = request.response(now, PATIENCE + 4 * store_latency) else {
                 request.forward(*number, leader, out);
                 return true;
             };
@@ -90,10 +91,10 @@ impl Requests {
 }
 
 impl Request {
-    fn response(&self, now: Instant) -> Option<AdminResponse> {
+    fn response(&self, now: Instant, patience: Duration) -> Option<AdminResponse> {
         let reason = match &self.stage {
             Stage::Answered(response) => return Some(response.clone()),
-            _ if now < self.deadline => return None,
+            _ if now < self.arrived + patience => return None,
             Stage::Writing(_) => "the object store has not answered",
             Stage::Forwarded(_) => "the leading monitor has not answered",
             Stage::Waiting => "no monitor both leads a majority and reaches the object store",

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub const DRIFT_PERCENT: u32 = 5;
 
-/// A holder may answer for this long after it sent its last successful append.
+/// A holder may say what it knew up to this long after it sent its last successful append.
 pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
 /// A client may use its cache for this long after it sent its last granted renewal.
 pub const CACHE_LEASE: Duration = Duration::from_secs(10);
@@ -27,6 +27,24 @@ pub const PATH_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long to wait, to be sure that `lease` has run out on another machine's clock.
 pub fn outwait(lease: Duration) -> Duration {
     lease * (100 + DRIFT_PERCENT) / 100
+}
+
+/// A store that answers within this long is only slow: everything works, and nobody is deposed for it.
+pub const SLOWEST_STORE: Duration = Duration::from_secs(5);
+
+/// How long the store has been taking, for timers that must tell a slow store from a silent one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Latency([Duration; 2]);
+
+impl Latency {
+    pub fn record(&mut self, took: Duration) {
+        self.0 = [self.0[1], took];
+    }
+
+    /// The quicker of the last two operations, so that one stall does not make the store count as slow.
+    pub fn usual(&self) -> Duration {
+        self.0[0].min(self.0[1]).min(SLOWEST_STORE)
+    }
 }
 
 /// Nanoseconds on one process's monotonic clock, which runs on while the process or machine sleeps.

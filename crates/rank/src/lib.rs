@@ -21,6 +21,7 @@ mod chores;
 mod coherence;
 mod commit;
 pub mod import;
+mod lease;
 mod ledger;
 mod namespace;
 mod outbox;

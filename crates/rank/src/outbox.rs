@@ -2,8 +2,8 @@
 
 use rankfs_database::Seq;
 use rankfs_proto::{
-    Message,
-    machine::{Conn, Effect},
+    Instant, Message,
+    machine::Conn,
     session::{RequestId, ToClient},
 };
 use rustc_hash::FxHashMap;
@@ -26,14 +26,11 @@ pub enum Held {
 
 #[derive(Default)]
 pub struct Outbox {
-    held: Vec<(Seq, Held)>,
+    /// With the record that each waits for, and when it was made.
+    held: Vec<(Seq, Instant, Held)>,
 }
 
 impl Rank {
-    pub(crate) fn send(&mut self, conn: Conn, message: impl Into<Message>) {
-        self.out.push(Effect::Send { conn, message: message.into() });
-    }
-
     pub(crate) fn send_after(&mut self, seq: Seq, conn: Conn, message: impl Into<Message>) {
         if seq <= self.db.durable() {
             self.send(conn, message);
@@ -46,7 +43,7 @@ impl Rank {
         if !matches!(held, Held::Safe(..)) {
             self.db.hurry(seq);
         }
-        self.outbox.held.push((seq, held));
+        self.outbox.held.push((seq, self.now.instant, held));
     }
 
     pub(crate) fn release_durable(&mut self) {
@@ -54,22 +51,22 @@ impl Rank {
         let mut held = std::mem::take(&mut self.outbox.held);
         // One `Safe` stands for all the earlier ones on its connection.
         let mut safe = FxHashMap::default();
-        for (_, released) in held.extract_if(.., |(seq, _)| *seq <= durable) {
+        for (_, made, released) in held.extract_if(.., |(seq, ..)| *seq <= durable) {
             match released {
                 Held::Send(conn, message) => {
                     if let Some(through) = safe.remove(&conn) {
-                        self.send(conn, ToClient::Safe { through });
+                        self.send_without_lease(conn, ToClient::Safe { through });
                     }
-                    self.send(conn, message);
+                    self.send_as_of(Some(made), conn, message);
                 }
                 Held::Safe(conn, through) => _ = safe.insert(conn, through),
-                Held::Welcome(session, conn) => self.welcome(session, conn),
+                Held::Welcome(session, conn) => self.welcome(session, conn, made),
                 Held::Chore(chore) => self.finish_chore(*chore),
                 Held::Decided(txn) => self.announce_commit(txn),
             }
         }
         for (conn, through) in safe {
-            self.send(conn, ToClient::Safe { through });
+            self.send_without_lease(conn, ToClient::Safe { through });
         }
         held.append(&mut self.outbox.held);
         self.outbox.held = held;

@@ -151,7 +151,7 @@ impl Rank {
         });
         self.revokes_unanswered.insert(no);
         if let Some(conn) = session.conn {
-            self.send(conn, ToClient::Revoke { serial, topics });
+            self.send_without_lease(conn, ToClient::Revoke { serial, topics });
         }
     }
 

@@ -62,6 +62,7 @@ impl Rank {
     }
 
     pub(crate) fn closed(&mut self, conn: Conn) {
+        self.lease.forget(conn);
         match self.links.remove(&conn) {
             Some(Link::Client(session)) => self.detach(session),
             Some(Link::Peer(rank, _)) => self.peer_lost(rank, conn),

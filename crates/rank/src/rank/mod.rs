@@ -20,6 +20,7 @@ pub(crate) use self::links::Link;
 use crate::{
     chores::{BlocksDeleted, Chores},
     coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
+    lease::Lease,
     ledger::{Ledger, Note},
     outbox::Outbox,
     rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
@@ -73,6 +74,7 @@ pub struct Rank {
     pub(crate) budget: Budget,
     pub(crate) chores: Chores,
     pub(crate) outbox: Outbox,
+    pub(crate) lease: Lease,
     pub(crate) out: Vec<Effect<RankDone>>,
 
     pub(crate) undurable: Undurable,
@@ -127,6 +129,7 @@ impl Rank {
             budget: Budget::new(limits),
             chores: Chores::new(now.instant, epoch),
             outbox: Outbox::default(),
+            lease: Lease::default(),
             out: Vec::new(),
             undurable: Undurable::default(),
             inherited: Inherited::new(inherited()),
@@ -188,10 +191,9 @@ impl Rank {
         out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
     }
 
-    /// Whether what this holder knows is sure to be the present state.
+    /// Whether requests may be worked on. Their answers may still have to wait for the lease.
     pub(crate) fn is_serving(&self) -> bool {
-        self.takeover.phase >= Phase::ClientReplay
-            && (self.now.instant < self.db.lease_end() || Breach::NoLease.planted())
+        self.takeover.phase >= Phase::ClientReplay && self.lease.allows_work(self.now.instant)
     }
 
     fn has_stopped(&self) -> bool {
@@ -199,6 +201,7 @@ impl Rank {
     }
 
     fn notice_database(&mut self) {
+        self.notice_lease();
         if self.durable < self.db.durable() {
             self.durable = self.db.durable();
             self.undurable.advance(self.durable);

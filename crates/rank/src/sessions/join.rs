@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    Identity, Topic,
+    Identity, Instant, Topic,
     machine::Conn,
     manage::MAX_LABEL_BYTES,
     mark,
@@ -38,7 +38,7 @@ impl Rank {
         let refusal =
             authority::refusal(&identity, &self.map).or(stolen.then_some("that session is another's"));
         if let Some(reason) = refusal {
-            self.send(conn, ToClient::Refused { reason: reason.to_owned() });
+            self.send_without_lease(conn, ToClient::Refused { reason: reason.to_owned() });
             return self.close(conn);
         }
         match known {
@@ -89,7 +89,7 @@ impl Rank {
             self.last_straggler = self.now.instant;
         }
         let unanswered: Vec<_> = session.revokes.messages().collect();
-        unanswered.into_iter().for_each(|revoke| self.send(conn, revoke));
+        unanswered.into_iter().for_each(|revoke| self.send_without_lease(conn, revoke));
     }
 
     /// The session lives on: only silence ends it.
@@ -178,22 +178,22 @@ impl Rank {
             self.inherited.remove(no);
             self.tasks.wake(Wait::Session(no));
             if self.db.submitted() <= self.db.durable() {
-                self.welcome(no, conn);
+                self.welcome(no, conn, self.now.instant);
             } else {
                 self.hold(self.db.submitted(), Held::Welcome(no, conn));
             }
         }
     }
 
-    pub(crate) fn welcome(&mut self, no: SessionNo, conn: Conn) {
+    pub(crate) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
         self.flush_revokes(no);
         let Some(session) = self.sessions.get_mut(&no).filter(|session| session.conn == Some(conn)) else {
             return;
         };
         session.stage = Stage::Welcomed;
-        self.send(conn, ToClient::Welcome);
+        self.send_as_of(Some(settled), conn, ToClient::Welcome);
         if let Some(census) = self.chores.purge.awaits(no) {
-            self.send(conn, ToClient::Census(census));
+            self.send_without_lease(conn, ToClient::Census(census));
         }
     }
 }

@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rankfs_database::Seq;
 use rankfs_proto::{
     Identity, Instant, Role, Timestamp,
-    machine::{Conn, Effect},
+    machine::Conn,
     session::{Request, RequestId, ToClient, ToRank},
     time::{CACHE_LEASE, outwait},
 };
@@ -140,8 +140,9 @@ impl Rank {
 
     pub(crate) fn tell_all_welcomed(&mut self, message: ToClient) {
         let welcomed = self.sessions.values().filter(|session| matches!(session.stage, Stage::Welcomed));
-        let send = |conn| Effect::Send { conn, message: message.clone().into() };
-        self.out.extend(welcomed.filter_map(|session| session.conn).map(send));
+        for conn in welcomed.filter_map(|session| session.conn).collect::<Vec<_>>() {
+            self.send_without_lease(conn, message.clone());
+        }
     }
 
     fn renew(&mut self, no: SessionNo, conn: Conn, sent: Instant, acked: RequestId) {
@@ -156,8 +157,11 @@ impl Rank {
             {
                 self.db.commit_unhurried([], [Note::Ack { session: no, below: acked }]);
             }
+            self.send(conn, ToClient::Renewed { sent, lease });
         }
-        self.send(conn, ToClient::Renewed { sent, lease });
+        if !lease || !self.has_lease() {
+            self.send_sign_of_life(conn, ToClient::Renewed { sent, lease: false });
+        }
     }
 
     fn extend_lease(&mut self, no: SessionNo) {

@@ -75,7 +75,7 @@ impl Rank {
     /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves
     /// nobody anyway, and without the monitors, a client that has not found it yet never could.
     pub(crate) fn excuse_isolation(&mut self, time: Duration) {
-        let (now, has_store) = (self.now.instant, self.now.instant < self.db.lease_end());
+        let (now, has_store) = (self.now.instant, !self.lease.is_stalled(self.now.instant));
         if has_store && self.hears_monitors {
             return;
         }

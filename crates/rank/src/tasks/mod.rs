@@ -69,7 +69,7 @@ pub struct Task {
 
 #[derive(Default)]
 pub struct Tasks {
-    /// These reveal nothing until they are durable, so they need no lease.
+    /// These reveal nothing until they are durable, so they run in any phase.
     settling: VecDeque<Task>,
     ready: Lanes,
     parked: FxHashMap<Wait, Vec<Task>>,

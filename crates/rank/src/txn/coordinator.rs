@@ -222,7 +222,7 @@ impl Rank {
             if txn.epoch < self.epoch {
                 mark!("rank: settles a predecessor's transaction");
             }
-            self.send(conn, PeerMessage::Decide { txn, commit });
+            self.send_without_lease(conn, PeerMessage::Decide { txn, commit });
         }
     }
 }

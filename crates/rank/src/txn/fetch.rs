@@ -36,7 +36,7 @@ impl Rank {
             *owner != rank
         });
         let id = self.txns.next_serial();
-        self.send(
+        self.send_without_lease(
             conn,
             PeerMessage::Read { id, keys: keys.clone(), ancestors: std::mem::take(&mut task.remote.climbs) },
         );

@@ -155,7 +155,7 @@ impl Rank {
     pub(crate) fn peer_message(&mut self, from: RankId, conn: Conn, message: PeerMessage) {
         self.heard_from_peer(from, conn);
         match message {
-            PeerMessage::Ping => self.send(conn, PeerMessage::Pong),
+            PeerMessage::Ping => self.send_sign_of_life(conn, PeerMessage::Pong),
             PeerMessage::Pong => {}
             PeerMessage::Load { requests_per_s, moving } => {
                 self.chores.balancer.peer_load(from, requests_per_s, moving, self.now.instant)

@@ -72,7 +72,7 @@ impl Rank {
             }
             Err(_) => mark!("rank: a transaction's rows have changed"),
         }
-        self.send(incoming.conn, PeerMessage::Vote { txn, yes: false });
+        self.send_without_lease(incoming.conn, PeerMessage::Vote { txn, yes: false });
         Ok(())
     }
 
@@ -108,7 +108,7 @@ impl Rank {
         for (txn, conn) in slow.map(|(&txn, incoming)| (txn, incoming.conn)).collect::<Vec<_>>() {
             mark!("rank: a participant runs out of patience");
             self.txns.incoming.remove(&txn);
-            self.send(conn, PeerMessage::Vote { txn, yes: false });
+            self.send_without_lease(conn, PeerMessage::Vote { txn, yes: false });
         }
     }
 

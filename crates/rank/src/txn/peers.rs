@@ -60,8 +60,11 @@ impl Rank {
 
     /// A message to a peer that is down is dropped: `remind` repeats those that matter.
     pub(crate) fn send_to_peer(&mut self, rank: RankId, message: PeerMessage) {
-        if let Some(conn) = self.dial_peer(rank) {
-            self.send(conn, message);
+        let Some(conn) = self.dial_peer(rank) else { return };
+        match message {
+            // A peer's locks should not wait for this rank's store any longer than they must.
+            PeerMessage::Decide { .. } | PeerMessage::Ask { .. } => self.send_without_lease(conn, message),
+            _ => self.send(conn, message),
         }
     }
 
@@ -76,11 +79,11 @@ impl Rank {
         self.peers.dialed.insert(rank, Peer { conn: Some(conn), up: false, heard: self.now.instant });
         self.links.insert(conn, Link::Peer(rank, epoch));
         self.out.push(Effect::Dial { conn, address, role: Role::Server });
-        self.send(
+        self.send_without_lease(
             conn,
             Control::PeerHello { from: self.id, from_epoch: self.epoch, to: rank, to_epoch: epoch },
         );
-        self.send(conn, PeerMessage::Ping);
+        self.send_sign_of_life(conn, PeerMessage::Ping);
         Some(conn)
     }
 
@@ -154,7 +157,7 @@ impl Rank {
                     self.tasks.wake(Wait::Peer(rank));
                 }
                 Some(conn) if silence >= GIVE_UP_AFTER => self.close(conn),
-                Some(conn) if up && silence >= PING_AFTER => self.send(conn, PeerMessage::Ping),
+                Some(conn) if up && silence >= PING_AFTER => self.send_sign_of_life(conn, PeerMessage::Ping),
                 Some(_) => {}
             }
         }

@@ -32,7 +32,7 @@ impl Rank {
         let conn = self.txns.withheld.remove(&(session, id)).flatten();
         let outcome = self.db.ledger().sessions.get(&session).and_then(|record| record.results.get(&id));
         if let Some((conn, &outcome)) = conn.zip(outcome) {
-            self.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            self.send_without_lease(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
         }
     }
 }

@@ -192,6 +192,10 @@ impl Cluster {
             .map(|&secret| KEY.client_id(self.world.name(node), secret))
     }
 
+    pub fn set_operators_patience(&mut self, patience: Duration) {
+        self.world.with(self.operator, |operator: &mut Operator, _, _| operator.patience = patience);
+    }
+
     /// Has the first client ask a rank to evict this one.
     pub fn expel(&mut self, node: NodeId, rank: RankId) {
         if let Some(client) = self.client_id(node) {

@@ -1,6 +1,6 @@
 //! An administrator's terminal: asks the monitors for one action after another, until each is answered.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rankfs_proto::{
     Instant, Message, Now, Role,
@@ -14,13 +14,15 @@ use crate::dice::millis;
 pub struct Operator {
     pub monitors: Vec<String>,
     pub actions: VecDeque<Action>,
+    /// How long it waits for one monitor before it asks the next.
+    pub patience: Duration,
     attempts: u64,
     retry_at: Instant,
 }
 
 impl Operator {
     pub fn new(monitors: Vec<String>) -> Operator {
-        Operator { monitors, ..Operator::default() }
+        Operator { monitors, patience: millis(700), ..Operator::default() }
     }
 }
 
@@ -48,7 +50,7 @@ impl Machine for Operator {
         let request = Control::AdminRequest { id: self.attempts, request: AdminRequest::Act(action.clone()) };
         out.push(Effect::Dial { conn, address, role: Role::Monitor });
         out.push(Effect::Send { conn, message: request.into() });
-        self.retry_at = now.instant + millis(700);
+        self.retry_at = now.instant + self.patience;
         self.retry_at
     }
 }

@@ -18,6 +18,7 @@ mod regressions;
 mod scene;
 mod seeds;
 mod shared_directories;
+mod slow_store;
 mod store;
 mod takeover;
 mod undone;
