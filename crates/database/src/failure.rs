@@ -29,7 +29,7 @@ pub enum Failure {
     #[error("{1}")]
     RottenTail(Tail, String),
     /// Damage, unless a later manifest has dropped the object.
-    #[error("{0} is missing from the object store: restore it from a backup")]
+    #[error("{0} is missing from the object store: restore its latest copy from a backup")]
     Missing(String),
     /// Worth trying again.
     #[error(transparent)]

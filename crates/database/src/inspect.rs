@@ -10,6 +10,7 @@ use crate::{
     Failure, Key, Ledger, Seq, Value,
     failure::Flaw,
     journal::{
+        ensure_last,
         frame::{Frame, Item, Span},
         stretch,
     },
@@ -86,19 +87,23 @@ impl Inspector {
         mut visit: impl FnMut(Record<N>),
     ) -> Result<JournalEnd, Failure> {
         let start = self.manifest.checkpoint.position;
-        let (mut segment, mut offset, mut seq) = (start.segment, start.offset, start.seq);
+        let (mut segment, mut offset, mut seq, mut volume) =
+            (start.segment, start.offset, start.seq, start.volume);
         loop {
             let object = self.objects.name(Object::Segment(segment));
             let (bytes, position) = stretch::fetch(&self.objects, segment, offset).await?;
             let frames = Span { object: &object, offset, bytes: &bytes, position }.frames()?;
-            stretch::check_tail(&self.objects, segment, segment.epoch, &frames, position).await?;
+            stretch::check_tail(&self.objects, segment, &frames, position).await?;
             for frame in &frames.sound {
                 visit_records(frame, &mut seq, &mut visit).map_err(|flaw| flaw.at(&object, frame.offset))?;
             }
+            volume += position - offset;
             match frames.sound.last().and_then(|frame| frame.label.next) {
                 Some(next) => (segment, offset) = (next, 0),
                 None => {
                     let offset = frames.end;
+                    ensure_last(&self.objects, segment, offset, position).await?;
+                    self.manifest.ensure_reached(&self.objects, segment, volume)?;
                     return Ok(JournalEnd { seq, object, offset, torn_bytes: position - offset });
                 }
             }

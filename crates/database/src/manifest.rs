@@ -17,6 +17,8 @@ use crate::{
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub checkpoint: Checkpoint,
+    /// How far the journal was durable when this was written. A journal that ends sooner has lost its end.
+    pub reached: Position,
     /// Oldest first.
     pub layers: Vec<StoredLayer>,
     /// What the holder had cached, for followers to cache too.
@@ -36,6 +38,19 @@ impl Manifest {
         format::put(&mut body, self);
         Place { object: &objects.name(Object::Manifest), offset: 0 }.wrap(&[&body], &mut bytes);
         bytes.into()
+    }
+
+    /// Checks a journal that was read after this manifest, and has `volume` at its end in the segment `last`.
+    pub fn ensure_reached(&self, objects: &Objects, last: Id, volume: u64) -> Fallible<()> {
+        if volume >= self.reached.volume {
+            return Ok(());
+        }
+        let [last, reached] = [last, self.reached.segment].map(|id| objects.name(Object::Segment(id)));
+        Err(Failure::Damaged(format!(
+            "cannot use {last}: it is an older copy, for the journal ends in it, and once reached record {} at offset \
+             {} of {reached}. Restore the latest copy",
+            self.reached.seq, self.reached.offset
+        )))
     }
 
     /// `None` if the rank has never existed.
@@ -75,7 +90,7 @@ impl Manifest {
     async fn format(objects: &Objects, segment: Id) -> Fallible<()> {
         objects.create_segment(segment).await?;
         let mut manifest = Manifest::default();
-        manifest.checkpoint.position.segment = segment;
+        (manifest.checkpoint.position.segment, manifest.reached.segment) = (segment, segment);
         objects.ensure(Object::Manifest, segment.epoch, manifest.encode(objects)).await
     }
 }

@@ -13,6 +13,11 @@ use crate::{
 /// Tries within one job, so that a long compaction survives a hiccup.
 const ATTEMPTS: u32 = 4;
 
+/// No object grows past this, and so no write is longer. RADOS refuses a write of 90 MiB, and an object of 128.
+/// Whoever writes keeps well within it by waiting or by dividing its work, so reaching it is a bug. The rank then
+/// halts with nothing written, and a successor finds the store as it was.
+pub const MAX_OBJECT_BYTES: u64 = 88 << 20;
+
 /// Never reused: an epoch has one holder, and it counts upwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Id {
@@ -45,7 +50,7 @@ pub struct Objects {
 }
 
 impl Objects {
-    pub fn prefix(&self) -> String {
+    fn prefix(&self) -> String {
         format!("rank.{}.", self.rank)
     }
 
@@ -64,7 +69,7 @@ impl Objects {
     }
 
     /// The inverse of `name`, for the objects that can become garbage.
-    pub fn parse(&self, name: &str) -> Option<Object> {
+    fn parse(&self, name: &str) -> Option<Object> {
         let fields: Vec<&str> = name.strip_prefix(&self.prefix())?.split('.').collect();
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {
@@ -73,6 +78,12 @@ impl Objects {
             ("ledger", [part]) => Some(Object::Ledger(id, part.parse().ok()?)),
             _ => None,
         }
+    }
+
+    /// The objects that can become garbage. It may take as long as the whole pool is large.
+    pub async fn list(&self) -> Fallible<Vec<Object>> {
+        let names = self.store.list(&self.prefix()).await.map_err(Failure::Store)?;
+        Ok(names.iter().filter_map(|name| self.parse(name)).collect())
     }
 
     pub async fn read(&self, object: Object, offset: u64, length: usize) -> Fallible<Bytes> {
@@ -104,6 +115,7 @@ impl Objects {
 
     /// Makes an object unless it exists, which an earlier try may have seen to.
     pub async fn ensure(&self, object: Object, epoch: Epoch, data: Bytes) -> Fallible<()> {
+        self.check_size(object, data.len() as u64)?;
         match self.persist(object, |name| self.store.create(name, epoch, data.clone())).await {
             Err(Failure::Store(StoreError::Exists)) => Ok(()),
             other => other,
@@ -122,24 +134,55 @@ impl Objects {
     /// May be repeated, with the same arguments, until it succeeds.
     pub async fn append(&self, object: Object, expected: Guard, data: Bytes) -> Fallible<()> {
         let after = Guard { position: expected.position + data.len() as u64, ..expected };
+        self.check_size(object, after.position)?;
         let result = self.persist(object, |name| self.store.append(name, expected, data.clone())).await;
-        self.settle(object, after, result).await
+        self.settle(object, expected, after, result).await
     }
 
     /// May be repeated, with the same arguments, until it succeeds.
     pub async fn swap(&self, object: Object, expected: Guard, data: Bytes) -> Fallible<()> {
         let after = Guard { position: expected.position + 1, ..expected };
+        self.check_size(object, data.len() as u64)?;
         let result = self.persist(object, |name| self.store.swap(name, expected, data.clone())).await;
-        self.settle(object, after, result).await
+        self.settle(object, expected, after, result).await
     }
 
-    /// An epoch has one writer, so a guard that moved within it was moved by an earlier try.
-    async fn settle(&self, object: Object, after: Guard, result: Fallible<()>) -> Fallible<()> {
-        if result == Err(Failure::Fenced) && self.guard(object).await? == after {
-            mark!("database: a write of unknown outcome had landed");
+    fn check_size(&self, object: Object, bytes: u64) -> Fallible<()> {
+        if bytes <= MAX_OBJECT_BYTES {
             return Ok(());
         }
-        result
+        let name = self.name(object);
+        Err(Failure::Damaged(format!(
+            "{name} would grow to {bytes} bytes, and was not written: this is a bug"
+        )))
+    }
+
+    /// An epoch has one writer, so a guard that moved within it was moved by an earlier try. None moves back.
+    async fn settle(
+        &self,
+        object: Object,
+        before: Guard,
+        after: Guard,
+        result: Fallible<()>,
+    ) -> Fallible<()> {
+        if result != Err(Failure::Fenced) {
+            return result;
+        }
+        match self.guard(object).await? {
+            found if found == after => {
+                mark!("database: a write of unknown outcome had landed");
+                Ok(())
+            }
+            found if found.epoch <= before.epoch && found.position < before.position => {
+                Err(Failure::Damaged(format!(
+                    "cannot use {}: it was at {}, and has gone back to {}. Restore the latest copy",
+                    self.name(object),
+                    before.position,
+                    found.position
+                )))
+            }
+            _ => result,
+        }
     }
 
     /// For a holder, an object is missing either because a successor dropped it, or through damage.

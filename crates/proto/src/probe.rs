@@ -85,6 +85,8 @@ pub enum Breach {
     NoTakeover,
     /// The balancer's survey reads a whole tree in one turn, however deep.
     UnboundedSurvey,
+    /// A journal segment goes on growing for as long as the next one cannot be made.
+    UnboundedSegment,
 }
 
 #[cfg(debug_assertions)]

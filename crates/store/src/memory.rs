@@ -75,6 +75,14 @@ impl MemoryStore {
         Ok(())
     }
 
+    /// Replaces an object and its guard with what `load` once gave, as restoring a backup would.
+    pub fn put_back(&self, name: &str, (data, guard): (Bytes, Guard)) {
+        let mut objects = self.0.lock();
+        objects.used += data.len() as u64;
+        let replaced = objects.by_name.insert(name.to_owned(), Object { data: data.into(), guard });
+        objects.used -= replaced.map_or(0, |object| object.data.len() as u64);
+    }
+
     fn run<T: 'static>(
         &self,
         name: &str,

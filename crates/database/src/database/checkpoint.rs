@@ -61,7 +61,7 @@ impl Checkpoints {
 impl<L: Ledger> Database<L> {
     /// The journal's bytes after the checkpoint in the stored manifest.
     pub(super) fn debt(&self) -> u64 {
-        self.journal.framed.volume + self.journal.unsent.len() as u64 - self.checkpoints.published
+        self.journal.framed.volume + self.journal.unsent.bytes() as u64 - self.checkpoints.published
     }
 
     pub(super) fn owes_too_much(&self) -> bool {

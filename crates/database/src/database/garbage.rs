@@ -3,30 +3,30 @@
 //! This is safe for a deposed holder too. An object from its epoch or an earlier one that it does not need
 //! can never be needed again, and it leaves those of later epochs alone.
 
-use futures::future::try_join_all;
 use rankfs_proto::{Instant, machine::Job, mark};
 
 use super::{Database, Finished};
 use crate::{
     Ledger,
-    failure::{Failure, Fallible},
+    failure::Fallible,
     objects::{Id, Object},
     work::Jobs,
 };
 
-const DELETIONS_AT_ONCE: usize = 8;
+/// Each is a job of its own, so that one which hangs holds up no other.
+const DELETIONS_AT_ONCE: usize = 16;
 /// A zombie or a late write can leak at any time, so the listing is repeated, this much more rarely.
 const ROUTINE_LISTING: u32 = 20;
 
 pub struct Garbage {
     doomed: Vec<Object>,
-    deleting: bool,
+    deleting: usize,
     list_at: Instant,
 }
 
 impl Garbage {
     pub fn new(list_at: Instant) -> Garbage {
-        Garbage { doomed: Vec::new(), deleting: false, list_at }
+        Garbage { doomed: Vec::new(), deleting: 0, list_at }
     }
 
     pub fn doom(&mut self, objects: impl Iterator<Item = Object>) {
@@ -39,7 +39,7 @@ impl Garbage {
 
     /// What could not be deleted is found again by a listing.
     pub fn deleted(&mut self, result: Fallible<()>) -> Fallible<()> {
-        self.deleting = false;
+        self.deleting -= 1;
         result
     }
 }
@@ -47,23 +47,17 @@ impl Garbage {
 impl<L: Ledger> Database<L> {
     pub(super) fn collect_garbage(&mut self, now: Instant, jobs: &mut Jobs<L>) {
         let garbage = &mut self.garbage;
-        if !garbage.deleting && !garbage.doomed.is_empty() {
-            garbage.deleting = true;
-            let batch = garbage.doomed.split_off(garbage.doomed.len().saturating_sub(DELETIONS_AT_ONCE));
+        while garbage.deleting < DELETIONS_AT_ONCE
+            && let Some(object) = garbage.doomed.pop()
+        {
+            garbage.deleting += 1;
             let objects = self.objects.clone();
-            let delete = async move {
-                try_join_all(batch.iter().map(|object| objects.delete(*object))).await.map(drop)
-            };
-            jobs.run(Job::light(delete), Finished::Deletion);
+            jobs.run(Job::light(async move { objects.delete(object).await }), Finished::Deletion);
         }
         if now >= garbage.list_at {
             garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
             let objects = self.objects.clone();
-            let list = async move {
-                let names = objects.store.list(&objects.prefix()).await.map_err(Failure::Store)?;
-                Ok(names.iter().filter_map(|name| objects.parse(name)).collect())
-            };
-            jobs.run(Job::light(list), Finished::Listing);
+            jobs.run(Job::light(async move { objects.list().await }), Finished::Listing);
         }
     }
 

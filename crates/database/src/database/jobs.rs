@@ -7,7 +7,7 @@ use rankfs_proto::{
     time::{HOLDER_LEASE, outwait},
 };
 
-use super::{Database, SLOW_APPEND, checkpoint::Written};
+use super::{Database, checkpoint::Written, throttle::SLOW_APPEND};
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
@@ -19,17 +19,45 @@ use crate::{
     work::{Jobs, Outcome},
 };
 
-/// Kinds of work that fail and retry apart, so that a full store does not hold up reads.
+/// Kinds of work that fail and retry apart. A full store then holds up no read, and no deletion that makes room.
 #[derive(Clone, Copy)]
-enum Lane {
+pub enum Lane {
     Append,
     Fetch,
-    Upkeep,
+    Spare,
+    Checkpoint,
+    Compaction,
+    Manifest,
+    Garbage,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 7] = [
+        Lane::Append,
+        Lane::Fetch,
+        Lane::Spare,
+        Lane::Checkpoint,
+        Lane::Compaction,
+        Lane::Manifest,
+        Lane::Garbage,
+    ];
+
+    pub fn work(self) -> &'static str {
+        match self {
+            Lane::Append => "append to the journal",
+            Lane::Fetch => "read a table",
+            Lane::Spare => "create the journal's next segment",
+            Lane::Checkpoint => "write a checkpoint",
+            Lane::Compaction => "compact tables",
+            Lane::Manifest => "write the manifest",
+            Lane::Garbage => "delete unused objects",
+        }
+    }
 }
 
 pub enum Finished {
     Append(Fallible<()>),
-    Spare(Fallible<()>),
+    Spare(Id, Fallible<()>),
     Fetched(Fetched),
     Packed(Packed),
     Checkpoint(Fallible<Written>),
@@ -54,35 +82,48 @@ impl<L: Ledger> Database<L> {
         self.last_poll = now;
         let jobs = &mut Jobs { owner: self.owner.clone(), out };
         let pauses = self.backoffs.each_ref().map(|backoff| backoff.pending(now));
-        let upkeep = pauses[Lane::Upkeep as usize].is_none() && !self.handing_over;
-        if pauses[Lane::Append as usize].is_none() {
+        let is_open = |lane: Lane| pauses[lane as usize].is_none();
+        let upkeep = !self.handing_over;
+        if is_open(Lane::Append) {
             let framed = self.journal.frame(now, self.publisher.guard.position, self.handover(now));
             jobs.run(self.journal.send(), Finished::Append);
-            if framed && upkeep {
+            if framed && upkeep && is_open(Lane::Checkpoint) {
                 self.begin_checkpoint(jobs);
             }
         }
         let had_warmed = self.rows.fetcher.has_warmed();
-        if pauses[Lane::Fetch as usize].is_none() {
+        if is_open(Lane::Fetch) {
             let (Rows { fetcher, tables, .. }, epoch) = (&mut self.rows, Some(self.last_id.epoch));
             while let Some(job) = fetcher.next_job(tables, &self.objects, epoch) {
                 jobs.run(job, Finished::Fetched);
             }
         }
-        if upkeep {
-            jobs.run(self.journal.create_spare(), Finished::Spare);
+        if is_open(Lane::Spare) {
+            jobs.run(self.journal.create_spare(now), |(id, result)| Finished::Spare(id, result));
+        }
+        if upkeep && is_open(Lane::Compaction) {
             self.begin_compaction(jobs);
+        }
+        if upkeep && is_open(Lane::Manifest) {
             self.publish(now, jobs);
+        }
+        if upkeep && is_open(Lane::Garbage) {
             self.lapse_reservations(now);
             self.collect_garbage(now, jobs);
         }
+        self.throttled_since = self.throttled().then(|| self.throttled_since.unwrap_or(now));
         jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
         jobs.empty(&mut self.rows.trash);
         self.rows.tables.maintain(now, self.rows.fetcher.oldest_awaited());
         // A piece can turn out to need no read, and then no job comes back to say so.
         let newly_warmed = (self.rows.fetcher.has_warmed() && !had_warmed).then_some(now);
-        let timers = pauses.into_iter().chain([newly_warmed]).flatten();
-        timers.fold(self.journal.wake().min(now + SLOW_APPEND), Instant::min)
+        let append = is_open(Lane::Append).then(|| self.journal.wake());
+        let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
+        pauses
+            .into_iter()
+            .chain([newly_warmed, append, spare])
+            .flatten()
+            .fold(now + SLOW_APPEND, Instant::min)
     }
 
     pub fn finish(&mut self, now: Instant, done: Done<L>) {
@@ -97,12 +138,15 @@ impl<L: Ledger> Database<L> {
                 self.publisher.cache_changed = true;
                 (Lane::Fetch, self.rows.fetcher.fetched(fetched, &mut self.rows.tables))
             }
-            Finished::Spare(result) => (Lane::Upkeep, self.journal.spare_created(result)),
-            Finished::Checkpoint(result) => (Lane::Upkeep, self.checkpoint_written(result)),
-            Finished::Compaction(id, result) => (Lane::Upkeep, self.compacted(id, result)),
-            Finished::Manifest(result) => (Lane::Upkeep, self.published(result)),
-            Finished::Deletion(result) => (Lane::Upkeep, self.garbage.deleted(result)),
-            Finished::Listing(result) => (Lane::Upkeep, self.listed(result)),
+            Finished::Spare(id, result) => {
+                self.garbage.doom(self.journal.spare_finished(id, result.is_ok()).into_iter());
+                (Lane::Spare, result)
+            }
+            Finished::Checkpoint(result) => (Lane::Checkpoint, self.checkpoint_written(result)),
+            Finished::Compaction(id, result) => (Lane::Compaction, self.compacted(id, result)),
+            Finished::Manifest(result) => (Lane::Manifest, self.published(result)),
+            Finished::Deletion(result) => (Lane::Garbage, self.garbage.deleted(result)),
+            Finished::Listing(result) => (Lane::Garbage, self.listed(result)),
         };
         match result {
             Ok(()) => self.backoffs[lane as usize].succeed(),
@@ -129,11 +173,13 @@ impl<L: Ledger> Database<L> {
 
     fn fail(&mut self, now: Instant, lane: Lane, failure: Failure) {
         match (failure, lane) {
-            (Failure::Store(error), Lane::Upkeep) => {
+            (Failure::Store(error), Lane::Append | Lane::Fetch) => {
+                self.backoffs[lane as usize].fail(now + SHORT_PAUSE, error)
+            }
+            (Failure::Store(error), _) => {
                 self.garbage.suspect_leak(now + self.tuning.tidy_after);
                 self.backoffs[lane as usize].fail(now + self.tuning.retry_after, error);
             }
-            (Failure::Store(error), _) => self.backoffs[lane as usize].fail(now + SHORT_PAUSE, error),
             (Failure::Fenced, _) => {
                 mark!("database: a holder found itself fenced");
                 self.halt = Some(Halt::Fenced);

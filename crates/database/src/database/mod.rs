@@ -7,14 +7,16 @@ mod ingest;
 mod jobs;
 mod publish;
 mod read;
+mod throttle;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use checkpoint::Checkpoints;
 use compaction::Compaction;
 use garbage::Garbage;
 pub use ingest::{Loaded, Loader, Reservation};
 pub use jobs::Finished;
+use jobs::Lane;
 use publish::Publisher;
 use rankfs_proto::Instant;
 use rankfs_store::Guard;
@@ -23,21 +25,14 @@ use crate::{
     Halt, Key, Ledger, Seq, Tuning, Value,
     failure::Backoff,
     format::{filter::Hashed, row::Row},
-    journal::{
-        Chain, Writer,
-        frame::{self, Handover},
-    },
+    journal::{Chain, Position, Writer, frame::Handover},
     manifest::Checkpoint,
     memory::{Frozen, Memtable, RowCache},
     objects::{Id, Object, Objects},
     rows::Rows,
-    table::{Cold, MAX_LAYERS},
+    table::Cold,
     work::Owner,
 };
-
-const MAX_UNPACKED_MEMTABLES: usize = 4;
-/// An append that takes longer than this is reported as trouble.
-const SLOW_APPEND: Duration = Duration::from_secs(1);
 
 pub struct Database<L: Ledger> {
     objects: Objects,
@@ -59,7 +54,8 @@ pub struct Database<L: Ledger> {
     sealed_at: Option<Instant>,
     handing_over: bool,
     /// One for each lane of jobs.
-    backoffs: [Backoff; 3],
+    backoffs: [Backoff; Lane::ALL.len()],
+    throttled_since: Option<Instant>,
     last_poll: Instant,
     halt: Option<Halt>,
 }
@@ -82,7 +78,8 @@ pub struct Inheritance<L: Ledger> {
     pub ledger: L,
     pub chain: Chain<L::Note>,
     pub checkpoint: Checkpoint,
-    /// The manifest's.
+    /// The manifest's, as is the guard.
+    pub reached: Position,
     pub guard: Guard,
     /// The last name of a segment that the takeover may have tried to create.
     pub claim: Id,
@@ -90,8 +87,18 @@ pub struct Inheritance<L: Ledger> {
 
 impl<L: Ledger> Database<L> {
     pub(crate) fn new(inherited: Inheritance<L>) -> Self {
-        let Inheritance { objects, tuning, rows, row_cache, ledger, chain, checkpoint, guard, claim } =
-            inherited;
+        let Inheritance {
+            objects,
+            tuning,
+            rows,
+            row_cache,
+            ledger,
+            chain,
+            checkpoint,
+            reached,
+            guard,
+            claim,
+        } = inherited;
         let (at, end) = (chain.at, chain.end.expect("the journal's end was sealed"));
         let torn = at.offset < end.offset;
         if torn {
@@ -111,16 +118,17 @@ impl<L: Ledger> Database<L> {
             row_cache,
             memtable: Memtable::with_room(tuning.memtable_bytes),
             rows,
-            journal: Writer::new(objects.clone(), claim, at, end, chain.segments, tuning.segment_bytes),
+            journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Vec::new(),
             loading: BTreeMap::new(),
-            publisher: Publisher::new(guard, end.sealed_at + tuning.tidy_after),
+            publisher: Publisher::new(guard, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             last_id: Id { epoch: guard.epoch, number: 0 },
             sealed_at: (!no_lease).then_some(end.sealed_at),
             handing_over: false,
             backoffs: Default::default(),
+            throttled_since: None,
             last_poll: end.sealed_at,
             halt: None,
             objects,
@@ -152,20 +160,19 @@ impl<L: Ledger> Database<L> {
     ) -> Seq {
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
-            frame::put_row(&mut self.journal.unsent, Row { key: &key, value });
+            self.journal.unsent.put_row(Row { key: &key, value });
             self.memtable.insert(hashed, value, self.row_cache.knows_absent(hashed));
             self.row_cache.set(hashed, value);
         }
         for note in notes {
-            frame::put_note(&mut self.journal.unsent, &note);
+            self.journal.unsent.put_note(&note);
             self.ledger.apply(note);
         }
-        frame::end_record(&mut self.journal.unsent);
-        self.journal.submitted += 1;
+        self.journal.unsent.end_record();
         if self.memtable.bytes() >= self.tuning.memtable_bytes {
             self.freeze_memtable();
         }
-        self.journal.submitted
+        self.journal.unsent.last()
     }
 
     pub fn ledger(&self) -> &L {
@@ -173,7 +180,7 @@ impl<L: Ledger> Database<L> {
     }
 
     pub fn submitted(&self) -> Seq {
-        self.journal.submitted
+        self.journal.unsent.last()
     }
 
     pub fn durable(&self) -> Seq {
@@ -188,24 +195,6 @@ impl<L: Ledger> Database<L> {
     /// Any predecessor's lease began before this. `None` if the rank is new, or was handed over.
     pub fn sealed_at(&self) -> Option<Instant> {
         self.sealed_at
-    }
-
-    /// Too much is unsent, unflushed or uncompacted: admit no new changes.
-    pub fn throttled(&self) -> bool {
-        self.journal.unsent.len() >= self.tuning.unsent_bytes
-            || self.owes_too_much()
-            || self.rows.tables.layers.len() >= MAX_LAYERS
-            || self.rows.recent.unpacked() >= MAX_UNPACKED_MEMTABLES
-    }
-
-    /// What it keeps retrying in spite of.
-    pub fn trouble(&self) -> Option<String> {
-        let waited = self.journal.waiting_since().map(|since| self.last_poll - since);
-        let slow = waited.filter(|waited| *waited >= SLOW_APPEND).map(|waited| {
-            format!("the object store has not answered a journal append for {} s", waited.as_secs())
-        });
-        let error = self.backoffs.iter().find_map(|backoff| backoff.fresh_error(self.last_poll, SLOW_APPEND));
-        error.map(ToString::to_string).or(slow)
     }
 
     /// Ends the lease now, journals all that was committed and a handover, and then halts.
@@ -240,7 +229,7 @@ impl<L: Ledger> Database<L> {
         if self.memtable.bytes() > 0 {
             self.memtable.sort();
             let full = std::mem::replace(&mut self.memtable, Memtable::with_room(self.tuning.memtable_bytes));
-            self.rows.recent.push(Frozen::Memtable(Arc::new(full)), self.journal.submitted);
+            self.rows.recent.push(Frozen::Memtable(Arc::new(full)), self.journal.unsent.last());
         }
     }
 

@@ -5,7 +5,7 @@ use rankfs_proto::{Instant, machine::Job};
 use rankfs_store::Guard;
 
 use super::{Database, Finished};
-use crate::{Ledger, failure::Fallible, manifest::Manifest, objects::Object, work::Jobs};
+use crate::{Ledger, failure::Fallible, journal::Position, manifest::Manifest, objects::Object, work::Jobs};
 
 pub struct Publisher {
     pub guard: Guard,
@@ -15,20 +15,32 @@ pub struct Publisher {
     /// The list of hot blocks is refreshed now and then, even if nothing is written.
     pub cache_changed: bool,
     refresh_at: Instant,
+    /// How far the last manifest said that the journal had come. It is told of each new segment at once.
+    reached: Position,
     swap: Option<Swap>,
 }
 
 /// Repeated unchanged until it succeeds, since an earlier try may yet land.
 struct Swap {
     bytes: Bytes,
+    /// It names other layers, or another checkpoint, than the stored one.
+    has_changes: bool,
     volume: u64,
     dropped: Vec<Object>,
     running: bool,
 }
 
 impl Publisher {
-    pub fn new(guard: Guard, refresh_at: Instant) -> Publisher {
-        Publisher { guard, changed: false, dropped: Vec::new(), cache_changed: false, refresh_at, swap: None }
+    pub fn new(guard: Guard, reached: Position, refresh_at: Instant) -> Publisher {
+        Publisher {
+            guard,
+            changed: false,
+            dropped: Vec::new(),
+            cache_changed: false,
+            refresh_at,
+            reached,
+            swap: None,
+        }
     }
 
     pub fn change(&mut self, dropped: impl Iterator<Item = Object>) {
@@ -37,7 +49,7 @@ impl Publisher {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.changed && self.swap.is_none()
+        !self.changed && self.swap.as_ref().is_none_or(|swap| !swap.has_changes)
     }
 
     pub fn may_still_name(&self, object: Object) -> bool {
@@ -48,17 +60,22 @@ impl Publisher {
 
 impl<L: Ledger> Database<L> {
     pub(super) fn publish(&mut self, now: Instant, jobs: &mut Jobs<L>) {
-        let publisher = &mut self.publisher;
-        if publisher.swap.is_none()
-            && (publisher.changed || (publisher.cache_changed && now >= publisher.refresh_at))
-        {
+        let (publisher, reached) = (&mut self.publisher, self.journal.durable);
+        let is_stale = publisher.cache_changed || reached.seq > publisher.reached.seq;
+        let is_urgent = publisher.changed || reached.segment != publisher.reached.segment;
+        if publisher.swap.is_none() && (is_urgent || (is_stale && now >= publisher.refresh_at)) {
             let (checkpoint, tables) = (self.checkpoints.latest, &self.rows.tables);
-            let bytes = Manifest { checkpoint, layers: tables.stored(), hot: tables.hot_blocks() }
+            let bytes = Manifest { checkpoint, reached, layers: tables.stored(), hot: tables.hot_blocks() }
                 .encode(&self.objects);
             let dropped = std::mem::take(&mut publisher.dropped);
-            publisher.swap =
-                Some(Swap { bytes, volume: checkpoint.position.volume, dropped, running: false });
-            (publisher.changed, publisher.cache_changed) = (false, false);
+            publisher.swap = Some(Swap {
+                bytes,
+                has_changes: publisher.changed,
+                volume: checkpoint.position.volume,
+                dropped,
+                running: false,
+            });
+            (publisher.changed, publisher.cache_changed, publisher.reached) = (false, false, reached);
             publisher.refresh_at = now + self.tuning.tidy_after;
         }
         if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {

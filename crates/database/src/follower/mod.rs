@@ -16,7 +16,7 @@ use crate::{
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
     memory::{Packed, RowCache},
-    objects::{Id, Objects},
+    objects::{Id, Object, Objects},
     rows::Rows,
     table::Fetched,
     work::{Jobs, Outcome, Owner},
@@ -126,7 +126,7 @@ impl<L: Ledger> Follower<L> {
     pub fn finish(&mut self, now: Instant, done: Done<L>) {
         let Some(Outcome::Follower(finished)) = self.owner.accept(done) else { return };
         if self.halt.is_none()
-            && let Err(failure) = self.absorb(now, finished)
+            && let Err(failure) = self.absorb(now, finished).and_then(|()| self.ensure_up_to_date())
         {
             self.fail(now, failure);
         }
@@ -177,6 +177,7 @@ impl<L: Ledger> Follower<L> {
             ledger,
             chain,
             checkpoint: contents.checkpoint,
+            reached: contents.reached,
             guard,
             claim: self.claim.expect("it is ready"),
         })
@@ -230,6 +231,23 @@ impl<L: Ledger> Follower<L> {
             (Finished::Ledger(_) | Finished::Stretch(..), None) => {}
         }
         Ok(())
+    }
+
+    /// The manifest and the journal each say how far the other had come. Once both are sealed, that shows
+    /// whether one of them has been replaced by an older copy of itself.
+    fn ensure_up_to_date(&self) -> Fallible<()> {
+        let sealed = self.manifest.as_ref().filter(|manifest| manifest.access == Access::Sealed);
+        let Some((manifest, Replay { chain, .. })) = sealed.zip(self.replay.as_ref()) else { return Ok(()) };
+        let Some(volume) = chain.sealed_volume() else { return Ok(()) };
+        if let Some(label) = chain.label.filter(|label| label.manifest > manifest.guard.position) {
+            return Err(Failure::Damaged(format!(
+                "cannot use {}: it is version {}, and the journal knows of version {}. Restore the latest copy",
+                self.objects.name(Object::Manifest),
+                manifest.guard.position,
+                label.manifest
+            )));
+        }
+        manifest.contents.ensure_reached(&self.objects, chain.at.segment, volume)
     }
 
     fn apply_stretches(&mut self, now: Instant) -> Fallible<()> {

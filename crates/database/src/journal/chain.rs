@@ -81,6 +81,11 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         self.rest_until > Instant(0)
     }
 
+    /// The journal's volume up to its sealed end, with any tail that is to be cut.
+    pub fn sealed_volume(&self) -> Option<u64> {
+        self.end.map(|end| self.at.volume + end.offset - self.at.offset)
+    }
+
     /// Stops resting, and stops waiting for reads that cannot find the sealed end.
     pub fn hurry(&mut self) {
         self.rest_until = Instant(0);
@@ -102,8 +107,7 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         }
         let guess = self.reads.back().map(|read| read.request.segment.next());
         let (segment, offset) = guess.map_or((self.at.segment, self.at.offset), |segment| (segment, 0));
-        let writer = self.label.map_or(0, |label| label.epoch).max(segment.epoch);
-        let request = Request { segment, offset, writer, seal, block_bytes: tuning.block_bytes };
+        let request = Request { segment, offset, seal, block_bytes: tuning.block_bytes };
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         self.reads.push_back(Read { ticket, request, guessed: guess.is_some(), result: None });

@@ -5,13 +5,15 @@
 
 mod chain;
 pub mod frame;
+mod spares;
 pub mod stretch;
 mod tail;
+mod unsent;
 mod writer;
 
 pub use chain::{Chain, End, Ticket};
 use serde::{Deserialize, Serialize};
-pub use tail::Tail;
+pub use tail::{Tail, ensure_last};
 pub use writer::Writer;
 
 use crate::{Seq, objects::Id};

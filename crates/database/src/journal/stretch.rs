@@ -4,7 +4,7 @@ use rankfs_proto::{Epoch, probe::Breach};
 use serde::de::DeserializeOwned;
 
 use super::{
-    Tail,
+    Tail, ensure_last,
     frame::{Frames, Item, Label, Span},
 };
 use crate::{
@@ -18,8 +18,6 @@ use crate::{
 pub struct Request {
     pub segment: Id,
     pub offset: u64,
-    /// The epoch that is known to have written here last.
-    pub writer: Epoch,
     /// Seal first, so that what is read is all there will ever be from earlier epochs.
     pub seal: Option<Epoch>,
     pub block_bytes: usize,
@@ -45,7 +43,10 @@ pub async fn read<N: DeserializeOwned>(objects: Objects, request: Request) -> Fa
     let (bytes, position) = fetch(&objects, request.segment, offset).await?;
     let name = objects.name(object);
     let frames = Span { object: &name, offset, bytes: &bytes, position }.frames()?;
-    check_tail(&objects, request.segment, request.writer, &frames, position).await?;
+    // A standby leaves a torn tail to whoever takes over, rather than list the pool at every read.
+    if request.seal.is_some() || frames.rot.is_some() {
+        check_tail(&objects, request.segment, &frames, position).await?;
+    }
     digest(&name, frames, position, request.block_bytes)
 }
 
@@ -62,19 +63,12 @@ pub async fn fetch(objects: &Objects, segment: Id, offset: u64) -> Fallible<(byt
 }
 
 /// Fails unless what follows the sound frames may be cut: nobody was told of it, or it has been given up.
-pub async fn check_tail(
-    objects: &Objects,
-    segment: Id,
-    writer: Epoch,
-    frames: &Frames<'_>,
-    position: u64,
-) -> Fallible<()> {
+pub async fn check_tail(objects: &Objects, segment: Id, frames: &Frames<'_>, position: u64) -> Fallible<()> {
     if frames.end == position {
         return Ok(());
     }
     let tail = Tail { segment, offset: frames.end, end: position };
-    let writer = frames.sound.last().map_or(writer, |frame| frame.label.epoch);
-    tail.ensure_last(objects, writer).await?;
+    ensure_last(objects, segment, frames.end, position).await?;
     match frames.rot {
         Some(flaw) => tail.ensure_abandoned(objects, flaw).await,
         None => Ok(()),

@@ -4,15 +4,11 @@
 //! until it is restored, or an administrator abandons it.
 
 use bytes::Bytes;
-use rankfs_proto::Epoch;
 
 use crate::{
     failure::{Failure, Fallible, Flaw},
     objects::{Id, Object, Objects},
 };
-
-/// Failed creations leave gaps in the numbers of segments, so a search for the next looks this far.
-const FOLLOWING_NAMES: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tail {
@@ -22,20 +18,6 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// A damaged frame that named the next segment looks like the journal's end, unless one looks further.
-    pub(super) async fn ensure_last(self, objects: &Objects, writer: Epoch) -> Fallible<()> {
-        for ahead in 1..=FOLLOWING_NAMES {
-            let next = Object::Segment(Id { epoch: writer, number: self.segment.number.wrapping_add(ahead) });
-            if objects.find(next).await?.is_some_and(|guard| guard.position > 0) {
-                let (place, next) = (self.place(objects), objects.name(next));
-                return Err(Failure::Damaged(format!(
-                    "cannot use {place}: it is damaged, and {next} follows it"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     pub(super) async fn ensure_abandoned(self, objects: &Objects, flaw: Flaw) -> Fallible<()> {
         if objects.find(Object::Abandoned(self)).await?.is_some() {
             return Ok(());
@@ -58,4 +40,26 @@ impl Tail {
     fn place(self, objects: &Objects) -> String {
         format!("{} at offset {}", objects.name(Object::Segment(self.segment)), self.offset)
     }
+}
+
+/// A segment that has lost the frame which named the next one looks like the journal's end. Only a segment that
+/// was named is ever appended to, so any later one that holds something shows the loss. This lists the pool,
+/// which may take long: it is for inspection, and for a segment whose end is already known to be bad.
+pub async fn ensure_last(objects: &Objects, segment: Id, sound_until: u64, position: u64) -> Fallible<()> {
+    for object in objects.list().await? {
+        if matches!(object, Object::Segment(other) if other > segment)
+            && objects.find(object).await?.is_some_and(|guard| guard.position > 0)
+        {
+            // A holder may have carried on since the segment was read.
+            if objects.guard(Object::Segment(segment)).await?.position != position {
+                return Ok(());
+            }
+            let (name, later) = (objects.name(Object::Segment(segment)), objects.name(object));
+            return Err(Failure::Damaged(format!(
+                "cannot use {name} at offset {sound_until}: its end is damaged or missing, and {later} follows it. \
+                 Restore a whole copy, made after the journal had left it"
+            )));
+        }
+    }
+    Ok(())
 }

@@ -1,4 +1,9 @@
 //! Group commit: one append is in flight, and the next leaves as soon as it is back, if anyone waits for it.
+//!
+//! A segment rolls over when it is full, if a spare is ready. If none is, it takes records until it is twice as
+//! long, and then writers wait. It takes frames that only renew the lease until it is three times as long, and
+//! then readers wait too. The frame that rolls over may always be appended, since it is the last. So a segment
+//! has a bound however many holders come and go, and each of them can still end it.
 
 use std::time::Duration;
 
@@ -9,12 +14,14 @@ use rankfs_store::Guard;
 use super::{
     End, Position,
     frame::{self, Handover, Label},
+    spares::Spares,
+    unsent::Unsent,
 };
 use crate::{
-    Seq,
+    Seq, Tuning,
     failure::{Failure, Fallible},
     format::envelope::Place,
-    objects::{Id, Object, Objects},
+    objects::{Id, MAX_OBJECT_BYTES, Object, Objects},
 };
 
 /// An idle holder appends this often, so that its lease outlasts a slow append or two.
@@ -24,13 +31,14 @@ const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 const LINGER: Duration = Duration::from_millis(10);
 const LINGERING_BYTES: usize = 64 << 10;
 
+/// Three of these, and then two of the largest frames, must fit an object.
+const MAX_SEGMENT_BYTES: u64 = MAX_OBJECT_BYTES / 5;
+
 pub struct Writer {
     objects: Objects,
     epoch: Epoch,
     segment_bytes: u64,
-    /// Encoded records that no frame holds yet.
-    pub unsent: Vec<u8>,
-    pub submitted: Seq,
+    pub unsent: Unsent,
     /// The last record that somebody waits for.
     pub awaited: Seq,
     /// After the last frame made, and after the last one known to be stored.
@@ -41,10 +49,10 @@ pub struct Writer {
     segments: Vec<Id>,
     torn_from: Option<u64>,
     append: Option<Append>,
-    due_at: Instant,
-    /// The next segment is made ahead of need, so that rolling over costs no round trip.
-    spare: Spare,
-    last_named: Id,
+    renew_at: Instant,
+    /// When the unsent records have lingered long enough.
+    send_at: Instant,
+    spares: Spares,
 }
 
 struct Append {
@@ -56,11 +64,12 @@ struct Append {
     running: bool,
 }
 
+/// What the segment can take.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Spare {
-    Wanted,
-    Creating,
-    Ready,
+enum Room {
+    Records,
+    Renewals,
+    Nothing,
 }
 
 impl Writer {
@@ -70,16 +79,15 @@ impl Writer {
         at: Position,
         end: End,
         segments: Vec<Id>,
-        limit: usize,
+        tuning: &Tuning,
     ) -> Writer {
         let mut framed = at;
         framed.advance(end.offset, None);
         Writer {
             objects,
             epoch: claim.epoch,
-            segment_bytes: limit as u64,
-            unsent: Vec::new(),
-            submitted: at.seq,
+            segment_bytes: MAX_SEGMENT_BYTES.min(tuning.segment_bytes as u64),
+            unsent: Unsent::new(at.seq, tuning.unsent_bytes),
             awaited: at.seq,
             framed,
             durable: at,
@@ -87,52 +95,73 @@ impl Writer {
             segments,
             torn_from: (at.offset < end.offset).then_some(at.offset),
             append: None,
-            due_at: Instant(0),
-            spare: Spare::Wanted,
-            last_named: Id { number: claim.number.max(at.segment.number), ..claim },
+            renew_at: Instant(0),
+            send_at: Instant::NEVER,
+            spares: Spares::new(Id { number: claim.number.max(at.segment.number), ..claim }),
         }
     }
 
-    /// Puts all unsent records in a frame, if one is due. `framed` is then just after them.
+    fn room(&self) -> Room {
+        match self.framed.offset / self.segment_bytes.max(1) {
+            _ if self.spares.any_ready() || Breach::UnboundedSegment.planted() => Room::Records,
+            0..2 => Room::Records,
+            2 => Room::Renewals,
+            _ => Room::Nothing,
+        }
+    }
+
+    pub fn awaits_a_segment(&self) -> bool {
+        self.room() != Room::Records
+    }
+
+    /// Makes a frame, if one is due. True if it took the last unsent record, so that `framed` is just after that.
     pub fn frame(&mut self, now: Instant, manifest: u64, handover: Option<Handover>) -> bool {
-        if !self.unsent.is_empty() {
-            self.due_at = self.due_at.min(now + LINGER);
+        if self.unsent.bytes() > 0 {
+            let urgent = self.awaited > self.framed.seq || self.unsent.bytes() >= LINGERING_BYTES;
+            self.send_at = self.send_at.min(if urgent { now } else { now + LINGER });
         }
-        let urgent =
-            self.awaited > self.framed.seq || self.unsent.len() >= LINGERING_BYTES || handover.is_some();
-        if self.append.is_some() || (now < self.due_at && !urgent) {
+        if handover.is_some() {
+            self.send_at = self.send_at.min(now);
+        }
+        if now < self.wake() {
             return false;
         }
-        let Position { offset, seq: after, .. } = self.framed;
-        if let Some(cut) = self.torn_from.take() {
-            // It goes alone: if it rotted, it could pass for more of the torn append, and be cut in its turn.
-            let label = Label { epoch: self.epoch, after, manifest, cut: Some(cut), ..Label::default() };
-            self.enqueue(now, label, &[]);
+        let mut label = Label { epoch: self.epoch, after: self.framed.seq, manifest, ..Label::default() };
+        // A cut goes alone: if it rotted, it could pass for more of the torn append, and be cut in its turn.
+        label.cut = self.torn_from.take();
+        if label.cut.is_some() || self.awaits_a_segment() {
+            self.enqueue(now, label, self.encode(&label, &[]));
             return false;
         }
-        // An epoch's first frame never rolls over, so that a reader knows whose segment could come next.
-        let has_written = self.lease_end > Instant(0);
-        let full = offset + self.unsent.len() as u64 >= self.segment_bytes;
-        let next = (full && has_written && self.spare == Spare::Ready).then_some(self.last_named);
-        let mut records = std::mem::take(&mut self.unsent);
-        self.enqueue(now, Label { epoch: self.epoch, after, manifest, cut: None, next, handover }, &records);
-        records.clear();
-        self.unsent = records;
-        self.framed.seq = self.submitted;
-        if let Some(next) = next {
+        let (records, last) = self.unsent.first_batch();
+        let takes_all = last == self.unsent.last();
+        label.handover = handover.filter(|_| takes_all);
+        if self.framed.offset + records.len() as u64 >= self.segment_bytes {
+            label.next = self.spares.take();
+        }
+        self.enqueue(now, label, self.encode(&label, records));
+        self.unsent.drop_first_batch();
+        self.framed.seq = last;
+        if takes_all {
+            self.send_at = Instant::NEVER;
+        }
+        if let Some(next) = label.next {
             mark!("database: the journal rolled over");
             self.segments.push(next);
-            self.spare = Spare::Wanted;
         }
-        true
+        takes_all
     }
 
-    fn enqueue(&mut self, now: Instant, label: Label, records: &[u8]) {
+    fn encode(&self, label: &Label, records: &[u8]) -> Bytes {
         let Position { segment, offset, .. } = self.framed;
-        let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
-        let bytes = Bytes::from(frame::encode(place, &label, records));
+        frame::encode(Place { object: &self.objects.name(Object::Segment(segment)), offset }, label, records)
+            .into()
+    }
+
+    fn enqueue(&mut self, now: Instant, label: Label, bytes: Bytes) {
+        let Position { segment, offset, .. } = self.framed;
         self.framed.advance(offset + bytes.len() as u64, label.next);
-        self.due_at = now + RENEW_EVERY;
+        self.renew_at = now + RENEW_EVERY;
         let (guard, handover) = (Guard { epoch: self.epoch, position: offset }, label.handover.is_some());
         self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
     }
@@ -166,24 +195,28 @@ impl Writer {
         Ok(handover)
     }
 
-    pub fn create_spare(&mut self) -> Option<Job<Fallible<()>>> {
-        if self.spare != Spare::Wanted {
-            return None;
-        }
-        self.spare = Spare::Creating;
-        self.last_named = self.last_named.next();
-        let (objects, id) = (self.objects.clone(), self.last_named);
-        Some(Job::light(async move { objects.create_segment(id).await }))
+    pub fn create_spare(&mut self, now: Instant) -> Option<Job<(Id, Fallible<()>)>> {
+        let (objects, id) = (self.objects.clone(), self.spares.next_to_create(now)?);
+        Some(Job::light(async move { (id, objects.create_segment(id).await) }))
     }
 
-    pub fn spare_created(&mut self, result: Fallible<()>) -> Fallible<()> {
-        self.spare = if result.is_ok() { Spare::Ready } else { Spare::Wanted };
-        result
+    /// Returns the segment if it will never be used.
+    pub fn spare_finished(&mut self, id: Id, was_created: bool) -> Option<Object> {
+        (!self.spares.finished(id, was_created)).then_some(Object::Segment(id))
+    }
+
+    pub fn next_spare_at(&self) -> Instant {
+        self.spares.wake()
     }
 
     /// When the next frame is due, unless a job comes back first.
     pub fn wake(&self) -> Instant {
-        if self.append.is_some() { Instant::NEVER } else { self.due_at }
+        match self.room() {
+            _ if self.append.is_some() => Instant::NEVER,
+            Room::Records => self.renew_at.min(self.send_at),
+            Room::Renewals => self.renew_at,
+            Room::Nothing => Instant::NEVER,
+        }
     }
 
     pub fn waiting_since(&self) -> Option<Instant> {
@@ -198,6 +231,6 @@ impl Writer {
 
     /// Whether the segment is in the chain, or may come to be.
     pub fn needs(&self, segment: Id) -> bool {
-        segment >= self.last_named || self.segments.contains(&segment)
+        self.spares.may_use(segment) || self.segments.contains(&segment)
     }
 }

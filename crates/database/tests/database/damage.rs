@@ -226,3 +226,65 @@ fn an_unknown_format_version_is_refused() {
         assert!(message.contains(&name) && message.contains("version 200"), "{message}");
     }
 }
+
+fn verify_journal(world: &World) -> Result<(), Failure> {
+    let inspector = Inspector::open(Arc::new(world.store.clone()), 3).now_or_never().unwrap()?.unwrap();
+    inspector.journal::<usize>(|_| {}).now_or_never().unwrap().map(drop)
+}
+
+/// Copies are taken all along, so some end between two frames and some are empty.
+#[test]
+fn an_older_copy_of_an_earlier_segment_or_of_the_manifest_is_noticed() {
+    let mut world = World::new(5, journal_only());
+    let (holder, mut copies) = (world.cold_takeover(), Vec::new());
+    for _ in 0..40 {
+        let names = [world.objects("journal"), world.objects("manifest")].concat();
+        copies.extend(names.into_iter().map(|name| (world.copy(&name), name)));
+        world.write(holder, 1);
+    }
+    world.run(1500);
+    world.kill(holder);
+    world.run(20);
+    copies.sort_by_key(|((_, guard), name)| (name.clone(), guard.position));
+    copies.dedup();
+    copies.retain(|(copy, name)| *copy != world.copy(name));
+    assert!(copies.len() > 30);
+    let last = written_segments(&world).pop().unwrap();
+    for (older, name) in copies.into_iter().filter(|(_, name)| *name != last) {
+        let latest = world.copy(&name);
+        world.store.put_back(&name, older);
+        assert!(name.contains("manifest") || verify_journal(&world).is_err());
+        let message = damage_found(&mut world);
+        assert!(message.contains(&name) && message.contains("latest copy"), "{message}");
+        world.kill(world.nodes.len() - 1);
+        world.store.put_back(&name, latest);
+    }
+    let successor = world.cold_takeover();
+    assert_eq!(world.database(successor).durable(), 40);
+}
+
+#[test]
+fn a_holder_notices_that_its_last_segment_has_gone_back() {
+    let mut world = World::new(5, Tuning { segment_bytes: 1 << 20, ..journal_only() });
+    let holder = world.cold_takeover();
+    world.write(holder, 5);
+    let name = written_segments(&world).pop().unwrap();
+    let older = world.copy(&name);
+    world.write(holder, 5);
+    world.store.put_back(&name, older);
+    world.run_until(|world| world.halted(holder).is_some());
+    assert!(matches!(world.halted(holder), Some(Halt::Damaged(message)) if message.contains(&name)));
+}
+
+#[test]
+fn a_later_segment_is_found_however_many_names_were_used_up() {
+    let mut world = World::new(5, journal_only());
+    let holder = world.cold_takeover();
+    world.hanging = Some(("create", "journal.00000001.0000000".into()));
+    world.write(holder, 30);
+    world.kill(holder);
+    let [first, second, ..] = &written_segments(&world)[..] else { panic!("it did not roll over") };
+    assert!(first.ends_with("01") && second.ends_with("10"));
+    flip(&world, first, length(&world, first) - 1);
+    assert!(abandon_tail(&world).unwrap_err().to_string().contains(second));
+}

@@ -84,10 +84,16 @@ fn a_zombie_released_at_any_step_of_a_takeover_commits_nothing() {
 
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "acknowledged")]
 fn without_the_fence_a_zombie_is_caught() {
     Breach::plant(Some(Breach::NoFence));
-    (0..50).for_each(|release| release_a_zombie(1, release));
+    // Which promise a run breaks first depends on its timing. One at least must be the loss of a record.
+    let loses_a_record = |release| {
+        let panic = std::panic::catch_unwind(|| release_a_zombie(1, release)).err();
+        panic.is_some_and(|panic| {
+            panic.downcast_ref::<String>().is_some_and(|text| text.contains("acknowledged"))
+        })
+    };
+    assert!((0..50).any(loses_a_record));
 }
 
 #[test]

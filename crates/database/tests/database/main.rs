@@ -5,5 +5,6 @@ mod fencing;
 mod limits;
 mod model;
 mod offline;
+mod segments;
 mod stepped;
 mod world;

@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rankfs_database::{Cold, Database, Done, Follower, Halt, Key, Ledger, Tuning, Value};
 use rankfs_proto::{Epoch, Instant, machine::Job, time::HOLDER_LEASE};
-use rankfs_store::{MemoryStore, Store};
+use rankfs_store::{Guard, MemoryStore, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::stepped::{Fate, Queue, SteppedStore, Straggler};
+use crate::stepped::{Fate, Operation, Queue, SteppedStore, Straggler};
 
 pub type Record = Vec<(Key, Option<Value>)>;
 pub type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -57,6 +58,8 @@ pub struct World {
     pub log: Vec<(usize, &'static str, String, bool)>,
     pub queue: Queue,
     pub stragglers: Vec<Straggler>,
+    /// Operations with this verb, and this in their object's name, stay in the queue.
+    pub hanging: Option<(&'static str, String)>,
     records: Vec<Record>,
     /// The longest history that any holder has called durable.
     acknowledged: Vec<usize>,
@@ -84,6 +87,7 @@ impl World {
             log: Vec::new(),
             queue: Queue::default(),
             stragglers: Vec::new(),
+            hanging: None,
             records: Vec::new(),
             acknowledged: Vec::new(),
             takeovers: Vec::new(),
@@ -163,6 +167,10 @@ impl World {
         self.store.list(&format!("rank.3.{kind}")).now_or_never().unwrap().unwrap()
     }
 
+    pub fn copy(&self, name: &str) -> (Bytes, Guard) {
+        self.store.load(name).now_or_never().unwrap().unwrap()
+    }
+
     pub fn commit(&mut self, node: usize, record: Record) {
         let id = self.records.len();
         apply(&mut self.nodes[node].model, &record);
@@ -238,7 +246,13 @@ impl World {
 
     pub fn perform_one(&mut self) {
         let mut queue = self.queue.lock();
-        let ready: Vec<usize> = (0..queue.len()).filter(|i| !self.nodes[queue[*i].node].frozen).collect();
+        let hangs = |operation: &Operation| {
+            self.hanging
+                .as_ref()
+                .is_some_and(|(verb, part)| operation.verb == *verb && operation.name.contains(part))
+        };
+        let ready: Vec<usize> =
+            (0..queue.len()).filter(|i| !self.nodes[queue[*i].node].frozen && !hangs(&queue[*i])).collect();
         if ready.is_empty() {
             return;
         }
