@@ -43,6 +43,6 @@ pub fn table(input: &[u8]) {
 pub fn manifest<L: Ledger>(input: &[u8]) {
     let _ = (PLACE.open(input), format::decompress(input), format::take::<L>(&mut &*input));
     if let Ok(manifest) = format::take::<Manifest>(&mut &*input) {
-        manifest.hot.iter().for_each(|hot| _ = hot.cold(&manifest.layers));
+        manifest.hot.iter().for_each(|hot| _ = hot.cold(&manifest.tables));
     }
 }

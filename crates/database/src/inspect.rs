@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     Failure, Key, Ledger, Seq, Value,
     failure::Flaw,
+    format::row::Row,
     journal::{
         ensure_last,
         frame::{Frame, Item, Span},
@@ -17,8 +18,8 @@ use crate::{
     manifest::Manifest,
     objects::{Object, Objects},
     table::{
-        Layer,
-        compact::{Input, LayerReader},
+        Table,
+        read::{Input, Reader, Version},
     },
 };
 
@@ -72,12 +73,17 @@ impl Inspector {
 
     /// Verifies every block of every layer, and visits the checkpoint's live rows in order.
     pub async fn tables(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
-        let inputs = self.manifest.layers.iter().rev().map(|stored| Input::new(&Layer::cold(*stored)));
-        let mut reader = LayerReader::new(self.objects.clone(), inputs.collect());
-        while reader
-            .visit_batch(|row, _| row.value.into_iter().for_each(|value| visit(row.key, value)))
-            .await?
-        {}
+        let layers = self.manifest.tables.chunk_by(|a, b| a.layer == b.layer).rev();
+        let inputs =
+            layers.map(|layer| layer.iter().map(|stored| Input::new(&Table::cold(stored.clone()))).collect());
+        let mut reader = Reader::new(self.objects.clone(), inputs);
+        let mut visit_live = |row: Row, version| {
+            if let (Some(value), Version::Newest(_)) = (row.value, version) {
+                visit(row.key, value);
+            }
+            true
+        };
+        while reader.visit_batch(None, &mut visit_live).await? {}
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The state that is wholly in memory, and how a checkpoint stores it.
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -38,7 +38,8 @@ impl StoredLedger {
             Place { object: &objects.name(object), offset: 0 }.wrap(&[&format::compress(piece)], &mut bytes);
             objects.ensure(object, id.epoch, bytes.into())
         });
-        try_join_all(writes).await.map(|_| stored)
+        let written = join_all(writes).await.into_iter().collect::<Fallible<()>>();
+        objects.discard_unless(written.map(|()| stored), stored.objects()).await
     }
 
     pub async fn read<L: Ledger>(self, objects: &Objects) -> Fallible<L> {

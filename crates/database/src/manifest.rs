@@ -11,7 +11,7 @@ use crate::{
     journal::Position,
     ledger::StoredLedger,
     objects::{Id, Object, Objects},
-    table::{HotBlocks, StoredLayer},
+    table::{HotBlocks, Sample, StoredTable},
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,8 +19,9 @@ pub struct Manifest {
     pub checkpoint: Checkpoint,
     /// How far the journal was durable when this was written. A journal that ends sooner has lost its end.
     pub reached: Position,
-    /// Oldest first.
-    pub layers: Vec<StoredLayer>,
+    /// By layer, oldest first, and then by key.
+    pub tables: Vec<StoredTable>,
+    pub sample: Sample,
     /// What the holder had cached, for followers to cache too.
     pub hot: Vec<HotBlocks>,
 }

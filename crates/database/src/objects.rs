@@ -113,6 +113,19 @@ impl Objects {
         self.persist(object, |name| self.store.delete(name)).await
     }
 
+    /// If `result` is a failure, deletes the objects, which nothing may name. Any that are left count as leaked.
+    pub async fn discard_unless<T>(
+        &self,
+        result: Fallible<T>,
+        objects: impl Iterator<Item = Object>,
+    ) -> Fallible<T> {
+        if result.is_err() {
+            let deletions: Vec<_> = objects.map(|object| self.delete(object)).collect();
+            futures::future::join_all(deletions).await;
+        }
+        result
+    }
+
     /// Makes an object unless it exists, which an earlier try may have seen to.
     pub async fn ensure(&self, object: Object, epoch: Epoch, data: Bytes) -> Fallible<()> {
         self.check_size(object, data.len() as u64)?;

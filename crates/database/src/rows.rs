@@ -5,13 +5,14 @@ use crate::{
     format::filter::Hashed,
     manifest::Manifest,
     memory::Recent,
-    table::{Cold, Fetcher, Tables},
+    table::{Cold, Fetcher, Sample, Tables},
     work::Trash,
 };
 
 pub struct Rows {
     pub recent: Recent,
     pub tables: Tables,
+    pub sample: Sample,
     pub fetcher: Fetcher,
     pub trash: Trash,
 }
@@ -19,7 +20,13 @@ pub struct Rows {
 impl Rows {
     pub fn new(tuning: &Tuning) -> Rows {
         let tables = Tables::new(tuning.cache_bytes);
-        Rows { recent: Recent::default(), tables, fetcher: Fetcher::default(), trash: Trash::default() }
+        Rows {
+            recent: Recent::default(),
+            tables,
+            sample: Sample::default(),
+            fetcher: Fetcher::default(),
+            trash: Trash::default(),
+        }
     }
 
     #[inline]
@@ -29,8 +36,8 @@ impl Rows {
         }
         let (now, mut first_miss) = (self.tables.tick, None);
         // After a miss it goes on, so that what older layers lack is fetched at the same time.
-        for layer in self.tables.layers.iter().rev() {
-            match layer.get(key, now) {
+        for table in self.tables.onwards_from(key.key).filter_map(<[_]>::first) {
+            match table.get(key, now) {
                 Ok(None) => {}
                 Ok(Some(value)) => return first_miss.map_or(Ok(value), Err),
                 Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
@@ -39,10 +46,21 @@ impl Rows {
         first_miss.map_or(Ok(None), Err)
     }
 
+    /// Whether what is in memory shows that the key has no live row.
+    pub fn knows_absent(&self, key: Hashed) -> bool {
+        if let Some(row) = self.recent.get(key) {
+            return row.value.is_none();
+        }
+        let tables = self.tables.onwards_from(key.key).filter_map(<[_]>::first);
+        let newest = tables.map(|table| table.get(key, self.tables.tick)).find(|found| *found != Ok(None));
+        newest.is_none_or(|found| found == Ok(Some(None)))
+    }
+
     pub fn adopt(&mut self, manifest: &Manifest) {
         self.recent.forget_through(manifest.checkpoint.position.seq, &mut self.trash);
-        self.tables.adopt(&manifest.layers, &mut self.trash);
-        self.fetcher.warm_like(manifest);
+        self.tables.adopt(&manifest.tables, &mut self.trash);
+        self.sample = manifest.sample.clone();
+        self.fetcher.warm_like(manifest, &self.tables);
     }
 
     /// For when the running jobs have been disowned.

@@ -23,6 +23,10 @@ pub struct Tuning {
     pub partition_blocks: usize,
     /// One object of a table or of a stored ledger.
     pub object_bytes: usize,
+    /// A table is made as large as one in this many of the rank's bytes, and fills one object at least.
+    pub tables_per_rank: usize,
+    /// The estimate of dead bytes follows one row for about this many. A change skews it until the next full merge.
+    pub bytes_per_sample: usize,
     /// Rows, live or deleted, that one call to `scan` steps over.
     pub scan_rows: usize,
     /// How often a follower reads the journal.
@@ -47,6 +51,8 @@ impl Default for Tuning {
             block_bytes: 8 * KIB - 128,
             partition_blocks: 64,
             object_bytes: 4 * MIB,
+            tables_per_rank: 256,
+            bytes_per_sample: MIB,
             scan_rows: 8192,
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(500),
@@ -68,6 +74,8 @@ impl Tuning {
             block_bytes: 128,
             partition_blocks: 3,
             object_bytes: 700,
+            tables_per_rank: 32,
+            bytes_per_sample: 500,
             scan_rows: 8,
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(20),

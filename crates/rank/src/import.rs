@@ -27,7 +27,7 @@ pub const RESERVATION_LASTS: Duration = Duration::from_secs(60);
 /// So that no one request can use up a rank's inode numbers.
 pub const MAX_INODES: u64 = 1 << 36;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Begin {
         inodes: u64,
@@ -42,7 +42,7 @@ pub enum Request {
 
 impl Request {
     /// It names its rank, because a retired rank's queries go to the heir, and a layer is stored under one rank's name.
-    pub fn query_for(self, rank: RankId) -> Query {
+    pub fn query_for(&self, rank: RankId) -> Query {
         Query::Import(Bytes::copy_from_slice(&rows::encode(&(rank, self))))
     }
 }

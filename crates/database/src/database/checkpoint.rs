@@ -6,18 +6,20 @@ use super::{Database, Finished};
 use crate::{
     Ledger,
     failure::Fallible,
-    format::merge::Merge,
+    format::{filter::Hashed, merge::Merge},
     journal::Position,
     ledger::StoredLedger,
     manifest::Checkpoint,
     memory::Frozen,
     objects::Id,
-    table::{Layer, LayerBuilder, Warmth},
+    table::{Budget, Built, Sample, TableBuilder, Warmth},
     work::Jobs,
 };
 
 /// Writers are throttled when the journal holds this many checkpoints' worth.
 const MAX_DEBT: u64 = 4;
+/// On a store that is nearly full, checkpoints come this much more often, so that the journal is as much shorter.
+const HASTE_WHEN_FULL: u64 = 4;
 
 pub struct Checkpoints {
     /// The one that the layers in use belong to.
@@ -26,6 +28,8 @@ pub struct Checkpoints {
     published: u64,
     /// Debt from a predecessor. It throttles nobody, or a long replay would be followed by a long stall.
     excused: u64,
+    /// Rows of the sample that were deleted since the last one began. A few short records can free a great deal.
+    pub deleted_samples: u64,
     /// The name of the layer and ledger being written.
     pub writing: Option<Id>,
     /// It may hold records that are not durable yet, and waits here until they are.
@@ -34,7 +38,9 @@ pub struct Checkpoints {
 
 pub struct Written {
     checkpoint: Checkpoint,
-    layer: Option<Layer>,
+    layer: Built,
+    /// Rows of the sample.
+    hidden: Vec<u64>,
 }
 
 impl Checkpoints {
@@ -44,6 +50,7 @@ impl Checkpoints {
             latest,
             published,
             excused: journal_end.volume - published,
+            deleted_samples: 0,
             writing: None,
             written: None,
         }
@@ -65,18 +72,28 @@ impl<L: Ledger> Database<L> {
     }
 
     pub(super) fn owes_too_much(&self) -> bool {
-        let limit = MAX_DEBT * self.tuning.checkpoint_bytes as u64 + self.checkpoints.excused * 5 / 4;
+        let limit = MAX_DEBT * self.checkpoint_bytes() + self.checkpoints.excused * 5 / 4;
         !self.tuning.hold_checkpoints && self.debt() >= limit
+    }
+
+    fn checkpoint_bytes(&self) -> u64 {
+        self.tuning.checkpoint_bytes as u64 / if self.space.is_critical() { HASTE_WHEN_FULL } else { 1 }
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let journaled = self.journal.framed.volume - self.checkpoints.latest.position.volume;
+        let deleted = self.checkpoints.deleted_samples * self.tuning.bytes_per_sample as u64;
+        journaled.max(deleted) >= self.checkpoint_bytes()
+            || (self.scans_suffer() && !self.compactions.scans_await_a_merge)
     }
 
     /// Called just after a frame was made, when rows and ledger hold exactly the records up to its end.
     pub(super) fn begin_checkpoint(&mut self, jobs: &mut Jobs<L>) {
-        let position = self.journal.framed;
-        let due =
-            position.volume - self.checkpoints.latest.position.volume >= self.tuning.checkpoint_bytes as u64;
-        if !due || self.checkpoints.writing.is_some() || self.tuning.hold_checkpoints {
+        if self.checkpoints.writing.is_some() || self.tuning.hold_checkpoints || !self.is_checkpoint_due() {
             return;
         }
+        let position = self.journal.framed;
+        self.checkpoints.deleted_samples = 0;
         let id = self.new_id();
         self.checkpoints.writing = Some(id);
         self.freeze_memtable();
@@ -84,12 +101,16 @@ impl<L: Ledger> Database<L> {
         let inputs: Vec<Frozen> = self.rows.recent.newest_first().cloned().collect();
         let (objects, ledger, object_bytes) =
             (self.objects.clone(), self.ledger.clone(), self.tuning.object_bytes);
-        let output = LayerBuilder::new(objects.clone(), id, self.tuning.clone(), self.tuning.cache_bytes / 2);
-        let is_oldest = self.rows.tables.layers.is_empty();
+        let (tables, sample) = (&self.rows.tables, self.rows.sample.clone());
+        let budget = Budget::new(self.tuning.cache_bytes / 2, &self.tuning);
+        let output =
+            TableBuilder::new(objects.clone(), id, self.tuning.clone(), budget, tables.stored_bytes());
+        let is_oldest = tables.layers().is_empty();
         let job = Job::heavy(async move {
             let ledger = StoredLedger::write(&objects, id, &ledger, object_bytes).await?;
-            let layer = flush(&inputs, output, is_oldest).await?;
-            Ok(Written { checkpoint: Checkpoint { position, ledger }, layer })
+            let flushed = flush(&inputs, output, &sample, is_oldest).await;
+            let (layer, hidden) = objects.discard_unless(flushed, ledger.objects()).await?;
+            Ok(Written { checkpoint: Checkpoint { position, ledger }, layer, hidden })
         });
         jobs.run(job, Finished::Checkpoint);
     }
@@ -107,12 +128,14 @@ impl<L: Ledger> Database<L> {
     pub(super) fn install_checkpoint(&mut self) {
         let is_durable =
             |written: &mut Written| written.checkpoint.position.volume <= self.journal.durable.volume;
-        let Some(Written { checkpoint, layer }) = self.checkpoints.written.take_if(is_durable) else {
+        let Some(Written { checkpoint, layer, hidden }) = self.checkpoints.written.take_if(is_durable) else {
             return;
         };
         mark!("database: a checkpoint was taken");
-        let (top, rows) = (self.rows.tables.layers.len(), &mut self.rows);
-        rows.tables.replace(top..top, layer, &mut rows.trash);
+        self.compactions.scans_await_a_merge |= self.scans_suffer();
+        let rows = &mut self.rows;
+        rows.tables.push_layer(layer.tables);
+        rows.sample.add_layer(hidden, layer.sampled);
         rows.recent.forget_through(checkpoint.position.seq, &mut rows.trash);
         let previous = std::mem::replace(&mut self.checkpoints.latest, checkpoint);
         self.checkpoints.writing = None;
@@ -121,15 +144,20 @@ impl<L: Ledger> Database<L> {
     }
 }
 
+/// Also returns the rows of the sample that the new layer hides.
 async fn flush(
     newest_first: &[Frozen],
-    mut output: LayerBuilder,
+    mut output: TableBuilder,
+    sample: &Sample,
     is_oldest: bool,
-) -> Fallible<Option<Layer>> {
+) -> Fallible<(Built, Vec<u64>)> {
+    let mut hidden = Vec::new();
     for row in Merge::new(newest_first.iter().map(|rows| rows.rows_from(&[]))) {
+        hidden.extend(Some(Hashed::new(row.key).hash).filter(|hash| sample.has_live(*hash)));
         if (row.value.is_some() || !is_oldest) && output.push(row, Warmth::Cached) {
-            output.write().await?;
+            let written = output.write().await;
+            output.discard_unless(written).await?;
         }
     }
-    output.finish().await
+    Ok((output.finish().await?, hidden))
 }

@@ -33,6 +33,11 @@ impl Garbage {
         self.doomed.extend(objects);
     }
 
+    /// More awaits deletion than is being deleted.
+    pub fn is_behind(&self) -> bool {
+        !self.doomed.is_empty()
+    }
+
     pub fn suspect_leak(&mut self, list_at: Instant) {
         self.list_at = self.list_at.min(list_at);
     }
@@ -76,12 +81,12 @@ impl<L: Ledger> Database<L> {
             id > self.last_id
                 || self.loading.contains_key(&id)
                 || self.checkpoints.writing == Some(id)
-                || self.compactions.iter().any(|compaction| compaction.output == id)
+                || self.compactions.is_writing(id)
         };
         let in_use = match object {
             Object::Manifest | Object::Formatted | Object::Abandoned(_) => true,
             Object::Segment(id) => self.journal.needs(id),
-            Object::Table(id, _) => is_unfinished(id) || self.rows.tables.position(id).is_some(),
+            Object::Table(id, part) => is_unfinished(id) || self.rows.tables.use_object(id, part),
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,
         };
         in_use || self.publisher.may_still_name(object)

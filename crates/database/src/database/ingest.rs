@@ -11,7 +11,7 @@ use crate::{
     Failure, Key, Ledger, Tuning,
     format::row::Row,
     objects::{Id, Objects},
-    table::{Layer, LayerBuilder, StoredLayer, Warmth},
+    table::{Budget, StoredTable, Table, TableBuilder, Warmth},
 };
 
 /// The name of a layer that is yet to be written. Only the holder that gave it will take the layer in.
@@ -20,18 +20,23 @@ pub struct Reservation(Id);
 
 /// Writes one layer while the database carries on.
 pub struct Loader {
-    builder: LayerBuilder,
+    builder: TableBuilder,
     last: Option<Key>,
 }
 
 /// A stored layer that no manifest names yet.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Loaded(StoredLayer);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loaded {
+    id: Id,
+    tables: Vec<StoredTable>,
+    sampled: Vec<u64>,
+}
 
 impl Loader {
     /// For rows whose keys the rank has never had.
     pub fn new(store: SharedStore, rank: RankId, Reservation(id): Reservation, tuning: Tuning) -> Loader {
-        Loader { builder: LayerBuilder::new(Objects { store, rank }, id, tuning, 0), last: None }
+        let budget = Budget::new(0, &tuning);
+        Loader { builder: TableBuilder::new(Objects { store, rank }, id, tuning, budget, 0), last: None }
     }
 
     /// Panics unless keys come in ascending order.
@@ -39,20 +44,23 @@ impl Loader {
         assert!(self.last.as_deref() < Some(key), "rows must be loaded in ascending order");
         self.last = Some(Key::from_slice(key));
         if self.builder.push(Row { key, value: Some(value) }, Warmth::Cold) {
-            self.builder.write().await?;
+            let written = self.builder.write().await;
+            self.builder.discard_unless(written).await?;
         }
         Ok(())
     }
 
     /// Panics if there was no row.
     pub async fn finish(self) -> Result<Loaded, Failure> {
-        Ok(Loaded(self.builder.finish().await?.expect("a row was pushed").stored))
+        let built = self.builder.finish().await?;
+        let tables: Vec<_> = built.tables.into_iter().map(|table| table.stored).collect();
+        Ok(Loaded { id: tables.first().expect("a row was pushed").layer, tables, sampled: built.sampled })
     }
 }
 
 impl Loaded {
     pub fn bytes(&self) -> u64 {
-        self.0.bytes
+        self.tables.iter().map(|table| table.bytes).sum()
     }
 }
 
@@ -72,11 +80,12 @@ impl<L: Ledger> Database<L> {
     /// Does nothing unless the layer's name is still reserved. The rows can be read at once. All of them are
     /// durable once [`is_published`](Self::is_published), and until then none may be, so commit nothing that
     /// depends on them before that.
-    pub fn ingest(&mut self, Loaded(layer): Loaded) {
-        if self.loading.remove(&layer.id).is_some() {
+    pub fn ingest(&mut self, Loaded { id, tables, sampled }: Loaded) {
+        if self.loading.remove(&id).is_some() {
             // It may remember these keys as absent.
             self.row_cache.clear();
-            self.rows.tables.replace(0..0, Some(Layer::cold(layer)), &mut self.rows.trash);
+            self.rows.tables.insert_layer_by_size(tables.into_iter().map(Table::cold).collect());
+            self.rows.sample.add_layer(Vec::new(), sampled);
             self.publisher.change(std::iter::empty());
         }
     }

@@ -6,6 +6,7 @@ use rankfs_proto::{
     mark,
     time::{HOLDER_LEASE, outwait},
 };
+use rankfs_store::{Space, StoreError};
 
 use super::{Database, checkpoint::Written, throttle::SLOW_APPEND};
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
     memory::Packed,
     objects::{Id, Object},
     rows::Rows,
-    table::{Fetched, Layer},
+    table::{Fetched, compact::Stepped},
     work::{Jobs, Outcome},
 };
 
@@ -61,10 +62,11 @@ pub enum Finished {
     Fetched(Fetched),
     Packed(Packed),
     Checkpoint(Fallible<Written>),
-    Compaction(Id, Fallible<Option<Layer>>),
+    Compaction(Id, Fallible<Stepped>),
     Manifest(Fallible<()>),
     Deletion(Fallible<()>),
     Listing(Fallible<Vec<Object>>),
+    Space(Result<Space, StoreError>),
 }
 
 impl<L: Ledger> From<Finished> for Outcome<L> {
@@ -101,15 +103,16 @@ impl<L: Ledger> Database<L> {
         if is_open(Lane::Spare) {
             jobs.run(self.journal.create_spare(now), |(id, result)| Finished::Spare(id, result));
         }
-        if upkeep && is_open(Lane::Compaction) {
-            self.begin_compaction(jobs);
-        }
         if upkeep && is_open(Lane::Manifest) {
             self.publish(now, jobs);
         }
         if upkeep && is_open(Lane::Garbage) {
             self.lapse_reservations(now);
             self.collect_garbage(now, jobs);
+            self.watch_space(jobs);
+        }
+        if upkeep && is_open(Lane::Compaction) {
+            self.compact(jobs);
         }
         self.throttled_since = self.throttled().then(|| self.throttled_since.unwrap_or(now));
         jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
@@ -133,6 +136,7 @@ impl<L: Ledger> Database<L> {
         }
         let (lane, result) = match finished {
             Finished::Packed(packed) => return self.rows.recent.packed(packed, &mut self.rows.trash),
+            Finished::Space(result) => return self.space_measured(result),
             Finished::Append(result) => (Lane::Append, self.appended(result)),
             Finished::Fetched(fetched) => {
                 self.publisher.cache_changed = true;
@@ -143,7 +147,7 @@ impl<L: Ledger> Database<L> {
                 (Lane::Spare, result)
             }
             Finished::Checkpoint(result) => (Lane::Checkpoint, self.checkpoint_written(result)),
-            Finished::Compaction(id, result) => (Lane::Compaction, self.compacted(id, result)),
+            Finished::Compaction(id, result) => (Lane::Compaction, self.stepped(id, result)),
             Finished::Manifest(result) => (Lane::Manifest, self.published(result)),
             Finished::Deletion(result) => (Lane::Garbage, self.garbage.deleted(result)),
             Finished::Listing(result) => (Lane::Garbage, self.listed(result)),

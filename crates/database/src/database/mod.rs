@@ -7,12 +7,13 @@ mod ingest;
 mod jobs;
 mod publish;
 mod read;
+mod space;
 mod throttle;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use checkpoint::Checkpoints;
-use compaction::Compaction;
+use compaction::Compactions;
 use garbage::Garbage;
 pub use ingest::{Loaded, Loader, Reservation};
 pub use jobs::Finished;
@@ -20,6 +21,7 @@ use jobs::Lane;
 use publish::Publisher;
 use rankfs_proto::Instant;
 use rankfs_store::Guard;
+use space::SpaceWatch;
 
 use crate::{
     Halt, Key, Ledger, Seq, Tuning, Value,
@@ -44,7 +46,8 @@ pub struct Database<L: Ledger> {
     rows: Rows,
     journal: Writer,
     checkpoints: Checkpoints,
-    compactions: Vec<Compaction>,
+    compactions: Compactions,
+    space: SpaceWatch,
     /// Layers that loaders are writing, and when each reservation lapses.
     loading: BTreeMap<Id, Instant>,
     publisher: Publisher,
@@ -120,7 +123,8 @@ impl<L: Ledger> Database<L> {
             rows,
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
             checkpoints: Checkpoints::new(checkpoint, at),
-            compactions: Vec::new(),
+            compactions: Compactions::default(),
+            space: SpaceWatch::default(),
             loading: BTreeMap::new(),
             publisher: Publisher::new(guard, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
@@ -161,8 +165,14 @@ impl<L: Ledger> Database<L> {
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
             self.journal.unsent.put_row(Row { key: &key, value });
-            self.memtable.insert(hashed, value, self.row_cache.knows_absent(hashed));
+            // The row cache has no room for long keys, and those of temporary files often are.
+            let is_long = key.len() > RowCache::MAX_KEY_BYTES;
+            self.memtable.insert(hashed, value, || {
+                if is_long { self.rows.knows_absent(hashed) } else { self.row_cache.knows_absent(hashed) }
+            });
             self.row_cache.set(hashed, value);
+            self.checkpoints.deleted_samples +=
+                u64::from(value.is_none() && self.rows.sample.has_live(hashed.hash));
         }
         for note in notes {
             self.journal.unsent.put_note(&note);
@@ -220,7 +230,7 @@ impl<L: Ledger> Database<L> {
     pub fn sizes(&self) -> Sizes {
         Sizes {
             journal_bytes: self.debt(),
-            table_bytes: self.rows.tables.layers.iter().map(|layer| layer.stored.bytes).sum(),
+            table_bytes: self.rows.tables.stored_bytes(),
             cache_bytes: self.rows.tables.cached_bytes() as u64,
         }
     }

@@ -48,6 +48,11 @@ impl Publisher {
         self.dropped.extend(dropped);
     }
 
+    /// There are changes that are not even on their way to the store.
+    pub fn is_behind(&self) -> bool {
+        self.changed
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.changed && self.swap.as_ref().is_none_or(|swap| !swap.has_changes)
     }
@@ -65,8 +70,14 @@ impl<L: Ledger> Database<L> {
         let is_urgent = publisher.changed || reached.segment != publisher.reached.segment;
         if publisher.swap.is_none() && (is_urgent || (is_stale && now >= publisher.refresh_at)) {
             let (checkpoint, tables) = (self.checkpoints.latest, &self.rows.tables);
-            let bytes = Manifest { checkpoint, reached, layers: tables.stored(), hot: tables.hot_blocks() }
-                .encode(&self.objects);
+            let bytes = Manifest {
+                checkpoint,
+                reached,
+                tables: tables.stored(),
+                sample: self.rows.sample.clone(),
+                hot: tables.hot_blocks(),
+            }
+            .encode(&self.objects);
             let dropped = std::mem::take(&mut publisher.dropped);
             publisher.swap = Some(Swap {
                 bytes,

@@ -44,13 +44,16 @@ impl<L: Ledger> Database<L> {
         let mut sources: Vec<Box<dyn Iterator<Item = Step>>> =
             vec![Box::new(self.memtable.rows_from(from).map(Step::Row))];
         sources.extend(recent.newest_first().map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
-        sources.extend(
-            tables.layers.iter().rev().map(|layer| Box::new(layer.steps_from(from, tables.tick, &keys)) as _),
-        );
+        let (keys, now) = (&keys, tables.tick);
+        sources.extend(tables.onwards_from(from).map(|layer| {
+            Box::new(layer.iter().flat_map(move |table| table.steps_from(from, now, keys))) as _
+        }));
         let mut steps = Merge::new(sources);
         let mut work = 0;
         while let Some((step, hidden)) = steps.next_version().filter(|(step, _)| step.key() < to) {
             work += 1;
+            let is_dead = hidden || matches!(step, Step::Row(row) if row.value.is_none());
+            self.compactions.stepped_over += u64::from(is_dead);
             match step {
                 // A newer layer has already spoken for this key, but not for those after it.
                 Step::Gap(key, _) if hidden => return Ok(Some(successor(key))),

@@ -25,8 +25,13 @@ impl<L: Ledger> Database<L> {
             Some("the journal")
         } else if self.owes_too_much() {
             Some("a checkpoint to be stored")
-        } else if self.rows.tables.layers.len() >= MAX_LAYERS {
+        } else if self.rows.tables.layers().len() >= MAX_LAYERS {
             Some("a compaction")
+        } else if self.space.is_critical()
+            && !self.compactions.is_idle()
+            && self.rows.sample.is_dead_beyond_one_in(16)
+        {
+            Some("a compaction to free space, as the object store is nearly full")
         } else if self.rows.recent.unpacked() >= MAX_UNPACKED_MEMTABLES {
             Some("recent rows to be sorted")
         } else {

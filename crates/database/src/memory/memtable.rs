@@ -70,8 +70,9 @@ impl Memtable {
         self.log.len()
     }
 
-    /// `was_absent` promises that the key had no live row, here or in anything older.
-    pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>, was_absent: bool) {
+    /// `was_absent` is asked if the key is new here, and promises that it has no live row in anything older.
+    #[inline]
+    pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>, was_absent: impl FnOnce() -> bool) {
         let start = self.log.len();
         Row { key: key.key, value }.put(&mut self.log);
         let key_of = |number: &u32| Row::at(&self.log, self.latest[*number as usize]).key;
@@ -84,7 +85,7 @@ impl Memtable {
             Entry::Vacant(entry) => {
                 let number = *entry.insert(self.latest.len() as u32).get();
                 self.latest.push(start);
-                self.lives.push(if was_absent { Life::New } else { Life::Old });
+                self.lives.push(if was_absent() { Life::New } else { Life::Old });
                 self.order.push(Ordered { head: head_of(key.key), number });
                 number
             }

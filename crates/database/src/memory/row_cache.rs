@@ -25,6 +25,8 @@ pub struct RowCache {
 pub struct Hit(usize);
 
 impl RowCache {
+    pub const MAX_KEY_BYTES: usize = SLOT_BYTES - 2;
+
     pub fn new(bytes: usize) -> RowCache {
         let slots = (bytes / SLOT_BYTES).clamp(1, MAX_SLOTS);
         let bytes = vec![0; (slots + 1) * SLOT_BYTES];

@@ -1,8 +1,10 @@
-//! Writes sorted rows as a new layer, and keeps in memory the blocks that are likely to be read.
+//! Writes sorted rows as new tables, and keeps in memory the blocks that are likely to be read.
 
 use super::{
-    layer::{Layer, Partition},
-    stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredLayer},
+    policy::table_bytes,
+    sample::Sample,
+    stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredTable, TableId},
+    tree::{Partition, Table},
 };
 use crate::{
     Tuning,
@@ -28,18 +30,49 @@ pub enum Warmth {
     Read,
 }
 
-pub struct LayerBuilder {
-    objects: Objects,
-    tuning: Tuning,
-    layer: Layer,
-    /// How much it may keep in memory.
-    budget: usize,
+/// The memory that what is still to be written of a layer may take.
+#[derive(Clone, Copy)]
+pub struct Budget {
+    cached: usize,
     /// The part of that for blocks with just a few rows from read ones. A small layer can spread those over
     /// all of a big one, and they must not crowd out the rest.
-    diluted_budget: usize,
+    diluted: usize,
     /// A filter saves reads only while it is cached. In a huge layer they would crowd out the blocks, so its
     /// later partitions go without.
-    filter_budget: usize,
+    filters: usize,
+}
+
+impl Budget {
+    pub fn new(cached: usize, tuning: &Tuning) -> Budget {
+        Budget { cached, diluted: cached / 4, filters: tuning.cache_bytes / 16 }
+    }
+
+    /// For writing in the middle of a layer, after these tables.
+    pub fn after_filters_of<'a>(
+        self,
+        tables: impl Iterator<Item = &'a StoredTable>,
+        tuning: &Tuning,
+    ) -> Budget {
+        let spent: u64 = tables.map(|table| table.filter_bytes).sum();
+        Budget { filters: Budget::new(0, tuning).filters.saturating_sub(spent as usize), ..self }
+    }
+}
+
+/// Stored tables, for a layer that is named after their writer.
+pub struct Built {
+    pub tables: Vec<Table>,
+    /// The hashes of their rows that belong in the [`Sample`].
+    pub sampled: Vec<u64>,
+    pub budget: Budget,
+}
+
+pub struct TableBuilder {
+    objects: Objects,
+    tuning: Tuning,
+    built: Built,
+    /// With the tables that it has ended.
+    rank_bytes: u64,
+    table: Table,
     block: BlockBuilder,
     /// Of the block's rows, by warmth.
     tally: [usize; 4],
@@ -54,15 +87,18 @@ pub struct LayerBuilder {
     full_objects: Vec<(u32, Vec<u8>)>,
 }
 
-impl LayerBuilder {
-    pub fn new(objects: Objects, id: Id, tuning: Tuning, budget: usize) -> LayerBuilder {
-        LayerBuilder {
+fn empty_table(writer: Id, first_part: u32) -> Table {
+    Table::cold(StoredTable { id: TableId { writer, first_part }, layer: writer, ..StoredTable::default() })
+}
+
+impl TableBuilder {
+    pub fn new(objects: Objects, id: Id, tuning: Tuning, budget: Budget, rank_bytes: u64) -> TableBuilder {
+        TableBuilder {
             objects,
-            filter_budget: tuning.cache_bytes / 16,
             tuning,
-            layer: Layer::cold(StoredLayer { id, ..StoredLayer::default() }),
-            budget,
-            diluted_budget: budget / 4,
+            built: Built { tables: Vec::new(), sampled: Vec::new(), budget },
+            rank_bytes,
+            table: empty_table(id, 0),
             block: BlockBuilder::default(),
             tally: [0; 4],
             directory: BlockBuilder::default(),
@@ -76,19 +112,37 @@ impl LayerBuilder {
         }
     }
 
+    pub fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    pub fn has_ended_a_table(&self) -> bool {
+        !self.built.tables.is_empty()
+    }
+
     /// Rows must come in ascending order. True if it is time to call `write`.
     #[inline]
     pub fn push(&mut self, row: Row, warmth: Warmth) -> bool {
+        let hash = Hashed::new(row.key).hash;
         self.block.push(row);
-        self.hashes.push(Hashed::new(row.key).hash);
+        self.hashes.push(hash);
+        if Sample::takes(row, hash, &self.tuning) {
+            self.built.sampled.push(hash);
+        }
         self.tally[warmth as usize] += 1;
-        self.layer.stored.rows += 1;
-        self.layer.stored.tombstones += u64::from(row.value.is_none());
+        self.table.stored.rows += 1;
+        self.table.stored.tombstones += u64::from(row.value.is_none());
         if self.block.bytes() >= self.tuning.block_bytes.min(MAX_BLOCK_BYTES) {
             self.end_block();
-            let blocks = self.tuning.partition_blocks.min(MAX_PARTITION_BLOCKS);
-            // Huge rows end a partition early, so that no object outgrows what the store takes.
-            if self.blocks.len() >= blocks || self.object.len() >= 2 * self.tuning.object_bytes {
+            if self.object.len() >= self.tuning.object_bytes {
+                let bytes = self.table.stored.bytes + self.object.len() as u64;
+                self.end_partition();
+                if bytes >= table_bytes(self.rank_bytes, &self.tuning) {
+                    self.end_table()
+                } else {
+                    self.end_object()
+                }
+            } else if self.blocks.len() >= self.tuning.partition_blocks.min(MAX_PARTITION_BLOCKS) {
                 self.end_partition();
             }
         }
@@ -97,76 +151,91 @@ impl LayerBuilder {
 
     /// Stores the objects that are full.
     pub async fn write(&mut self) -> Fallible<()> {
-        let id = self.layer.stored.id;
+        let id = self.table.stored.id.writer;
         for (part, bytes) in std::mem::take(&mut self.full_objects) {
             self.objects.ensure(Object::Table(id, part), id.epoch, bytes.into()).await?;
         }
         Ok(())
     }
 
-    /// `None` if there was no row.
-    pub async fn finish(mut self) -> Fallible<Option<Layer>> {
+    /// After a failure, deletes all that it may have written. The store may be full because of it.
+    pub async fn discard_unless<T>(&mut self, result: Fallible<T>) -> Fallible<T> {
+        let id = self.table.stored.id.writer;
+        self.objects.discard_unless(result, (0..self.part).map(|part| Object::Table(id, part))).await
+    }
+
+    pub async fn finish(mut self) -> Fallible<Built> {
         if !self.block.is_empty() {
             self.end_block();
         }
         if !self.blocks.is_empty() {
             self.end_partition();
         }
-        if self.root.is_empty() {
-            return Ok(None);
+        if !self.root.is_empty() {
+            self.end_table();
         }
+        let written = self.write().await;
+        self.discard_unless(written).await.map(|()| self.built)
+    }
+
+    fn end_table(&mut self) {
         let root = self.root.finish();
-        self.layer.stored.root = self.emit(&root.encode());
-        self.layer.root = Some(root);
+        self.table.stored.root = self.emit(&root.encode());
+        self.table.stored.first = root.row(0).key.into();
+        self.table.root = Some(root);
         self.end_object();
-        self.write().await?;
-        Ok(Some(self.layer))
+        self.rank_bytes += self.table.stored.bytes;
+        let budget = &mut self.built.budget;
+        budget.cached = budget.cached.saturating_sub(self.table.cached_bytes);
+        let next = empty_table(self.table.stored.id.writer, self.part);
+        self.built.tables.push(std::mem::replace(&mut self.table, next));
     }
 
     fn end_block(&mut self) {
         let block = self.block.finish();
         let extent = self.emit(&block.encode());
+        self.table.stored.last = block.row(block.len() - 1).key.into();
         self.directory.push(Row { key: block.row(0).key, value: Some(&extent.encode()) });
         let [cold, indexed, cached, read] = std::mem::take(&mut self.tally);
         self.partition_was_cached |= indexed + cached + read > 0;
         let mut keep = 4 * read + cached > cold + indexed;
         if !keep && read > 0 {
-            self.diluted_budget = self.diluted_budget.saturating_sub(block.memory());
-            keep = self.diluted_budget > 0;
+            self.built.budget.diluted = self.built.budget.diluted.saturating_sub(block.memory());
+            keep = self.built.budget.diluted > 0;
         }
         let dense = || (Dense::of(&block).expect("it was ended in time"), read > 0);
-        self.blocks.push((keep && self.layer.cached_bytes < self.budget).then(dense));
+        self.blocks.push((keep && self.table.cached_bytes < self.built.budget.cached).then(dense));
     }
 
     fn end_partition(&mut self) {
-        let filter = if self.filter_budget > 0 { Filter::of(&self.hashes) } else { Filter::passing_all() };
-        self.filter_budget = self.filter_budget.saturating_sub(filter.memory());
+        let filter =
+            if self.built.budget.filters > 0 { Filter::of(&self.hashes) } else { Filter::passing_all() };
+        self.built.budget.filters = self.built.budget.filters.saturating_sub(filter.memory());
+        self.table.stored.filter_bytes += filter.memory() as u64;
         let index = Index { filter, directory: self.directory.finish() };
         self.hashes.clear();
         let extent = self.emit(&index.encode());
         self.root.push(Row { key: index.directory.row(0).key, value: Some(&extent.encode()) });
         let mut partition = Partition::new(index, 0);
         for (number, kept) in self.blocks.drain(..).enumerate() {
-            self.layer.cached_bytes += kept.map_or(0, |(block, read)| partition.insert(number, block, read));
+            self.table.cached_bytes += kept.map_or(0, |(block, read)| partition.insert(number, block, read));
         }
-        let wanted = std::mem::take(&mut self.partition_was_cached) && self.layer.cached_bytes < self.budget;
+        let wanted = std::mem::take(&mut self.partition_was_cached)
+            && self.table.cached_bytes < self.built.budget.cached;
         let keep = wanted || partition.cached != 0;
-        self.layer.cached_bytes += if keep { partition.memory() } else { 0 };
-        self.layer.partitions.push(keep.then(|| Box::new(partition)));
-        if self.object.len() >= self.tuning.object_bytes {
-            self.end_object();
-        }
+        self.table.cached_bytes += if keep { partition.memory() } else { 0 };
+        self.table.partitions.push(keep.then(|| Box::new(partition)));
     }
 
     fn end_object(&mut self) {
-        self.layer.stored.bytes += self.object.len() as u64;
+        self.table.stored.bytes += self.object.len() as u64;
         self.full_objects.push((self.part, std::mem::take(&mut self.object)));
         self.part += 1;
     }
 
     fn emit(&mut self, body: &[u8]) -> Extent {
         let (name, offset) =
-            (self.objects.name(Object::Table(self.layer.stored.id, self.part)), self.object.len());
+            (self.objects.name(Object::Table(self.table.stored.id.writer, self.part)), self.object.len());
         Place { object: &name, offset: offset as u64 }.wrap(&[body], &mut self.object);
         Extent { part: self.part, offset: offset as u32, length: (self.object.len() - offset) as u32 }
     }

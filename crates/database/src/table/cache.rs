@@ -1,19 +1,19 @@
-//! The layers, and the bound on what is cached of them.
+//! The tables, and the bound on what is cached of them.
 //!
 //! An operation that misses runs again from its start, so all that it has read must outlive the fetch. So
 //! the clock ticks only when the fetches of earlier ticks are back, and recent ticks are never evicted.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use rankfs_proto::{Instant, mark};
 use serde::{Deserialize, Serialize};
 
 use super::{
     fetch::{Cold, Piece},
-    layer::{Layer, Tick},
-    stored::{Mask, StoredLayer},
+    layers::Layout,
+    stored::{Mask, StoredTable, TableId},
+    tree::{Table, Tick},
 };
-use crate::{objects::Id, work::Trash};
 
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
 const PROTECTED_TICKS: Tick = 3;
@@ -28,24 +28,26 @@ const MAX_HOT_PARTITIONS: usize = 2048;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HotBlocks {
     /// Its place in the manifest's list.
-    layer: usize,
+    table: usize,
     partition: usize,
     blocks: Mask,
 }
 
 impl HotBlocks {
-    pub fn cold(self, layers: &[StoredLayer]) -> Option<Cold> {
-        Some(Cold { layer: layers.get(self.layer)?.id, piece: Piece::Partition(self.partition, self.blocks) })
+    pub fn cold(self, tables: &[StoredTable]) -> Option<Cold> {
+        Some(Cold { table: tables.get(self.table)?.id, piece: Piece::Partition(self.partition, self.blocks) })
     }
 }
 
 pub struct Tables {
-    /// Oldest first.
-    pub layers: Vec<Layer>,
+    /// By layer, oldest first, and then by key.
+    pub(super) all: Vec<Table>,
+    pub(super) layout: Layout,
+    pub(super) cached_bytes: usize,
     pub tick: Tick,
     tick_ends: Instant,
     limit: usize,
-    /// The layer and partition that eviction looks at next.
+    /// The table and partition that eviction looks at next.
     hand: (usize, usize),
     /// When the hand began this lap, the one before, and so on.
     laps: [Tick; PROVEN_LAPS + 1],
@@ -54,7 +56,9 @@ pub struct Tables {
 impl Tables {
     pub fn new(limit: usize) -> Tables {
         Tables {
-            layers: Vec::new(),
+            all: Vec::new(),
+            layout: Layout::default(),
+            cached_bytes: 0,
             tick: 0,
             tick_ends: Instant(0),
             limit,
@@ -63,49 +67,35 @@ impl Tables {
         }
     }
 
-    pub fn stored(&self) -> Vec<StoredLayer> {
-        self.layers.iter().map(|layer| layer.stored).collect()
-    }
-
-    pub fn position(&self, id: Id) -> Option<usize> {
-        self.layers.iter().position(|layer| layer.stored.id == id)
-    }
-
     pub fn cached_bytes(&self) -> usize {
-        self.layers.iter().map(|layer| layer.cached_bytes).sum()
+        self.cached_bytes
     }
 
     pub fn is_full(&self) -> bool {
-        self.cached_bytes() > self.limit
+        self.cached_bytes > self.limit
     }
 
-    pub fn replace(&mut self, span: Range<usize>, mut layer: Option<Layer>, trash: &mut Trash) {
-        layer.iter_mut().for_each(|layer| layer.born = self.tick);
-        self.layers.splice(span, layer).for_each(|dead| trash.put(dead));
-    }
-
-    /// Takes on a manifest's layers, keeping what is cached of those that stay.
-    pub fn adopt(&mut self, stored: &[StoredLayer], trash: &mut Trash) {
-        let layers = stored.iter().map(|stored| match self.position(stored.id) {
-            Some(kept) => self.layers.swap_remove(kept),
-            None => Layer::cold(*stored),
-        });
-        let layers = layers.collect();
-        std::mem::replace(&mut self.layers, layers).into_iter().for_each(|dead| trash.put(dead));
+    /// Lets `add` cache more of a table.
+    pub(super) fn fill(&mut self, id: TableId, add: impl FnOnce(&mut Table, Tick)) {
+        let Some(place) = self.place(id) else { return };
+        let table = &mut self.all[place];
+        self.cached_bytes -= table.cached_bytes;
+        add(table, self.tick);
+        self.cached_bytes += table.cached_bytes;
     }
 
     /// The most recently used partitions, with the blocks of each that have been read.
     pub fn hot_blocks(&self) -> Vec<HotBlocks> {
         let mut cached = Vec::new();
-        for (layer, Layer { partitions, born, .. }) in self.layers.iter().enumerate() {
+        for (table, Table { partitions, born, .. }) in self.all.iter().enumerate() {
             let present = partitions.iter().enumerate().filter_map(|(i, slot)| Some((i, slot.as_deref()?)));
             cached
-                .extend(present.map(|(i, partition)| (partition.used.get().max(*born), layer, i, partition)));
+                .extend(present.map(|(i, partition)| (partition.used.get().max(*born), table, i, partition)));
         }
-        cached.sort_unstable_by_key(|&(used, layer, number, _)| std::cmp::Reverse((used, layer, number)));
+        cached.sort_unstable_by_key(|&(used, table, number, _)| std::cmp::Reverse((used, table, number)));
         let hottest = cached.into_iter().take(MAX_HOT_PARTITIONS);
         hottest
-            .map(|(_, layer, partition, cached)| HotBlocks { layer, partition, blocks: cached.read.get() })
+            .map(|(_, table, partition, cached)| HotBlocks { table, partition, blocks: cached.read.get() })
             .collect()
     }
 
@@ -129,8 +119,8 @@ impl Tables {
     /// False at the end of a lap.
     fn advance_hand(&mut self) -> bool {
         self.hand.1 += 1;
-        while let Some(layer) = self.layers.get(self.hand.0) {
-            if self.hand.1 <= layer.partitions.len() {
+        while let Some(table) = self.all.get(self.hand.0) {
+            if self.hand.1 <= table.partitions.len() {
                 return true;
             }
             self.hand = (self.hand.0 + 1, 1);
@@ -141,12 +131,12 @@ impl Tables {
     }
 
     fn evict_at_hand(&mut self) -> usize {
-        let (tick, layer) = (self.tick, &mut self.layers[self.hand.0]);
+        let (tick, table) = (self.tick, &mut self.all[self.hand.0]);
         let is_stale = |used: Tick, is_proven: bool| {
             let spared = tick.wrapping_sub(self.laps[if is_proven { PROVEN_LAPS } else { 1 }]);
-            tick.wrapping_sub(used).min(tick.wrapping_sub(layer.born)) > spared.max(PROTECTED_TICKS)
+            tick.wrapping_sub(used).min(tick.wrapping_sub(table.born)) > spared.max(PROTECTED_TICKS)
         };
-        let place = &mut layer.partitions[self.hand.1 - 1];
+        let place = &mut table.partitions[self.hand.1 - 1];
         let Some(partition) = place else { return 0 };
         let mut freed = partition.evict(|slot| is_stale(slot.used.get(), slot.is_proven()));
         if is_stale(partition.used.get(), true) && partition.cached == 0 {
@@ -154,7 +144,8 @@ impl Tables {
             freed += partition.memory();
             *place = None;
         }
-        layer.cached_bytes -= freed;
+        table.cached_bytes -= freed;
+        self.cached_bytes -= freed;
         freed
     }
 }

@@ -1,126 +1,158 @@
-//! Merges adjacent layers into one, holding a partition of each in memory at a time.
+//! Merges layers into the oldest of them, a step at a time.
+//!
+//! A step moves one range of keys: it writes at most one table, which takes that range's place in the oldest layer,
+//! and takes the range out of the newer ones. What is left after any step is a whole set of layers, and the tables
+//! that it has used up can be deleted. So a compaction needs room for a table or so for each layer, however large
+//! those are, and a failure loses only a step. Tables in whose range no newer layer has a row are not read at all.
 
 use super::{
-    build::{LayerBuilder, Warmth},
-    layer::Layer,
-    stored::{Extent, Mask, StoredLayer},
+    build::{Built, TableBuilder},
+    read::{Input, Reader, Version},
+    sample::Sample,
+    stored::StoredTable,
+    tree::Table,
 };
 use crate::{
     Key,
     failure::Fallible,
     format::{
-        block::Block,
-        merge::{Keyed, Merge},
+        filter::Hashed,
         row::{Row, successor},
     },
     objects::Objects,
 };
 
-/// A layer to be read from start to end.
-pub struct Input {
-    stored: StoredLayer,
-    /// For each partition that was cached: its blocks that were, and those that had been read.
-    cached: Vec<Option<(Mask, Mask)>>,
-    root: Option<Block>,
-    next_partition: usize,
-    blocks: Vec<(Block, Warmth)>,
+/// Of each layer. This ends a step that finds little but dead rows.
+const MAX_TABLES_READ: usize = 8;
+
+pub struct Step {
+    /// The newer layers, newest first.
+    newer: Vec<Vec<Input>>,
+    oldest: Vec<Input>,
+    pub from: Key,
+    /// Some layer has rows from here on that the step was not given.
+    limit: Option<Key>,
+    rules: Rules,
 }
 
-impl<'a> Keyed<'a> for (Row<'a>, Warmth) {
-    fn key(&self) -> &'a [u8] {
-        self.0.key
-    }
+#[derive(Clone, Copy)]
+pub struct Rules {
+    /// Tombstones can go when no older layer remains for them to hide anything in.
+    pub drops_tombstones: bool,
+    pub table_bytes: u64,
 }
 
-impl Input {
-    pub fn new(layer: &Layer) -> Input {
-        let masks = layer
-            .partitions
-            .iter()
-            .map(|partition| partition.as_ref().map(|partition| (partition.cached, partition.read.get())));
-        Input {
-            stored: layer.stored,
-            cached: masks.collect(),
-            root: None,
-            next_partition: 0,
-            blocks: Vec::new(),
-        }
+impl Rules {
+    /// Whether a table of the oldest layer must be rewritten even if no row joins it.
+    fn has_waste(self, table: &StoredTable) -> bool {
+        table.trimmed || (self.drops_tombstones && table.tombstones > 0)
     }
 
-    /// Lets go of the blocks before `from`, and reads the next partition if none is left.
-    async fn refill(&mut self, objects: &Objects, from: &[u8]) -> Fallible<()> {
-        let passed = self.blocks.partition_point(|(block, _)| block.row(block.len() - 1).key < from);
-        self.blocks.drain(..passed);
-        let root = match &mut self.root {
-            Some(root) => root,
-            none => none.insert(self.stored.read_root(objects).await?),
-        };
-        if !self.blocks.is_empty() || self.next_partition == root.len() {
-            return Ok(());
-        }
-        let index = self.stored.read_index(objects, Extent::of(root, self.next_partition)).await?;
-        let cached = self.cached.get(self.next_partition).copied().flatten();
-        let warmth = |number: usize| match cached {
-            None => Warmth::Cold,
-            Some((_, read)) if read >> number & 1 == 1 => Warmth::Read,
-            Some((cached, _)) if cached >> number & 1 == 1 => Warmth::Cached,
-            Some(_) => Warmth::Indexed,
-        };
-        let blocks = self.stored.read_blocks(objects, &index.select(Mask::MAX), Block::decode).await?;
-        self.blocks = blocks.into_iter().map(|(number, block)| (block, warmth(number))).collect();
-        self.next_partition += 1;
-        Ok(())
-    }
-
-    fn last_key(&self) -> Option<&[u8]> {
-        self.blocks.last().map(|(block, _)| block.row(block.len() - 1).key)
-    }
-
-    fn rows_from<'a>(&'a self, from: &'a [u8]) -> impl Iterator<Item = (Row<'a>, Warmth)> {
-        self.blocks.iter().flat_map(move |(block, warmth)| block.rows_from(from).map(|row| (row, *warmth)))
+    /// Such a table is rewritten with its neighbour, or there would be ever more of them.
+    fn is_small(self, table: &StoredTable) -> bool {
+        table.bytes < self.table_bytes / 4
     }
 }
 
-/// Yields the newest version of every row, a batch at a time.
-pub struct LayerReader {
-    objects: Objects,
-    newest_first: Vec<Input>,
-    from: Key,
+pub struct Stepped {
+    pub built: Built,
+    /// The range of the oldest layer that was rewritten.
+    pub rewritten: std::ops::Range<Key>,
+    /// The newer layers have no row left before this, or none at all.
+    pub newer_resume_at: Option<Key>,
+    /// Rows of the [`Sample`].
+    pub dropped: u64,
 }
 
-impl LayerReader {
-    pub fn new(objects: Objects, newest_first: Vec<Input>) -> LayerReader {
-        LayerReader { objects, newest_first, from: Key::new() }
+impl Step {
+    /// `None` when the layers, of which the oldest is first, have become one.
+    pub fn next(layers: &[&[Table]], rules: Rules) -> Option<Step> {
+        let (oldest, newer) = layers.split_first()?;
+        let wasteful = oldest.iter().find(|table| rules.has_waste(&table.stored));
+        let firsts = newer.iter().filter_map(|layer| layer.first()).chain(wasteful);
+        let key = firsts.map(|table| &table.stored.first).min()?;
+        let mut start = oldest.partition_point(|table| table.stored.last < *key);
+        start -= usize::from(start > 0 && rules.is_small(&oldest[start - 1].stored));
+        let oldest = &oldest[start..];
+        let beyond = newer.iter().chain([&oldest]).filter_map(|layer| layer.get(MAX_TABLES_READ));
+        let inputs = |layer: &[Table]| layer.iter().take(MAX_TABLES_READ).map(Input::new).collect();
+        Some(Step {
+            newer: newer.iter().rev().map(|layer| inputs(layer)).collect(),
+            oldest: inputs(oldest),
+            from: oldest.first().map_or(key, |table| key.min(&table.stored.first)).clone(),
+            limit: beyond.map(|table| &table.stored.first).min().cloned(),
+            rules,
+        })
     }
 
-    /// False if there are no more.
-    pub async fn visit_batch(&mut self, mut visit: impl FnMut(Row, Warmth)) -> Fallible<bool> {
-        let refills = self.newest_first.iter_mut().map(|input| input.refill(&self.objects, &self.from));
-        futures::future::try_join_all(refills).await?;
-        // Beyond this key, some layer has rows that are not in memory.
-        let Some(last) = self.newest_first.iter().filter_map(Input::last_key).min() else { return Ok(false) };
-        let rows = Merge::new(self.newest_first.iter().map(|input| input.rows_from(&self.from)));
-        rows.take_while(|(row, _)| row.key <= last).for_each(|(row, warmth)| visit(row, warmth));
-        self.from = successor(last);
-        Ok(true)
+    /// After a failure it deletes what it wrote.
+    pub async fn run(self, objects: Objects, output: TableBuilder) -> Fallible<Stepped> {
+        let Step { newer, oldest, from, limit, rules } = self;
+        let mut merger = Merger { reader: Reader::new(objects, newer), output, limit, rules, dropped: 0 };
+        merger.reader.position = from.clone();
+        let merged = merger.merge_into(oldest).await;
+        let Merger { reader, mut output, dropped, .. } = merger;
+        let newer_resume_at = output.discard_unless(merged).await?;
+        Ok(Stepped {
+            built: output.finish().await?,
+            rewritten: from..reader.position,
+            newer_resume_at,
+            dropped,
+        })
     }
 }
 
-/// Tombstones can go when no older layer remains for them to hide anything in.
-pub async fn compact(
-    mut reader: LayerReader,
-    mut output: LayerBuilder,
-    is_oldest: bool,
-) -> Fallible<Option<Layer>> {
-    loop {
-        let keep = |row: Row, warmth| {
-            if row.value.is_some() || !is_oldest {
-                output.push(row, warmth);
+struct Merger {
+    reader: Reader,
+    output: TableBuilder,
+    limit: Option<Key>,
+    rules: Rules,
+    dropped: u64,
+}
+
+impl Merger {
+    /// Returns the first key that is left in the newer layers.
+    async fn merge_into(&mut self, oldest: Vec<Input>) -> Fallible<Option<Key>> {
+        let mut tables = oldest.into_iter();
+        loop {
+            let table = tables.next();
+            let crossed_gap = self.copy(table.as_ref().map(|table| &table.stored.first)).await?;
+            let Some(table) = table.filter(|_| crossed_gap) else { break };
+            let gains_rows = self.reader.next_key().await?.is_some_and(|key| key <= table.stored.last);
+            if !gains_rows && !self.rules.has_waste(&table.stored) && !self.rules.is_small(&table.stored) {
+                break;
             }
-        };
-        if !reader.visit_batch(keep).await? {
-            return output.finish().await;
+            let end = successor(&table.stored.last);
+            self.reader.add_oldest(vec![table]);
+            let used_up = self.copy(Some(&end)).await?;
+            self.reader.remove_oldest();
+            if !used_up {
+                break;
+            }
         }
-        output.write().await?;
+        Ok(self.reader.next_key().await?.into_iter().chain(self.limit.take()).min())
+    }
+
+    /// Copies the rows before `end`. False if the step has to stop.
+    async fn copy(&mut self, end: Option<&Key>) -> Fallible<bool> {
+        let Merger { reader, output, limit, rules, dropped } = self;
+        let stop = end.into_iter().chain(&*limit).min();
+        while !output.has_ended_a_table() {
+            let keep = |row: Row, version| {
+                match version {
+                    Version::Hidden => {
+                        *dropped += u64::from(Sample::takes(row, Hashed::new(row.key).hash, output.tuning()))
+                    }
+                    Version::Newest(_) if row.value.is_none() && rules.drops_tombstones => {}
+                    Version::Newest(warmth) => _ = output.push(row, warmth),
+                }
+                !output.has_ended_a_table()
+            };
+            if !reader.visit_batch(stop.map(|key| &key[..]), keep).await? {
+                return Ok(stop == end);
+            }
+            output.write().await?;
+        }
+        Ok(false)
     }
 }

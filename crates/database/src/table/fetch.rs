@@ -1,4 +1,4 @@
-//! Brings pieces of layers into the cache: those that somebody waits for, and then those that a manifest
+//! Brings pieces of tables into the cache: those that somebody waits for, and then those that a manifest
 //! calls hot.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,14 +7,14 @@ use rankfs_proto::{Epoch, machine::Job, mark};
 
 use super::{
     cache::Tables,
-    layer::{Layer, Partition, Tick},
-    stored::{Extent, Index, Mask, numbers},
+    stored::{Extent, Index, Mask, TableId, numbers},
+    tree::{Partition, Table, Tick},
 };
 use crate::{
     failure::Fallible,
     format::{block::Block, dense::Dense},
     manifest::Manifest,
-    objects::{Id, Objects},
+    objects::Objects,
 };
 
 const MAX_READS: usize = 64;
@@ -25,7 +25,7 @@ const HOT_PARTITIONS_CHECKED_AT_ONCE: usize = 128;
 /// A piece of a table that is being fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Cold {
-    pub(super) layer: Id,
+    pub(super) table: TableId,
     pub(super) piece: Piece,
 }
 
@@ -75,9 +75,10 @@ impl Fetcher {
         }
     }
 
-    pub fn warm_like(&mut self, manifest: &Manifest) {
-        let roots = manifest.layers.iter().map(|layer| Cold { layer: layer.id, piece: Piece::Root });
-        self.hot = roots.chain(manifest.hot.iter().filter_map(|hot| hot.cold(&manifest.layers))).collect();
+    pub fn warm_like(&mut self, manifest: &Manifest, tables: &Tables) {
+        let unopened = tables.all.iter().rev().filter(|table| table.root.is_none());
+        let roots = unopened.map(|table| Cold { table: table.stored.id, piece: Piece::Root });
+        self.hot = roots.chain(manifest.hot.iter().filter_map(|hot| hot.cold(&manifest.tables))).collect();
     }
 
     /// For when the running jobs have been disowned.
@@ -110,8 +111,8 @@ impl Fetcher {
     ) -> Option<Job<Fetched>> {
         while self.running < MAX_READS {
             let cold = self.queue.pop_front().or_else(|| self.next_hot(tables))?;
-            let layer = tables.position(cold.layer).map(|position| &tables.layers[position]);
-            let Some(read) = layer.and_then(|layer| read(layer, cold.piece, objects.clone())) else {
+            let table = tables.find(cold.table);
+            let Some(read) = table.and_then(|table| read(table, cold.piece, objects.clone())) else {
                 self.settle(cold);
                 continue;
             };
@@ -131,17 +132,17 @@ impl Fetcher {
     /// A piece that failed is fetched again if somebody waits for it.
     pub fn fetched(&mut self, Fetched { cold, contents }: Fetched, tables: &mut Tables) -> Fallible<()> {
         self.running -= 1;
-        let Some(position) = tables.position(cold.layer) else {
-            mark!("database: a layer was compacted away while a block of it was being fetched");
+        if tables.find(cold.table).is_none() {
+            mark!("database: a table was compacted away while a block of it was being fetched");
             self.settle(cold);
             return Ok(());
-        };
+        }
         if contents.is_err() && self.wanted.get(&cold).is_some_and(Option::is_some) {
             self.queue.push_back(cold);
         } else {
             self.settle(cold);
         }
-        contents.map(|contents| install(&mut tables.layers[position], contents, tables.tick))
+        contents.map(|contents| tables.fill(cold.table, |table, now| install(table, contents, now)))
     }
 
     fn settle(&mut self, cold: Cold) {
@@ -154,15 +155,15 @@ impl Fetcher {
     fn next_hot(&mut self, tables: &Tables) -> Option<Cold> {
         for _ in 0..HOT_PARTITIONS_CHECKED_AT_ONCE {
             let cold = *self.hot.front().filter(|_| self.running < MAX_WARMING_READS)?;
-            let layer = tables.position(cold.layer).map(|position| &tables.layers[position]);
+            let table = tables.find(cold.table);
             if cold.piece != Piece::Root
-                && layer.is_some_and(|layer| layer.root.is_none())
+                && table.is_some_and(|table| table.root.is_none())
                 && self.running > 0
             {
                 return None;
             }
             self.hot.pop_front();
-            let lacking = layer.is_some_and(|layer| !refresh(layer, cold.piece, tables.tick));
+            let lacking = table.is_some_and(|table| !refresh(table, cold.piece, tables.tick));
             if lacking && !tables.is_full() && !self.wanted.contains_key(&cold) {
                 self.wanted.insert(cold, None);
                 return Some(cold);
@@ -173,64 +174,60 @@ impl Fetcher {
 }
 
 /// Marks what is cached of a piece as used, and says whether that is all of it.
-fn refresh(layer: &Layer, piece: Piece, now: Tick) -> bool {
-    let Piece::Partition(number, mask) = piece else { return layer.root.is_some() };
-    let Some(Some(partition)) = layer.partitions.get(number) else { return false };
+fn refresh(table: &Table, piece: Piece, now: Tick) -> bool {
+    let Piece::Partition(number, mask) = piece else { return table.root.is_some() };
+    let Some(Some(partition)) = table.partitions.get(number) else { return false };
     partition.used.set(now);
     let slots = || numbers(mask).map_while(|number| partition.slots.get(number));
     slots().for_each(|slot| slot.used.set(now));
     slots().all(|slot| slot.block.is_some())
 }
 
-/// Reads what the layer lacks of a piece, if it lacks anything.
+/// Reads what the table lacks of a piece, if it lacks anything.
 fn read(
-    layer: &Layer,
+    table: &Table,
     piece: Piece,
     objects: Objects,
 ) -> Option<futures::future::BoxFuture<'static, Fallible<Contents>>> {
-    let stored = layer.stored;
+    let (id, root) = (table.stored.id, table.stored.root);
     let Piece::Partition(number, mask) = piece else {
-        let future = async move { stored.read_root(&objects).await.map(Contents::Root) };
-        return layer.root.is_none().then(|| Box::pin(future) as _);
+        let future = async move { id.read_root(&objects, root).await.map(Contents::Root) };
+        return table.root.is_none().then(|| Box::pin(future) as _);
     };
-    let Some(partition) = layer.partitions.get(number)? else {
-        let extent = Extent::of(layer.root.as_ref()?, number);
+    let Some(partition) = table.partitions.get(number)? else {
+        let extent = Extent::of(table.root.as_ref()?, number);
         return Some(Box::pin(async move {
-            let index = stored.read_index(&objects, extent).await?;
-            let blocks = stored.read_blocks(&objects, &index.select(mask), Dense::decode).await?;
+            let index = id.read_index(&objects, extent).await?;
+            let blocks = id.read_blocks(&objects, &index.select(mask), Dense::decode).await?;
             Ok(Contents::Partition(number, Some(index), blocks))
         }));
     };
     let lacking = partition.index.select(mask & !partition.cached);
     (!lacking.is_empty()).then(|| {
         Box::pin(async move {
-            Ok(Contents::Partition(
-                number,
-                None,
-                stored.read_blocks(&objects, &lacking, Dense::decode).await?,
-            ))
+            Ok(Contents::Partition(number, None, id.read_blocks(&objects, &lacking, Dense::decode).await?))
         }) as _
     })
 }
 
-fn install(layer: &mut Layer, contents: Contents, now: Tick) {
+fn install(table: &mut Table, contents: Contents, now: Tick) {
     match contents {
-        Contents::Root(root) if layer.root.is_none() => {
-            layer.partitions.resize_with(root.len(), || None);
-            layer.root = Some(root);
+        Contents::Root(root) if table.root.is_none() => {
+            table.partitions.resize_with(root.len(), || None);
+            table.root = Some(root);
         }
         Contents::Root(_) => {}
         Contents::Partition(number, index, blocks) => {
-            let place = &mut layer.partitions[number];
+            let place = &mut table.partitions[number];
             if let (true, Some(index)) = (place.is_none(), index) {
-                layer.cached_bytes += place.insert(Box::new(Partition::new(index, now))).memory();
+                table.cached_bytes += place.insert(Box::new(Partition::new(index, now))).memory();
             }
             let Some(partition) = place else { return };
             partition.used.set(now);
             for (number, block) in blocks {
                 let slot = &mut partition.slots[number];
                 (slot.came, *slot.used.get_mut()) = (now, now);
-                layer.cached_bytes += partition.insert(number, block, true);
+                table.cached_bytes += partition.insert(number, block, true);
             }
         }
     }

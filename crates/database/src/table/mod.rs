@@ -1,19 +1,24 @@
-//! The rows in the store: a few sorted, immutable layers, in which newer hides older.
+//! The rows in the store: a few layers, in which newer hides older. A layer is a row of sorted, immutable tables,
+//! each for its own range of keys.
 //!
-//! A layer is a tree of three levels, spread over objects of a few megabytes. Its root lists partitions;
+//! A table is a tree of three levels, spread over objects of a few megabytes. Its root lists partitions;
 //! a partition has an index, a filter and up to 64 data blocks, all adjacent. Each is read only when needed.
 
 mod build;
 mod cache;
 pub mod compact;
 mod fetch;
-mod layer;
+mod layers;
 mod policy;
+pub mod read;
+mod sample;
 pub mod stored;
+mod tree;
 
-pub use build::{LayerBuilder, Warmth};
+pub use build::{Budget, Built, TableBuilder, Warmth};
 pub use cache::{HotBlocks, Tables};
 pub use fetch::{Cold, Fetched, Fetcher};
-pub use layer::{Layer, Step};
-pub use policy::{MAX_LAYERS, pick_compaction, pick_span};
-pub use stored::StoredLayer;
+pub use policy::{MAX_LAYERS, pick_span, table_bytes};
+pub use sample::Sample;
+pub use stored::StoredTable;
+pub use tree::{Step, Table};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::layer::Layer;
+use crate::Tuning;
 
 const FAN_IN: usize = 4;
 /// Beyond this, writers wait for compaction.
@@ -22,14 +22,7 @@ pub fn pick_span(sizes: &[u64]) -> Option<Range<usize>> {
     (sizes.len() > MANY_LAYERS).then(|| sizes.len() - FAN_IN..sizes.len())
 }
 
-/// `first_free` is the first layer after those that are being compacted already.
-pub fn pick_compaction(layers: &[Layer], first_free: usize) -> Option<Range<usize>> {
-    let rows: u64 = layers.iter().map(|layer| layer.stored.rows).sum();
-    let tombstones: u64 = layers.iter().map(|layer| layer.stored.tombstones).sum();
-    // Tombstones slow scans and keep dead rows stored, until a merge reaches the oldest layer.
-    if first_free == 0 && tombstones * 4 > rows {
-        return Some(0..layers.len());
-    }
-    let sizes: Vec<u64> = layers[first_free..].iter().map(|layer| layer.stored.bytes).collect();
-    pick_span(&sizes).map(|span| first_free + span.start..first_free + span.end)
+/// Tables grow with the rank. So the manifest stays short, and a step of a compaction takes a small share of the space.
+pub fn table_bytes(rank_bytes: u64, tuning: &Tuning) -> u64 {
+    (rank_bytes / tuning.tables_per_rank as u64).max(tuning.object_bytes as u64)
 }

@@ -1,8 +1,9 @@
-//! A layer as the store holds it, and the reading of its pieces.
+//! A table as the store holds it, and the reading of its pieces.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Key,
     failure::{Fallible, Flaw},
     format::{block::Block, envelope::Place, filter::Filter},
     objects::{Id, Object, Objects},
@@ -18,14 +19,28 @@ pub fn numbers(mask: Mask) -> impl Iterator<Item = usize> {
     rests.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredLayer {
-    pub id: Id,
+/// A job numbers its objects from 0, through all the tables that it writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId {
+    pub writer: Id,
+    pub first_part: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredTable {
+    pub id: TableId,
+    pub layer: Id,
     /// The root is last in the last object.
     pub root: Extent,
+    /// Only rows from `first` to `last` count.
+    pub first: Key,
+    pub last: Key,
+    /// A compaction has taken the rows before `first`. They are still stored, and still in the sums below.
+    pub trimmed: bool,
     pub rows: u64,
     pub tombstones: u64,
     pub bytes: u64,
+    pub filter_bytes: u64,
 }
 
 /// Where an envelope lies. In a root or an index, it is the value of the child's first key.
@@ -93,13 +108,24 @@ pub fn decode_directory(body: &[u8]) -> Result<Block, Flaw> {
     if sound { Ok(block) } else { Err(Flaw::Malformed) }
 }
 
-impl StoredLayer {
-    pub fn objects(self) -> impl Iterator<Item = Object> {
-        (0..=self.root.part).map(move |part| Object::Table(self.id, part))
+impl StoredTable {
+    pub fn objects(&self) -> impl Iterator<Item = Object> + use<> {
+        let TableId { writer, first_part } = self.id;
+        (first_part..=self.root.part).map(move |part| Object::Table(writer, part))
     }
 
-    pub async fn read_root(self, objects: &Objects) -> Fallible<Block> {
-        self.read_one(objects, self.root, decode_directory).await
+    /// Gives up the rows before `key`. False if that leaves none.
+    pub fn trim(&mut self, key: &Key) -> bool {
+        if self.first < *key {
+            (self.first, self.trimmed) = (key.clone(), true);
+        }
+        self.first <= self.last
+    }
+}
+
+impl TableId {
+    pub async fn read_root(self, objects: &Objects, extent: Extent) -> Fallible<Block> {
+        self.read_one(objects, extent, decode_directory).await
     }
 
     pub async fn read_index(self, objects: &Objects, extent: Extent) -> Fallible<Index> {
@@ -116,7 +142,7 @@ impl StoredLayer {
         let (Some((_, first)), Some((_, last))) = (wanted.first(), wanted.last()) else {
             return Ok(Vec::new());
         };
-        let (object, start) = (Object::Table(self.id, first.part), u64::from(first.offset));
+        let (object, start) = (Object::Table(self.writer, first.part), u64::from(first.offset));
         let bytes = objects.read(object, start, last.end().saturating_sub(start) as usize).await?;
         let name = objects.name(object);
         let decode = |&(number, extent): &(usize, Extent)| {
@@ -132,7 +158,7 @@ impl StoredLayer {
         at: Extent,
         decode: fn(&[u8]) -> Result<T, Flaw>,
     ) -> Fallible<T> {
-        let (object, offset) = (Object::Table(self.id, at.part), at.offset.into());
+        let (object, offset) = (Object::Table(self.writer, at.part), at.offset.into());
         let bytes = objects.read(object, offset, at.length as usize).await?;
         Place { object: &objects.name(object), offset }.decode(&bytes, decode)
     }

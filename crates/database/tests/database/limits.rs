@@ -9,11 +9,11 @@ use crate::{
     world::{World, key},
 };
 
-fn numbered(number: u32) -> Key {
+pub fn numbered(number: u32) -> Key {
     Key::from_slice(&[&[1][..], &number.to_be_bytes()].concat())
 }
 
-fn fill(world: &mut World, node: usize, numbers: std::ops::Range<u32>, value: Option<&[u8]>) {
+pub fn fill(world: &mut World, node: usize, numbers: std::ops::Range<u32>, value: Option<&[u8]>) {
     for number in numbers {
         world.run_until(|world| !world.database(node).throttled());
         world.commit(node, vec![(numbered(number), value.map(Into::into))]);
@@ -230,6 +230,10 @@ fn hot_rows_stay_cached_through_compactions_and_a_takeover() {
     let hot = || (0..1000).step_by(50).map(numbered);
     hot().for_each(|key| world.check_get(holder, &key));
     let before = world.objects("table");
+    // A table is rewritten only if a row joins it.
+    let between = |number| Key::from_slice(&[&numbered(number)[..], b"+"].concat());
+    world
+        .commit(holder, (0..1000).step_by(5).map(|number| (between(number), Some(vec![1].into()))).collect());
     fill(&mut world, holder, 1000..5000, Some(&[1; 70]));
     world.run(10_000);
     assert!(!world.objects("table").contains(&before[0]), "the old layers were compacted");

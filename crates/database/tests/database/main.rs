@@ -1,5 +1,6 @@
 //! The database through its public interface, on a store whose every step the test controls.
 
+mod compaction;
 mod damage;
 mod fencing;
 mod limits;

@@ -81,7 +81,7 @@ pub async fn import(
         loaded = load(tree, site, Loader::new(store, rank, layer, Tuning::default())) => loaded?,
         lost = keep_reserved(client, rank, layer) => return Err(lost),
     };
-    let (dir, got) = commit(client, rank, layer, first).await?;
+    let (dir, got) = commit(client, rank, &layer, first).await?;
     let within = if dir == parent.ino { "the same directory" } else { "the root" };
     ensure!((dir, &got) == (parent.ino, &name), "its place went meanwhile, so it is {got:?} in {within}");
     Ok(Imported { rank, inodes, stored_bytes: layer.bytes() })
@@ -136,9 +136,9 @@ async fn keep_reserved(client: &Client, rank: RankId, layer: Reservation) -> any
 }
 
 /// Returns the directory and the name that the tree got.
-async fn commit(client: &Client, rank: RankId, layer: Loaded, top: Ino) -> Result<(Ino, Name)> {
+async fn commit(client: &Client, rank: RankId, layer: &Loaded, top: Ino) -> Result<(Ino, Name)> {
     loop {
-        match ask(client, rank, Request::Commit { layer, top }).await? {
+        match ask(client, rank, Request::Commit { layer: layer.clone(), top }).await? {
             Reply::Pending => sleep(POLL_PAUSE).await,
             Reply::Attached { parent, name } => return Ok((parent, name)),
             Reply::Lost | Reply::Begun { .. } => bail!(LOST),

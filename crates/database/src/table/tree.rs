@@ -1,5 +1,5 @@
-//! A layer with whatever of it is cached. The cache has the tree's own shape, so finding a block takes no
-//! look-up, and a job can build a warm layer or free a dead one away from the rank's thread.
+//! A table with whatever of it is cached. The cache has the tree's own shape, so finding a block takes no
+//! look-up, and a job can build a warm table or free a dead one away from the rank's thread.
 
 use std::cell::Cell;
 
@@ -7,7 +7,7 @@ use bumpalo::Bump;
 
 use super::{
     fetch::{Cold, Piece},
-    stored::{Index, Mask, StoredLayer, numbers},
+    stored::{Index, Mask, StoredTable, numbers},
 };
 use crate::format::{block::Block, dense::Dense, filter::Hashed, merge::Keyed, row::Row};
 
@@ -20,8 +20,8 @@ const ONE_REQUEST: Tick = 32;
 /// Blocks that a scan asks for at once, when it has already run off the end of one.
 const READ_AHEAD: Mask = 0xffff;
 
-pub struct Layer {
-    pub stored: StoredLayer,
+pub struct Table {
+    pub stored: StoredTable,
     pub root: Option<Block>,
     /// One for each row of the root.
     pub partitions: Vec<Option<Box<Partition>>>,
@@ -116,14 +116,17 @@ impl<'a> Keyed<'a> for Step<'a> {
     }
 }
 
-impl Layer {
-    pub fn cold(stored: StoredLayer) -> Layer {
-        Layer { stored, root: None, partitions: Vec::new(), cached_bytes: 0, born: 0 }
+impl Table {
+    pub fn cold(stored: StoredTable) -> Table {
+        Table { stored, root: None, partitions: Vec::new(), cached_bytes: 0, born: 0 }
     }
 
     /// The inner `None` is a tombstone.
     #[inline]
     pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Option<&[u8]>>, Cold> {
+        if *key.key < *self.stored.first {
+            return Ok(None);
+        }
         let root = self.root.as_ref().ok_or(self.lacks(Piece::Root))?;
         let Some(number) = root.floor(key.key) else { return Ok(None) };
         let partition = self.partition(number, now)?;
@@ -137,7 +140,15 @@ impl Layer {
 
     /// The rows at or after `from`, as far as the first gap.
     pub fn steps_from<'a>(&'a self, from: &'a [u8], now: Tick, keys: &'a Bump) -> Cursor<'a> {
-        Cursor { layer: self, from, now, keys, next_block: None, rows: None, ended: false }
+        Cursor {
+            table: self,
+            from: from.max(&self.stored.first),
+            now,
+            keys,
+            next_block: None,
+            rows: None,
+            ended: false,
+        }
     }
 
     #[inline]
@@ -148,12 +159,12 @@ impl Layer {
     }
 
     fn lacks(&self, piece: Piece) -> Cold {
-        Cold { layer: self.stored.id, piece }
+        Cold { table: self.stored.id, piece }
     }
 }
 
 pub struct Cursor<'a> {
-    layer: &'a Layer,
+    table: &'a Table,
     from: &'a [u8],
     now: Tick,
     keys: &'a Bump,
@@ -166,14 +177,14 @@ pub struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     /// The error is the gap that stands in the next block's place.
     fn open_next_block(&mut self) -> Result<Option<&'a Dense>, Step<'a>> {
-        let (layer, from) = (self.layer, self.from);
+        let (table, from) = (self.table, self.from);
         let gap = |first: &'a [u8], cold| Step::Gap(first.max(from), cold);
-        let root = layer.root.as_ref().ok_or(gap(from, layer.lacks(Piece::Root)))?;
+        let root = table.root.as_ref().ok_or(gap(from, table.lacks(Piece::Root)))?;
         let number = self.next_block.map_or_else(|| root.floor(from).unwrap_or(0), |(number, _)| number);
         if number == root.len() {
             return Ok(None);
         }
-        let partition = layer.partition(number, self.now).map_err(|cold| gap(root.row(number).key, cold))?;
+        let partition = table.partition(number, self.now).map_err(|cold| gap(root.row(number).key, cold))?;
         let directory = &partition.index.directory;
         let (block, wanted) = match self.next_block {
             None => (directory.floor(from).unwrap_or(0), 1),
@@ -182,7 +193,7 @@ impl<'a> Cursor<'a> {
         self.next_block =
             Some(if block + 1 < directory.len() { (number, block + 1) } else { (number + 1, 0) });
         let lacking =
-            || gap(directory.row(block).key, layer.lacks(Piece::Partition(number, wanted << block)));
+            || gap(directory.row(block).key, table.lacks(Piece::Partition(number, wanted << block)));
         partition.block(block, self.now).map(Some).ok_or_else(lacking)
     }
 }
