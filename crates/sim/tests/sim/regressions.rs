@@ -260,7 +260,7 @@ fn local_file_and_half_moved_directory() -> (Scene, Handle, Handle, Handle) {
 #[test]
 fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
     let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
-    scene.stall_journal(0);
+    scene.stall_appends(0);
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
     scene.begin(C, unlink(elsewhere, "f"));
@@ -289,7 +289,7 @@ fn a_files_last_name_stays_until_a_link_in_flight_is_decided() {
 fn a_link_that_waited_for_a_vote_reports_the_count_as_of_its_commit() {
     let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
     scene.by(B).change(link(file, elsewhere, "popular"));
-    let stall = scene.stall_journal(0);
+    let stall = scene.stall_appends(0);
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
     scene.begin(C, link(file, elsewhere, "g"));
