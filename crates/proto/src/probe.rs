@@ -83,6 +83,8 @@ pub enum Breach {
     HastyTakeover,
     /// A dead holder is not replaced.
     NoTakeover,
+    /// The ids that a session never used are looked for only once.
+    NoSweep,
     /// The balancer's survey reads a whole tree in one turn, however deep.
     UnboundedSurvey,
     /// A journal segment goes on growing for as long as the next one cannot be made.

@@ -45,6 +45,8 @@ pub(super) enum Says {
         name: Name,
     },
     Orphaned,
+    /// It is gone, and the last of its rows are on their way.
+    Purged,
     /// Wrong whatever else is so.
     Wrong(String),
 }
@@ -83,9 +85,10 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
             (dir, Says::Wrong(format!("has not finished leaving rank {rank}")))
         }
         Key::Arrival(dir) => (dir, Says::Wrong("was imported, and has no name yet".into())),
-        Key::Purge(..) => match decode(value)? {
+        Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
-            Purge::Stub(..) | Purge::Block(_) => return Some(Facts::new()),
+            Purge::Remains(ino, _) => (ino, Says::Purged),
+            Purge::Stub(..) | Purge::Blocks(_) => return Some(Facts::new()),
         },
         Key::Session(..) => return Some(Facts::new()),
         Key::Transaction(txn) => {

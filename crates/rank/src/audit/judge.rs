@@ -25,6 +25,7 @@ pub struct Dossier {
     shadows: BTreeMap<RankId, Shadow>,
     shadow_names: Vec<(RankId, Ino, Name)>,
     orphaned: bool,
+    purged: bool,
     wrong: Vec<String>,
 }
 
@@ -51,6 +52,7 @@ impl Dossier {
             Says::Shadow(shadow) => _ = self.shadows.insert(rank, shadow),
             Says::ShadowName { dir, name } => self.shadow_names.push((rank, dir, name)),
             Says::Orphaned => self.orphaned = true,
+            Says::Purged => self.purged = true,
             Says::Wrong(what) => self.wrong.push(what),
         }
     }
@@ -68,7 +70,7 @@ impl Dossier {
             [] => {
                 let (names, has_rows) = (self.names, !self.rows_on.is_empty() || !self.shadows.is_empty());
                 self.require(names == 0, || format!("has {names} names, and does not exist"));
-                self.require(!has_rows, || "has rows or entries, and does not exist".into());
+                self.require(!has_rows || self.purged, || "has rows or entries, and does not exist".into());
             }
             [(rank, inode)] => self.judge_inode(Handle { ino, rank: *rank }, inode, map),
             owners => {

@@ -1,11 +1,9 @@
 //! Block ids are journaled before a client writes under them, so that what a dead client left in the data
 //! pool can be deleted without listing the pool.
 
-use std::collections::BTreeSet;
-
 use rankfs_proto::{
     Errno,
-    block::{Block, BlockId, BlockName},
+    block::{Block, BlockId},
     content::CHUNK_BYTES,
     ops::{MAX_RESERVED_BLOCKS, Outcome},
 };
@@ -13,7 +11,7 @@ use rankfs_proto::{
 use crate::{
     ledger::Note,
     namespace::{Step, View, require},
-    rows::{Purge, SessionNo},
+    rows::{BlockIds, Garbage, LateUpload, Purge, SessionNo},
 };
 
 pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<Outcome> {
@@ -30,12 +28,12 @@ pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<O
 /// Hands blocks over to a file. Each must be reserved for this session, in its place, and be listed once.
 pub fn use_blocks(view: &mut View, session: SessionNo, blocks: &[Block]) -> Step<()> {
     let record = view.db.ledger().sessions.get(&session).ok_or(Errno::Invalid)?;
-    let mut ids = BTreeSet::new();
-    for &Block { name, size, .. } in blocks {
-        let reserved = name.place == record.place() && record.blocks.contains(&name.id);
-        require(reserved && u64::from(size) <= CHUNK_BYTES && ids.insert(name.id), Errno::Invalid)?;
-    }
-    view.plan.notes.extend(ids.into_iter().map(|block| Note::UseBlock { session, block }));
+    let ids: BlockIds = blocks.iter().map(|block| block.name.id).collect();
+    let is_reserved = |&Block { name, size, .. }: &Block| {
+        name.place == record.place() && record.blocks.contains(name.id) && u64::from(size) <= CHUNK_BYTES
+    };
+    require(blocks.iter().all(is_reserved) && ids.len() == blocks.len(), Errno::Invalid)?;
+    view.plan.notes.extend((!ids.is_empty()).then_some(Note::UseBlocks { session, ids }));
     Ok(())
 }
 
@@ -43,10 +41,14 @@ pub fn release_blocks(view: &mut View, session: SessionNo, ids: &[BlockId]) -> S
     view.plan.safe_only = true;
     require(ids.len() <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
     let record = view.db.ledger().sessions.get(&session).ok_or(Errno::Invalid)?;
-    let held: BTreeSet<_> = ids.iter().copied().filter(|id| record.blocks.contains(id)).collect();
-    for id in held {
-        view.plan.notes.push(Note::UseBlock { session, block: id });
-        view.plan.local.purges.push(Purge::Block(BlockName { place: record.place(), id }));
+    let ids: BlockIds = ids.iter().copied().filter(|&id| record.blocks.contains(id)).collect();
+    if !ids.is_empty() {
+        view.plan.local.purges.push(Purge::Blocks(Garbage::new(
+            record.place(),
+            ids.clone(),
+            LateUpload::InFlight,
+        )));
+        view.plan.notes.push(Note::UseBlocks { session, ids });
     }
     Ok(Outcome::Done)
 }

@@ -76,8 +76,10 @@ impl Drain {
                     return (stage == Stage::Files || inode.directory.is_some()).then_some(*ino);
                 }
             },
-            (Key::Session(..) | Key::Purge(..), Stage::Leftovers) => self.patrol.noticed(),
-            (Key::Session(..) | Key::Purge(..), _) => {}
+            (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, Stage::Leftovers) => {
+                self.patrol.noticed()
+            }
+            (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, _) => {}
             (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
                 self.patrol.noticed()
             }
@@ -126,6 +128,13 @@ impl Rank {
         let (now, drain) = (self.now.instant, &mut self.chores.drain);
         let Some(rows) = drain.patrol.next(&mut self.db, now, ROWS_PER_STEP) else { return };
         let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
+        let watched: Vec<_> =
+            rows.into_iter().map(|(key, _)| key).filter(|key| matches!(key, Key::Watched { .. })).collect();
+        if !watched.is_empty() {
+            drain.patrol.started();
+            self.spawn(Goal::Chore(Chore::PassOnWatched(watched)));
+        }
+        let drain = &mut self.chores.drain;
         if !inodes.is_empty() {
             drain.patrol.started();
             self.spawn(Goal::Chore(Chore::Evacuate { inodes, done: 0 }));

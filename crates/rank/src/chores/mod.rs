@@ -3,6 +3,7 @@
 
 mod balance;
 mod cast;
+mod collect;
 mod drain;
 mod export;
 mod patrol;
@@ -14,23 +15,26 @@ use std::{
     time::Duration,
 };
 
-use rankfs_proto::{Ino, Instant, ops::Outcome};
+use rankfs_proto::{Ino, Instant, machine::Effect, ops::Outcome};
+use rankfs_store::SharedStore;
 
 pub use cast::Cast;
-pub use purge::BlocksDeleted;
+pub use collect::Collected;
 
 use self::{
     balance::{Balancer, Survey},
+    collect::Collector,
     drain::Drain,
     patrol::Patrol,
-    purge::Purger,
+    purge::{Purger, Purging},
 };
 use crate::{
-    Rank,
+    Rank, RankDone,
     commit::Proposal,
     import,
+    ledger::Ledger,
     namespace::{FileLocks, RemoteRows, Step},
-    rows::{Key, Purge, SessionNo, Table},
+    rows::{Key, SessionNo, Table},
     tasks::{Goal, Wait},
 };
 
@@ -61,8 +65,9 @@ pub enum Chore {
     SweepLocks(Ino),
     /// Copies these sessions' tombstones to the heir.
     Bequeath(Vec<SessionNo>),
-    /// Queued items, and whether a client has each open.
-    Purge(Vec<(Key, Purge, bool)>),
+    /// Moves these rows of the sweep to the heir.
+    PassOnWatched(Vec<Key>),
+    Purge(Purging),
 }
 
 impl Chore {
@@ -79,6 +84,7 @@ impl Chore {
         match self {
             Chore::Unshadow { dir, next } => next.take().map(|next| *dir = next).is_some(),
             Chore::Cast(cast) => cast.advance(),
+            Chore::Purge(purging) => purging.advance(),
             Chore::Evacuate { inodes, done } => {
                 inodes.drain(..std::mem::take(done));
                 !inodes.is_empty()
@@ -97,11 +103,12 @@ pub struct Chores {
     lock_sweeps: BTreeMap<Ino, bool>,
     drain: Drain,
     pub purge: Purger,
+    pub collector: Collector,
     pub balancer: Balancer,
 }
 
 impl Chores {
-    pub fn new(now: Instant, epoch: u64) -> Chores {
+    pub fn new(now: Instant, epoch: u64, data: SharedStore, ledger: &Ledger) -> Chores {
         Chores {
             exports: Patrol::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
@@ -109,6 +116,7 @@ impl Chores {
             lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
+            collector: Collector::new(now, data, ledger),
             balancer: Balancer::new(now),
         }
     }
@@ -129,7 +137,7 @@ impl Chores {
             &Chore::SweepLocks(file) => return self.lock_sweeps.extend([(file, true)]),
             Chore::Cast(_) => return,
             Chore::Unshadow { .. } => &mut self.shadows,
-            Chore::Evacuate { .. } | Chore::Bequeath(_) => &mut self.drain.patrol,
+            Chore::Evacuate { .. } | Chore::Bequeath(_) | Chore::PassOnWatched(_) => &mut self.drain.patrol,
             Chore::Purge(_) => &mut self.purge.patrol,
             Chore::Survey(_) => return self.balancer.surveying = false,
         };
@@ -158,11 +166,15 @@ impl Rank {
         });
         self.drain();
         self.purge();
+        let draining = self.heir().is_some();
+        let collecting = self.chores.collector.poll(self.now.instant, &mut self.db, draining, |job| {
+            self.out.push(Effect::Run(job.map(RankDone::Blocks)))
+        });
         self.balance();
         let vacating_due = self.vacate();
         let Chores { exports, shadows, drain, purge, .. } = &self.chores;
         let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
-        if busy { self.now.instant } else { vacating_due }
+        if busy || collecting { self.now.instant } else { vacating_due }
     }
 
     pub(crate) fn sweep_locks(&mut self, file: Ino) {
@@ -243,7 +255,10 @@ impl Rank {
             Chore::Bequeath(sessions) => {
                 heir.into_iter().for_each(|heir| drain::bequeath(&mut view, sessions, heir))
             }
-            Chore::Purge(items) => purge::purge(&mut view, items, heir.is_some())?,
+            Chore::PassOnWatched(keys) => {
+                heir.map_or(Ok(()), |heir| collect::pass_on_watched(&mut view, keys, heir))?
+            }
+            Chore::Purge(purging) => purging.run(&mut view, heir.is_some())?,
         }
         view.count_plan()?;
         let plan = view.plan;

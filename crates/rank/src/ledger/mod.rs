@@ -39,6 +39,8 @@ pub struct Ledger {
     /// Numbers sessions and inode ranges alike, so a session's number is also its first range.
     last_range: u64,
     blocks_issued: u64,
+    /// For how long the rank has had an active holder, as last journaled. It is the sweep's clock.
+    pub(crate) uptime_seconds: u64,
 }
 
 /// The first inode number, or block id, that a rank can issue.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, RANGE_BITS, Tombstone};
 use crate::{
-    rows::SessionNo,
+    rows::{BlockIds, SessionNo},
     sessions::Absence,
     txn::{Decision, Prepared, TxnId},
 };
@@ -61,9 +61,10 @@ pub enum Note {
         first: BlockId,
         count: u32,
     },
-    UseBlock {
+    /// They are no longer reserved: a file has them, or the collector does.
+    UseBlocks {
         session: SessionNo,
-        block: BlockId,
+        ids: BlockIds,
     },
     Prepare {
         txn: TxnId,
@@ -98,6 +99,9 @@ pub enum Note {
     Absent {
         session: SessionNo,
         absence: Absence,
+    },
+    Uptime {
+        seconds: u64,
     },
 }
 
@@ -136,12 +140,12 @@ impl rankfs_database::Ledger for Ledger {
             Note::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
             Note::ReserveBlocks { session, first, count } => {
                 self.blocks_issued += u64::from(count);
-                let blocks = (first.0..).take(count as usize).map(BlockId);
-                self.edit(session, |record| record.blocks.extend(blocks));
+                self.edit(session, |record| record.blocks.insert(first, count));
             }
-            Note::UseBlock { session, block } => {
-                self.edit(session, |record| _ = record.blocks.remove(&block))
+            Note::UseBlocks { session, ids } => {
+                self.edit(session, |record| ids.iter().for_each(|id| record.blocks.remove(id)))
             }
+            Note::Uptime { seconds } => self.uptime_seconds = seconds,
             Note::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Note::Finish { txn } => _ = self.prepared.remove(&txn),
             Note::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),

@@ -1,12 +1,9 @@
 //! What the ledger keeps of one session.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_proto::{
-    BlockId, Ino, RankId,
+    Ino, RankId,
     block::Place,
     ops::Outcome,
     probe::Breach,
@@ -16,7 +13,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{RANGE_BITS, number_base};
-use crate::sessions::Absence;
+use crate::{rows::BlockIds, sessions::Absence};
 
 /// A session is known as the maker of the inodes in this many of its latest ranges.
 const RANGES_KEPT: usize = 16;
@@ -33,7 +30,7 @@ pub(crate) struct SessionRecord {
     ranges: BTreeMap<u64, u64>,
     pub read_grants: Arc<FxHashSet<Ino>>,
     /// Reserved, and not yet part of a file.
-    pub blocks: BTreeSet<BlockId>,
+    pub blocks: BlockIds,
     pub absence: Absence,
 }
 
@@ -54,7 +51,7 @@ impl SessionRecord {
             results: BTreeMap::new(),
             ranges: BTreeMap::from([(0, first_range)]),
             read_grants: Arc::default(),
-            blocks: BTreeSet::new(),
+            blocks: BlockIds::default(),
             absence: Absence::default(),
         }
     }

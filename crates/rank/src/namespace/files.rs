@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 
 use super::{Node, Step, View};
-use crate::rows::{self, Key, Purge};
+use crate::rows::{self, Key};
 
 /// A point read can skip tables by their filters, and a scan cannot.
 const MAX_POINT_READS: u64 = 4;
@@ -50,7 +50,7 @@ impl View<'_> {
         blocks: BTreeSet<Block>,
     ) -> Step<()> {
         let used = blocks_in(extents);
-        self.part(file.rank).purges.extend(blocks.difference(&used).map(|block| Purge::Block(block.name)));
+        blocks.difference(&used).for_each(|block| self.part(file.rank).free(block));
         self.write(
             file.rank,
             Key::Chunk(file.ino, index),

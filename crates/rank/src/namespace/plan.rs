@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rankfs_database::{Cold, Database, Key as RawKey, Seq, Value};
-use rankfs_proto::{Counts, Ino, RankId, Timestamp, Topic, ops::SetTime};
+use rankfs_proto::{Counts, Ino, RankId, Timestamp, Topic, block::Block, ops::SetTime};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
     ledger::{Ledger, Note, Tombstone},
-    rows::{self, Key, Purge, StoredCounts},
+    rows::{self, Garbage, Key, LateUpload, Purge, StoredCounts},
     txn::Pending,
 };
 
@@ -158,7 +158,28 @@ impl Adjust {
 
 pub type Rows = SmallVec<[(RawKey, Option<Value>); 6]>;
 
+/// A row of the collector's queue holds this many, so that no job of it is long.
+const MAX_FREED_PER_ROW: usize = 256;
+
 impl Part {
+    /// Has a block deleted, once this part is durable.
+    pub fn free(&mut self, &Block { name, resent, .. }: &Block) {
+        let late = if resent { LateUpload::InFlight } else { LateUpload::Impossible };
+        match self.purges.last_mut() {
+            Some(Purge::Blocks(garbage))
+                if (garbage.place, garbage.late) == (name.place, late)
+                    && garbage.ids.len() < MAX_FREED_PER_ROW =>
+            {
+                garbage.ids.insert(name.id, 1)
+            }
+            _ => self.purges.push(Purge::Blocks(Garbage::new(
+                name.place,
+                [name.id].into_iter().collect(),
+                late,
+            ))),
+        }
+    }
+
     pub fn changes_nothing(&self) -> bool {
         self.writes.is_empty()
             && self.adjusts.is_empty()
@@ -186,9 +207,7 @@ impl Part {
         }
         rows.extend(self.writes.iter().map(|(key, value)| (key.encode(), value.clone())));
         let seq = db.submitted() + 1;
-        rows.extend(
-            (0..).zip(purges).map(|(at, purge)| (Key::Purge(seq, at).encode(), Some(rows::encode(&purge)))),
-        );
+        rows.extend((0..).zip(purges).map(|(at, purge)| purge.row(seq, at)));
         Ok(rows)
     }
 }

@@ -13,7 +13,7 @@ use super::{Claim, Mode, Part, Plan, Step, Stop, shadows};
 use crate::{
     coherence::{Capabilities, Grant, Inherited, Portion, Undurable, Vacating},
     ledger::Ledger,
-    rows::{self, Key, Place, SessionNo},
+    rows::{self, Key, Place, SessionNo, Table},
     tasks::{Budget, Wait, cost_of_row},
     txn::Locks,
 };
@@ -177,6 +177,12 @@ impl View<'_> {
         }
     }
 
+    /// The same for the first of a local inode's rows, when they will be scanned.
+    pub fn prefetch_rows_of(&mut self, ino: Ino) {
+        self.budget.count(1);
+        _ = self.db.scan(&Key::Inode(ino).encode(), &Table::Inodes.end_of(ino.0), |_, _| false);
+    }
+
     /// Up to `limit` local rows, but only one if there is no room for more. The caller claims whatever
     /// keeps the range from changing.
     pub fn scan(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
@@ -302,7 +308,13 @@ impl View<'_> {
             | Key::Locks(ino)
             | Key::Lock(ino, _)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
-            Key::Sweep(_) | Key::Arrival(_) | Key::Session(..) | Key::Purge(..) | Key::Transaction(_) => None,
+            Key::Sweep(_)
+            | Key::Arrival(_)
+            | Key::Session(..)
+            | Key::Purge(..)
+            | Key::Freed(..)
+            | Key::Watched { .. }
+            | Key::Transaction(_) => None,
         })
     }
 

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::links::Link;
 use crate::{
-    chores::{BlocksDeleted, Chores},
+    chores::{Chores, Collected},
     coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
     lease::Lease,
     ledger::{Ledger, Note},
@@ -51,7 +51,7 @@ pub struct Setup {
 
 pub enum RankDone {
     Database(Done<Ledger>),
-    Blocks(BlocksDeleted),
+    Blocks(Collected),
 }
 
 pub struct Rank {
@@ -61,7 +61,6 @@ pub struct Rank {
     pub(crate) map: Arc<RankMap>,
     pub(crate) key: ClusterKey,
     pub(crate) db: Database<Ledger>,
-    pub(crate) data: SharedStore,
     pub(crate) takeover: Takeover,
     pub(crate) counters: RankCounters,
 
@@ -118,7 +117,6 @@ impl Rank {
             now,
             map,
             key,
-            data,
             takeover: Takeover::new(now.instant, replay_took, database.sealed_at(), inherited()),
             counters: RankCounters::default(),
             links: FxHashMap::default(),
@@ -127,7 +125,7 @@ impl Rank {
             hears_monitors: true,
             tasks: Tasks::default(),
             budget: Budget::new(limits),
-            chores: Chores::new(now.instant, epoch),
+            chores: Chores::new(now.instant, epoch, data, database.ledger()),
             outbox: Outbox::default(),
             lease: Lease::default(),
             out: Vec::new(),
@@ -273,7 +271,9 @@ impl Machine for Rank {
             Event::Accepted { conn, peer } => _ = self.links.insert(conn, Link::New(peer)),
             Event::Done(RankDone::Database(done)) => self.db.finish(now.instant, done),
             _ if self.has_stopped() => {}
-            Event::Done(RankDone::Blocks(deleted)) => self.blocks_deleted(deleted),
+            Event::Done(RankDone::Blocks(collected)) => {
+                self.chores.collector.finish(now.instant, &mut self.db, collected)
+            }
             Event::Message { conn, message } => {
                 self.message(conn, message).unwrap_or_else(|why| self.reject(conn, why))
             }

@@ -68,6 +68,7 @@ impl Rank {
             ));
         }
         waits.extend(self.drain_waits_for());
+        waits.extend(self.purge_waits_for());
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.db.ledger().prepared.keys().map(|txn| txn.coordinator);
         let counting = self.txns.veiled_until().map(|(_, rank)| rank);

@@ -40,6 +40,10 @@ pub enum Key {
     Session(RankId, SessionNo),
     /// A [`Purge`](super::Purge), queued by this record at this position.
     Purge(Seq, u64),
+    /// The same, for blocks.
+    Freed(Seq, u64),
+    /// The same, for blocks that the sweep will look for when the rank has been up for `due` seconds.
+    Watched { due: u64, seq: Seq, at: u64 },
     /// Never stored. A dump of the rows ends with one for each transaction that the ledger has open.
     Transaction(TxnId),
 }
@@ -54,6 +58,8 @@ pub enum Table {
     Exports,
     Sessions,
     Purges,
+    Freed,
+    Watched,
     Transactions,
 }
 
@@ -98,6 +104,8 @@ impl Key {
             Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
+            Key::Freed(seq, at) => Table::Freed.key(*seq, &[], &at.to_be_bytes()),
+            Key::Watched { due, seq, at } => Table::Watched.key(*due, &seq.to_be_bytes(), &at.to_be_bytes()),
             Key::Transaction(txn) => Table::Transactions.key(0, &[], &encode(txn)),
         }
     }
@@ -124,7 +132,9 @@ impl Key {
             (5, [2]) => Key::Arrival(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
-            (8, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
+            (8, rest) => Key::Freed(number, index(rest)?),
+            (9, rest) => Key::Watched { due: number, seq: index(rest.get(..8)?)?, at: index(&rest[8..])? },
+            (10, txn) => decode(txn).map(Key::Transaction).filter(|key| key.encode()[1..] == *raw)?,
             _ => return None,
         })
     }
@@ -194,6 +204,8 @@ mod tests {
             Key::Arrival(ino),
             Key::Session(3, 9),
             Key::Purge(5, 6),
+            Key::Freed(5, 6),
+            Key::Watched { due: 4, seq: 5, at: 6 },
         ] {
             assert_eq!(Key::decode(&key.encode()), Some(key));
         }

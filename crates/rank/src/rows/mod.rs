@@ -1,13 +1,17 @@
 //! The namespace as it is stored: keys, and the rows behind them.
 
+mod garbage;
 mod key;
 
-use rankfs_database::{Seq, Value};
-use rankfs_proto::{Core, Counts, Handle, Ino, Name, RankId, Timestamp, block::BlockName, lock::FileLock};
+use rankfs_database::{Key as RawKey, Seq, Value};
+use rankfs_proto::{Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-pub use self::key::{Key, Table};
+pub use self::{
+    garbage::{BlockIds, Garbage, LateUpload},
+    key::{Key, Table},
+};
 
 /// Numbers a rank's sessions. It is never reused.
 pub type SessionNo = u64;
@@ -194,9 +198,20 @@ pub struct HeldLock {
 }
 
 /// Something to delete once no client can still be using it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purge {
     Orphan(Ino),
     Stub(Ino, Stamp),
-    Block(BlockName),
+    /// The rows of an inode that is already gone, from this key on.
+    Remains(Ino, RawKey),
+    /// These need no census, so they have queues of their own.
+    Blocks(Garbage),
+}
+
+impl Purge {
+    /// The row that queues it, at this position of this record.
+    pub fn row(&self, seq: Seq, at: u64) -> (RawKey, Option<Value>) {
+        let key = if let Purge::Blocks(_) = self { Key::Freed(seq, at) } else { Key::Purge(seq, at) };
+        (key.encode(), Some(encode(self)))
+    }
 }

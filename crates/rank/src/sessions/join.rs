@@ -192,7 +192,7 @@ impl Rank {
         };
         session.stage = Stage::Welcomed;
         self.send_as_of(Some(settled), conn, ToClient::Welcome);
-        if let Some(census) = self.chores.purge.awaits(no) {
+        if let Some(census) = self.chores.purge.rejoined(no) {
             self.send_without_lease(conn, ToClient::Census(census));
         }
     }

@@ -1,13 +1,13 @@
 //! How a session ends: by its own goodbye, or by eviction.
 
 use rankfs_database::Seq;
-use rankfs_proto::{block::BlockName, control::RankMap, machine::Conn, mark, session::ToClient};
+use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient};
 
 use crate::{
     Rank,
     ledger::{Note, SessionRecord},
     rank::Link,
-    rows::{self, Key, Purge, SessionNo},
+    rows::{Garbage, Key, LateUpload, Purge, SessionNo},
     tasks::Wait,
 };
 
@@ -77,14 +77,11 @@ impl Rank {
         self.chores.purge.excuse(no);
         self.tasks.wake(Wait::Session(no));
 
-        let record = self.db.ledger().sessions.get(&no).into_iter();
+        let late = if tombstone { LateUpload::Evicted } else { LateUpload::InFlight };
+        let reserver = self.db.ledger().sessions.get(&no).filter(|record| !record.blocks.is_empty());
         let unused =
-            record.flat_map(|record| record.blocks.iter().map(|&id| BlockName { place: record.place(), id }));
-        let purges = (0..)
-            .zip(unused)
-            .map(|(at, block)| (Key::Purge(seq, at), Some(rows::encode(&Purge::Block(block)))));
-        let rows: Vec<_> =
-            purges.chain([(key.clone(), None)]).map(|(key, value)| (key.encode(), value)).collect();
+            reserver.map(|record| Purge::Blocks(Garbage::new(record.place(), record.blocks.clone(), late)));
+        let rows = unused.map(|purge| purge.row(seq, 0)).into_iter().chain([(key.encode(), None)]);
         self.undurable.hide(key.topic(), seq, None);
         self.db.commit(rows, [Note::End { session: no, tombstone }])
     }

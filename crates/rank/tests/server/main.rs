@@ -5,10 +5,11 @@ mod rig;
 use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Instant, Role, Topic,
+    Caller, Handle, Instant, Kind, Name, Role, Topic,
     control::{Control, Duty, Phase, Reach, Release},
     machine::Event,
-    session::{MAX_TOPICS, ToClient, ToRank},
+    ops::{Change, NewNode},
+    session::{MAX_TOPICS, Request, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
 use rig::Rig;
@@ -180,4 +181,37 @@ fn it_reports_a_silent_store_but_not_its_own_pause() {
     assert_eq!(reports(&mut rig, 30_000), [Reach::Steady, Reach::Faltering, Reach::Lost]);
     rig.stalled = false;
     assert_eq!(reports(&mut rig, 2900), [Reach::Recovering]);
+}
+
+#[test]
+fn a_client_that_renews_its_lease_and_ignores_the_census_is_evicted_and_holds_up_no_purge() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (honest, deaf) = (rig.join(0, 1), rig.join(0, 1));
+    rig.run(100);
+    let (dir, name) = (Handle::ROOT, Name::new("f"));
+    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
+    for (id, change) in
+        (0..).zip([Change::Make { dir, name: name.clone(), node }, Change::Unlink { dir, name }])
+    {
+        let request = Request { id, acked: 0, caller: Caller::root(), change, released: <_>::default() };
+        rig.say(honest, ToRank::Change(request));
+        rig.run(100);
+    }
+    let inodes = |rig: &Rig| rig.beacons.last().unwrap().status.as_ref().unwrap().counters.inodes;
+    for second in (0..72).step_by(3) {
+        for told in rig.told.remove(&honest).unwrap_or_default() {
+            if let ToClient::Census(census) = told {
+                rig.say(honest, ToRank::Holding { census, open: vec![] });
+            }
+        }
+        for conn in [honest, deaf] {
+            rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: 0 });
+        }
+        rig.run(3000);
+        assert!(
+            second > 45 || (inodes(&rig) == 2 && !rig.closed.contains(&deaf)),
+            "too hasty, at {second} s"
+        );
+    }
+    assert_eq!((inodes(&rig), [honest, deaf].map(|conn| rig.closed.contains(&conn))), (1, [false, true]));
 }

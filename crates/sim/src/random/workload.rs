@@ -214,10 +214,7 @@ impl Workload {
             (Purpose::OwnDirectory, Some(Ok(Value::Changed { outcome: Outcome::Node(attr), .. }))) => {
                 worker.own.keep(attr.handle, None);
             }
-            // An evicted client's late block would be beyond any rank's knowledge, and stay for good.
-            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, place, .. }, session, .. })))
-                if !cluster.history.was_ever_evicted(worker.client) =>
-            {
+            (_, Some(Ok(Value::Changed { outcome: Outcome::Blocks { first, place, .. }, session, .. }))) => {
                 let name = BlockName { place: *place, id: *first };
                 let stored = cluster.data.create(&name.object(), 0, Bytes::new()).now_or_never();
                 crate::promise!(stored == Some(Ok(())), "{first:?} was issued twice");

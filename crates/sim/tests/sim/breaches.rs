@@ -9,7 +9,7 @@ use rankfs_sim::{
     world::Trace,
 };
 
-use crate::{absent_clients, cross_rank, exactly_once, fencing};
+use crate::{absent_clients, cross_rank, exactly_once, fencing, garbage};
 
 const MOST_SEEDS: u64 = 2000;
 
@@ -69,4 +69,11 @@ fn stall_with_peer() {
 #[test]
 fn no_grants() {
     is_noticed(Breach::NoGrants, exactly_once::race_a_late_replay);
+}
+
+#[test]
+fn no_sweep() {
+    Breach::plant(Some(Breach::NoSweep));
+    let failure = catch(garbage::upload_long_after_an_eviction).expect_err("the script passed");
+    assert!(failure.contains("broken promise"), "{failure}");
 }

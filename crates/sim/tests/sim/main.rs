@@ -11,6 +11,7 @@ mod cross_rank;
 mod exactly_once;
 mod fencing;
 mod file_locks;
+mod garbage;
 mod handles;
 mod monitors;
 mod outages;

@@ -1,45 +1,100 @@
 //! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rankfs_proto::{Ino, RankId, control::Service, mark};
+use rankfs_database::Key as RawKey;
+use rankfs_proto::{Errno, Ino, RankId, content::Extent, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
-    rows::{Key, Place, Purge, Stamp},
+    rows::{self, Key, Place, Purge, Stamp, Table},
 };
 
-const CHUNKS_PER_STEP: usize = 4096;
+/// A small file's purge costs about half of this. Reading gets half of a step, since deleting costs as much again.
+const WORK_PER_ITEM: usize = 32;
 
-/// What cannot go yet is queued again, for a later round.
-pub fn purge(view: &mut View, items: &[(Key, Purge, bool)], draining: bool) -> Step<()> {
-    let here = view.rank;
-    for (_, item, _) in items {
-        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = *item {
-            view.prefetch(here, Key::Inode(ino));
-        }
+/// Part of the queue, to be worked off in as many steps as that takes.
+pub struct Purging {
+    items: Vec<Item>,
+    /// What the last step got done: so many items, and the rest of the next.
+    progress: (usize, Option<Purge>),
+}
+
+struct Item {
+    key: Key,
+    purge: Purge,
+    /// Some client has the inode open.
+    held: bool,
+}
+
+impl Purging {
+    /// None if nothing is queued.
+    pub fn new(queued: impl Iterator<Item = (Key, Purge)>, holds: impl Fn(Ino) -> bool) -> Option<Purging> {
+        let item = |(key, purge)| {
+            let held = matches!(purge, Purge::Orphan(ino) | Purge::Stub(ino, _) if holds(ino));
+            Item { key, purge, held }
+        };
+        let items: Vec<_> = queued.map(item).collect();
+        (!items.is_empty()).then_some(Purging { items, progress: (0, None) })
     }
-    let mut orphans = Vec::new();
-    for (key, item, held) in items {
-        view.delete(here, key.clone())?;
-        match *item {
-            // A rank that is draining passes its stubs to its heir.
-            Purge::Stub(..) if draining => {}
-            _ if *held => {
-                mark!("rank: keeps an inode or a stub that is still open");
-                view.plan.local.purges.push(*item);
+
+    /// Moves on to what the step that has just ended left undone, and says whether there is any.
+    pub fn advance(&mut self) -> bool {
+        let (done, rest) = std::mem::take(&mut self.progress);
+        self.items.drain(..done);
+        if let Some(rest) = rest {
+            self.items[0].purge = rest;
+        }
+        !self.items.is_empty()
+    }
+
+    /// What cannot go yet is queued again, for a later round.
+    pub fn run(&mut self, view: &mut View, draining: bool) -> Step<()> {
+        let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
+        let mut orphans = load_orphans(view, items)?;
+        for (done, Item { key, purge, held }) in items.iter().enumerate() {
+            let rest = match *purge {
+                // A rank that is draining passes its stubs to its heir.
+                Purge::Stub(..) if draining => None,
+                _ if *held => {
+                    mark!("rank: keeps an inode or a stub that is still open");
+                    view.plan.local.purges.push(purge.clone());
+                    None
+                }
+                Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp).map(|()| None)?,
+                Purge::Orphan(ino) => {
+                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
+                }
+                Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
+                Purge::Blocks(_) => None,
+            };
+            view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;
+            self.progress = (done + usize::from(rest.is_none()), rest);
+            if self.progress.1.is_some() || view.budget.spent_in_task() >= view.budget.step() / 2 {
+                break;
             }
-            Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp)?,
-            Purge::Orphan(ino) => orphans.extend(view.local(ino)?),
-            Purge::Block(_) => {}
+        }
+        Ok(())
+    }
+}
+
+/// It starts on every row that the step will need, so that the step waits for them once and not for each in turn.
+fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
+    for item in items.iter().filter(|item| !item.held) {
+        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = item.purge {
+            view.prefetch_rows_of(ino);
         }
     }
-    orphans.sort_unstable_by_key(|orphan| orphan.ino);
-    orphans.dedup_by_key(|orphan| orphan.ino);
-    for orphan in &orphans {
-        former_ranks(view, orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(orphan.ino)));
+    let mut orphans = BTreeMap::new();
+    for item in items.iter().filter(|item| !item.held) {
+        if let Purge::Orphan(ino) = item.purge
+            && let Some(orphan) = view.local(ino)?
+        {
+            former_ranks(view, &orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+            orphans.insert(ino, orphan);
+        }
     }
-    orphans.iter().try_for_each(|orphan| purge_orphan(view, orphan))
+    Ok(orphans)
 }
 
 fn former_ranks(view: &View, node: &Node) -> BTreeSet<RankId> {
@@ -85,27 +140,34 @@ fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
     Ok(!stubs.is_empty())
 }
 
-fn purge_orphan(view: &mut View, orphan: &Node) -> Step<()> {
-    let (here, ino) = (view.rank, orphan.ino);
+/// The inode goes in the first step, so that no old handle ever reads a file that has lost some of its rows.
+fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
     if view.exact_counts(orphan)?.links > 0 {
-        return Ok(());
+        return Ok(None);
     }
     // A client that opened it on another rank may have no session here.
-    if expire_stubs(view, orphan)? {
-        view.plan.local.purges.push(Purge::Orphan(ino));
-        return Ok(());
+    if orphan.inode.leaving_for.is_some() || expire_stubs(view, orphan)? {
+        view.plan.local.purges.push(Purge::Orphan(orphan.ino));
+        return Ok(None);
     }
-    let (chunks, more) = view.chunks(orphan, 0, CHUNKS_PER_STEP)?;
-    for (index, extents) in chunks {
-        view.save_chunk(orphan, index, &[], blocks_in(&extents))?;
-    }
-    let locks = view.scan_fully(&Key::Locks(ino).encode(), &Key::Chunk(ino, 0).encode(), usize::MAX)?;
-    locks.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
-    if more.is_some() || locks.resume.is_some() {
-        view.plan.local.purges.push(Purge::Orphan(ino));
-        return Ok(());
-    }
-    view.side_rows(orphan)?.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
     view.plan.local.inodes_added -= 1;
-    view.delete(here, Key::Inode(ino))
+    view.delete(view.rank, Key::Inode(orphan.ino))?;
+    view.delete(view.rank, Key::Counts(orphan.ino))?;
+    purge_rows(view, orphan.ino, &Key::Target(orphan.ino).encode())
+}
+
+/// Deletes as many of a dead inode's rows as there is room for, and frees their blocks. Returns what is left.
+fn purge_rows(view: &mut View, ino: Ino, from: &RawKey) -> Step<Option<Purge>> {
+    let scanned = view.scan_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, view.budget.step() / 2)?;
+    for (key, value) in scanned.rows {
+        if let Key::Chunk(..) = key {
+            let extents: Vec<Extent> = rows::decode(&value).ok_or(Errno::Io)?;
+            blocks_in(&extents).iter().for_each(|block| view.plan.local.free(block));
+        }
+        view.delete(view.rank, key)?;
+    }
+    if scanned.resume.is_some() {
+        mark!("rank: purges a file in several steps");
+    }
+    Ok(scanned.resume.map(|next| Purge::Remains(ino, next)))
 }

@@ -1,41 +1,34 @@
-//! Deleting unlinked inodes, stubs and blocks once nobody can be using them.
+//! Deleting unlinked inodes and stubs once nobody can be using them. Their blocks go to the collector.
 //!
 //! Opening a file never reaches the rank. Instead a census asks every session what it has open, and what was
 //! queued well before it began and is on nobody's list goes.
 
+mod census;
 mod inodes;
 
 use std::time::Duration;
 
-use rankfs_proto::{
-    Ino, Instant,
-    block::BlockName,
-    control::Service,
-    machine::{Effect, Job},
-    session::ToClient,
-};
-use rankfs_store::SharedStore;
-use rustc_hash::FxHashSet;
+use rankfs_proto::{Ino, Instant, control::Service, session::ToClient};
 
-pub use self::inodes::purge;
+use self::census::Census;
+pub use self::inodes::Purging;
 use super::{Chore, patrol::Patrol};
 use crate::{
-    Rank, RankDone,
-    rows::{self, Key, Purge, SessionNo, Table},
+    Rank,
+    rows::{self, SessionNo, Table},
     tasks::Goal,
 };
 
 /// Between choosing what to purge and the census: a client that has just been given a handle opens it in far less.
 const GRACE: Duration = Duration::from_secs(4);
-const ITEMS_PER_STEP: usize = 128;
-/// If the clients claim to have more open than this, the round is given up.
-const MAX_HELD: usize = 1 << 24;
+const ITEMS_PER_CHORE: usize = 128;
+/// A dead client has been evicted by then.
+const SLOW_CENSUS: Duration = Duration::from_secs(90);
 
 pub struct Purger {
     pub(super) patrol: Patrol,
     state: State,
-    census: u64,
-    held: FxHashSet<Ino>,
+    last_census: u64,
 }
 
 enum State {
@@ -46,48 +39,39 @@ enum State {
     Ripening {
         until: Instant,
     },
-    Counting {
-        awaited: FxHashSet<SessionNo>,
-    },
-    Purging,
+    Counting(Census),
+    Purging(Census),
 }
-
-/// The queue's rows whose blocks are gone.
-pub struct BlocksDeleted(Vec<Key>);
 
 impl Purger {
     pub(super) fn new(now: Instant, epoch: u64) -> Purger {
         let patrol = Patrol::new(Table::Purges.start(), Table::Purges.start(), now);
-        Purger {
-            patrol,
-            state: State::Resting { until: now },
-            census: epoch << 32,
-            held: FxHashSet::default(),
+        Purger { patrol, state: State::Resting { until: now }, last_census: epoch << 32 }
+    }
+
+    fn census(&mut self) -> Option<&mut Census> {
+        if let State::Counting(census) = &mut self.state { Some(census) } else { None }
+    }
+
+    /// The census that this session must be told of on its new connection.
+    pub fn rejoined(&mut self, session: SessionNo) -> Option<u64> {
+        self.census().and_then(|census| census.rejoined(session).then_some(census.number))
+    }
+
+    /// Whether the session is to be evicted, because it keeps itself alive and will not say what it has open.
+    pub fn renewed(&mut self, session: SessionNo, now: Instant) -> bool {
+        self.census().is_some_and(|census| census.renewed(session, now))
+    }
+
+    pub fn counted(&mut self, session: SessionNo, number: u64, open: Vec<Ino>) {
+        if let Some(census) = self.census().filter(|census| census.number == number) {
+            census.answered(session, open);
         }
     }
 
-    /// The census that this session has yet to answer.
-    pub fn awaits(&self, session: SessionNo) -> Option<u64> {
-        matches!(&self.state, State::Counting { awaited } if awaited.contains(&session))
-            .then_some(self.census)
-    }
-
-    pub fn counted(&mut self, session: SessionNo, census: u64, open: Vec<Ino>) {
-        if self.awaits(session) == Some(census) {
-            self.held.extend(open);
-            self.excuse(session);
-            if self.held.len() > MAX_HELD {
-                tracing::warn!("clients have more than {MAX_HELD} inodes open, so nothing is purged");
-                (self.held, self.state) =
-                    (FxHashSet::default(), State::Resting { until: Instant::default() });
-            }
-        }
-    }
-
+    /// A session that has ended has nothing open.
     pub fn excuse(&mut self, session: SessionNo) {
-        if let State::Counting { awaited } = &mut self.state {
-            awaited.remove(&session);
-        }
+        self.counted(session, self.last_census, Vec::new());
     }
 }
 
@@ -100,14 +84,29 @@ impl Rank {
             State::Ripening { .. } if self.map.ranks.iter().any(|slot| slot.service == inheriting) => {}
             State::Resting { until } if *until <= now => self.choose_round(),
             State::Ripening { until } if *until <= now => self.start_census(),
-            State::Counting { awaited } if awaited.is_empty() => {
+            State::Counting(census) if census.has_overflowed() => {
+                tracing::warn!("clients claim to have too many inodes open to count, so nothing is purged");
+                purger.state = State::Resting { until: now };
+            }
+            State::Counting(census) if census.awaited().len() == 0 => {
                 purger.patrol.restart(now);
-                purger.state = State::Purging;
+                if let State::Counting(census) =
+                    std::mem::replace(&mut purger.state, State::Resting { until: now })
+                {
+                    purger.state = State::Purging(census);
+                }
                 self.purge_some();
             }
-            State::Purging => self.purge_some(),
-            _ => {}
+            _ => self.purge_some(),
         }
+    }
+
+    /// The clients that keep deleted files from being freed, in words.
+    pub(crate) fn purge_waits_for(&self) -> Option<String> {
+        let State::Counting(census) = &self.chores.purge.state else { return None };
+        let oldest = census.awaited().min().filter(|_| self.now.instant - census.began >= SLOW_CENSUS)?;
+        let (name, all) = (self.name_of(oldest), census.awaited().len());
+        Some(format!("{name} (of {all} in all) to say what it has open; until then no deleted file is freed"))
     }
 
     fn choose_round(&mut self) {
@@ -132,51 +131,23 @@ impl Rank {
 
     fn start_census(&mut self) {
         let purger = &mut self.chores.purge;
-        purger.census += 1;
-        purger.state = State::Counting { awaited: self.sessions.keys().copied().collect() };
-        let census = ToClient::Census(purger.census);
-        self.tell_all_welcomed(census);
+        purger.last_census += 1;
+        let number = purger.last_census;
+        purger.state = State::Counting(Census::new(number, self.now.instant, self.sessions.keys().copied()));
+        self.tell_all_welcomed(ToClient::Census(number));
     }
 
     fn purge_some(&mut self) {
         let (now, purger) = (self.now.instant, &mut self.chores.purge);
-        let Some(rows) = purger.patrol.next(&mut self.db, now, ITEMS_PER_STEP) else { return };
-        let (mut blocks, mut inodes) = (Vec::new(), Vec::new());
-        for (key, item) in rows.into_iter().filter_map(|(key, value)| Some((key, rows::decode(&value)?))) {
-            match item {
-                Purge::Block(block) => blocks.push((key, block)),
-                Purge::Orphan(ino) | Purge::Stub(ino, _) => {
-                    inodes.push((key, item, purger.held.contains(&ino)))
-                }
-            }
-        }
-        if !blocks.is_empty() {
+        let State::Purging(census) = &purger.state else { return };
+        let Some(rows) = purger.patrol.next(&mut self.db, now, ITEMS_PER_CHORE) else { return };
+        let queued = rows.into_iter().filter_map(|(key, value)| Some((key, rows::decode(&value)?)));
+        if let Some(purging) = Purging::new(queued, |ino| census.holds(ino)) {
             purger.patrol.started();
-            self.out.push(Effect::Run(
-                Job::light(delete_blocks(self.data.clone(), blocks)).map(RankDone::Blocks),
-            ));
-        }
-        if !inodes.is_empty() {
-            purger.patrol.started();
-            self.spawn(Goal::Chore(Chore::Purge(inodes)));
+            self.spawn(Goal::Chore(Chore::Purge(purging)));
         } else if purger.patrol.end_of_pass().is_some() {
             purger.patrol.from = purger.patrol.to.clone();
-            (purger.held, purger.state) = (FxHashSet::default(), State::Resting { until: now });
+            purger.state = State::Resting { until: now };
         }
     }
-
-    pub(crate) fn blocks_deleted(&mut self, BlocksDeleted(keys): BlocksDeleted) {
-        self.db.commit(keys.iter().map(|key| (key.encode(), None)), []);
-        self.chores.purge.patrol.running -= 1;
-    }
-}
-
-async fn delete_blocks(data: SharedStore, blocks: Vec<(Key, BlockName)>) -> BlocksDeleted {
-    let deletions = blocks.into_iter().map(async |(key, block)| {
-        while data.delete(&block.object()).await.is_err() {
-            data.pause(Duration::from_secs(1)).await;
-        }
-        key
-    });
-    BlocksDeleted(futures::future::join_all(deletions).await)
 }
