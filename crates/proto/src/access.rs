@@ -53,6 +53,10 @@ impl Identity {
         Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false }
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.needs_tokens() || self.read_only
+    }
+
     /// Whether there are files that it cannot open, so that it has to prove which it could.
     pub fn needs_tokens(&self) -> bool {
         self.path.is_some() || self.root_squash

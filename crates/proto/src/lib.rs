@@ -18,6 +18,7 @@ pub mod probe;
 pub mod session;
 pub mod time;
 pub mod token;
+pub mod validate;
 
 pub use access::{Caller, Identity, Role};
 pub use attr::{Attr, Core, Counts, Entry, Kind};

@@ -75,7 +75,7 @@ pub enum ToRank {
         outcome: Box<Outcome>,
         receipt: Receipt,
     },
-    /// Capabilities that the client still holds.
+    /// Capabilities that the client still holds. Only a new holder needs to be told.
     Rejoin(Vec<Topic>),
     Ready,
     Query {
@@ -154,4 +154,13 @@ pub enum ToClient {
     Farewell,
     /// For the files in the answer or reply that follows, if the credential needs any.
     Tokens(Vec<OpenToken>),
+    /// The rank keeps too much for this session or its credential already, and has not taken the request.
+    /// Send it again after a pause, with the same id.
+    Busy(Deferred),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deferred {
+    Query(u64),
+    Change(RequestId),
 }

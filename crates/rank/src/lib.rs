@@ -36,5 +36,6 @@ mod txn;
 
 pub use ledger::{Ledger, Note, number_base};
 pub use rank::{Rank, RankDone, Setup};
+pub use sessions::MemoryLimits;
 pub use tasks::{Limits, Peaks};
 pub use txn::{PeerMessage, TxnId};

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `monitors` | keeps the rank map fresh |
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
-//! | `session`, `window` | one rank's requests: joining, sending, replaying |
+//! | `session`, `window`, `deferrals` | one rank's requests: joining, sending, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
@@ -15,6 +15,7 @@
 mod cache;
 mod call;
 mod changes;
+mod deferrals;
 mod endings;
 mod env;
 mod hits;
@@ -126,6 +127,11 @@ impl ClientMachine {
     }
 
     fn start(&mut self, call: Call, ticket: Ticket) {
+        if let Call::Change { caller, change, .. } = &call
+            && let Err(errno) = caller.check().and(change.check())
+        {
+            return self.env.finish(ticket, Err(errno.into()));
+        }
         match call {
             Call::Close { patience } => self.start_closing(ticket, patience),
             _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
@@ -273,6 +279,7 @@ impl ClientMachine {
                 self.trim_cache();
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
+            ToClient::Busy(request) => session.deferrals.add(request, env),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: true } => session.cache.renew(env.now, sent),
             ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}

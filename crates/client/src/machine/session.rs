@@ -9,13 +9,14 @@ use rankfs_proto::{
     mark,
     ops::{Answer, Query},
     probe::Breach,
-    session::{MAX_TOPICS, SessionToken, ToRank, WINDOW},
+    session::{Deferred, MAX_TOPICS, SessionToken, ToRank, WINDOW},
 };
 use rustc_hash::FxHashMap;
 
 use super::{
     Notice, SessionId, Ticket,
     cache::{Stamp, Table},
+    deferrals::Deferrals,
     env::Env,
     link::Link,
     shadows::Patience,
@@ -62,6 +63,7 @@ pub(super) struct Session {
     /// Queries that have been sent. The stamp is also the query's id.
     asked: FxHashMap<Stamp, Asked>,
     unasked: VecDeque<Asked>,
+    pub deferrals: Deferrals,
     /// When it last went from having nothing open to having something.
     busy_since: Instant,
     /// When the rank last showed that it serves.
@@ -85,6 +87,7 @@ impl Session {
             unsent: VecDeque::new(),
             asked: FxHashMap::default(),
             unasked: VecDeque::new(),
+            deferrals: Deferrals::default(),
             busy_since: env.now,
             served_at: env.now,
             patience: Patience::default(),
@@ -125,6 +128,23 @@ impl Session {
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
         self.follow(map, env);
+        self.deferrals.take_due(env).into_iter().for_each(|request| self.send_again(request, env));
+    }
+
+    fn send_again(&mut self, request: Deferred, env: &mut Env) {
+        let acked = self.window.acked();
+        match request {
+            Deferred::Query(id) => {
+                self.asked.remove(&id).into_iter().for_each(|asked| self.unasked.push_front(asked));
+                self.send_queries(env);
+            }
+            Deferred::Change(id) => {
+                if let Some(sent) = self.window.get_mut(id).filter(|sent| sent.early.is_none()) {
+                    self.link.send(ToRank::Change(sent.request(id, acked)), env);
+                    env.stats.requests_sent += 1;
+                }
+            }
+        }
     }
 
     /// Joins the rank's holder, if it is a new one or it is time to try again.
@@ -147,6 +167,7 @@ impl Session {
         self.link.send(ToRank::Ready, env);
         let sent = self.take_sent_queries();
         self.unasked = sent.chain(mem::take(&mut self.unasked)).collect();
+        self.deferrals = Deferrals::default();
         self.leaving = false;
     }
 
@@ -173,6 +194,7 @@ impl Session {
     /// Caches what the answer leases, and says what it answers.
     pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
         let asked = self.asked.remove(&id)?;
+        self.deferrals.note_progress();
         self.served_at = env.now;
         self.cache.learn_answer(env.now, id, &asked.query, answer);
         self.send_queries(env);

@@ -2,9 +2,9 @@
 
 use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
-    Errno,
-    ops::Outcome,
-    session::{ToClient, ToRank, WINDOW},
+    Errno, Handle, Name,
+    ops::{Change, Outcome, XattrMode},
+    session::{Deferred, ToClient, ToRank, WINDOW},
 };
 
 use crate::stage::*;
@@ -146,4 +146,25 @@ fn the_planted_breach_skips_the_replay() {
     stage.take_over(0);
     rankfs_proto::probe::Breach::plant(None);
     assert!(replayed(&stage.welcome(0)).is_empty());
+}
+
+#[test]
+fn a_change_that_no_rank_would_take_fails_without_being_sent() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let (name, value) = (Name::new("user.x"), Some(vec![0; 17 << 20].into()));
+    let ticket = stage.change(Change::SetXattr { node: Handle::ROOT, name, value, mode: XattrMode::Any });
+    assert_eq!(stage.result(ticket), Some(Err(Errno::TooBig.into())));
+    assert_eq!(stage.requests(0), []);
+}
+
+#[test]
+fn a_change_that_the_rank_has_no_room_for_is_sent_again_and_holds_up_no_other() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.change(unlink("a"));
+    let first = stage.request(0);
+    stage.tell(0, ToClient::Busy(Deferred::Change(first.id)));
+    stage.change(unlink("b"));
+    assert_eq!(stage.request(0).change, unlink("b"));
+    stage.pass(50);
+    assert_eq!(stage.request(0), first);
 }

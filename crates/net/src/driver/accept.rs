@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     connection::{self, Parting},
+    intake::Intakes,
     lanes,
     link::Link,
     shared::{Arrival, Shared},
@@ -44,6 +45,7 @@ struct Door<M: Machine> {
     /// By order of arrival. Dropping the sender ends the handshake.
     handshakes: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     urgent_places: Semaphore,
+    intakes: Intakes,
     warnings: Mutex<Warnings>,
 }
 
@@ -52,8 +54,13 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     // Leave descriptors for the store and for those who are already in.
     let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
     let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
-    let door =
-        Arc::new(Door { shared, handshakes: Mutex::default(), urgent_places, warnings: Mutex::default() });
+    let door = Arc::new(Door {
+        shared,
+        handshakes: Mutex::default(),
+        urgent_places,
+        intakes: Intakes::default(),
+        warnings: Mutex::default(),
+    });
     for arrival in 1.. {
         match listener.accept().await {
             Ok((socket, from)) => {
@@ -110,7 +117,8 @@ impl<M: Machine + Send + 'static> Door<M> {
 
     fn welcome(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) {
         let (conn, peer) = (Conn::Accepted(arrival), secured.peer.clone());
-        let (link, wire) = (Link::new(self.shared.is_urgent(peer.role)), Wire::new(secured));
+        let (link, wire) =
+            (Link::new(self.shared.is_urgent(peer.role), self.intakes.of(&peer)), Wire::new(secured));
         let home = if link.urgent { lanes::urgent() } else { self.shared.threads.first_with_room() }.clone();
         home.clone().spawn(async move {
             link.open(wire);

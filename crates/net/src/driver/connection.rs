@@ -13,8 +13,9 @@ use rankfs_proto::{
 use tokio::{
     runtime::Handle,
     select,
+    sync::OwnedSemaphorePermit,
     task::yield_now,
-    time::{sleep, timeout},
+    time::{sleep, timeout, timeout_at},
 };
 
 use super::{
@@ -102,14 +103,28 @@ async fn read<M: Machine + Send + 'static>(
 ) -> io::Result<Handle> {
     let mut plain = Vec::new();
     wire.decrypt(&[], &mut plain)?;
-    let mut may_move = false;
+    let (mut may_move, mut reservation) = (false, None);
     loop {
         let mut rest = &plain[..];
-        while deliver(shared, conn, link, decode_some(&mut rest)?) == MESSAGES_PER_TURN {
+        loop {
+            let room = match &link.intake {
+                Some(intake) => intake.admit(rest, MESSAGES_PER_TURN).await,
+                None => None,
+            };
+            if deliver(shared, conn, link, decode_some(&mut rest)?, room) < MESSAGES_PER_TURN {
+                break;
+            }
             yield_now().await;
             hold_back(conn, link, wire).await;
         }
-        plain.drain(..plain.len() - rest.len());
+        let decoded = plain.len() - rest.len();
+        plain.drain(..decoded);
+        if decoded > 0 && reservation.take().is_some() {
+            plain.shrink_to_fit();
+        }
+        if let (Some(intake), None) = (&link.intake, &reservation) {
+            reservation = intake.reserve(&plain).await?;
+        }
         if plain.is_empty() {
             plain.shrink_to(IDLE_BUFFER_BYTES);
             if may_move && let Some(home) = shared.threads.better_home(conn) {
@@ -117,7 +132,10 @@ async fn read<M: Machine + Send + 'static>(
             }
         }
         hold_back(conn, link, wire).await;
-        wire.readable().await?;
+        match &reservation {
+            Some(reservation) => Box::pin(timeout_at(reservation.deadline, wire.readable())).await??,
+            None => wire.readable().await?,
+        }
         lanes::note_work();
         wire.receive(&mut plain)?;
         may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
@@ -144,12 +162,13 @@ fn deliver<M: Machine + Send + 'static>(
     conn: Conn,
     link: &Arc<Link>,
     messages: Messages,
+    room: Option<OwnedSemaphorePermit>,
 ) -> usize {
     let count = messages.len();
     if count > 0 {
         link.set_crowded(matches!(conn, Conn::Dialed(_)) && count >= CROWD);
         link.undelivered.fetch_add(count, Relaxed);
-        shared.submit(Arrival::Messages(conn, link.clone(), messages), link.urgent);
+        shared.submit(Arrival::Messages(conn, link.clone(), messages, room), link.urgent);
     }
     count
 }

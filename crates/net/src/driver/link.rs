@@ -13,7 +13,7 @@ use rankfs_proto::Message;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
-use super::lanes::Lane;
+use super::{intake::Intake, lanes::Lane};
 use crate::transport::wire::Wire;
 
 /// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
@@ -29,6 +29,8 @@ pub struct Link {
     pub changed: Notify,
     /// Messages that have been read from it, and have not reached the machine.
     pub undelivered: AtomicUsize,
+    /// Shared with the other connections of a limited credential.
+    pub intake: Option<Arc<Intake>>,
     crowded: AtomicBool,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
@@ -45,9 +47,10 @@ struct Queue {
 }
 
 impl Link {
-    pub fn new(urgent: bool) -> Arc<Link> {
+    pub fn new(urgent: bool, intake: Option<Arc<Intake>>) -> Arc<Link> {
         Arc::new(Link {
             urgent,
+            intake,
             changed: Notify::new(),
             undelivered: AtomicUsize::new(0),
             crowded: AtomicBool::new(false),

@@ -8,6 +8,7 @@
 mod accept;
 mod connection;
 mod engine;
+mod intake;
 mod lanes;
 mod link;
 mod panics;

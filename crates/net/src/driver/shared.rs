@@ -19,7 +19,11 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::{runtime::Handle, sync::Notify, task::yield_now};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, OwnedSemaphorePermit},
+    task::yield_now,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -74,7 +78,8 @@ pub type Messages = SmallVec<[Message; 1]>;
 #[allow(clippy::large_enum_variant, reason = "most are one message, and a box would cost each an allocation")]
 pub enum Arrival<T> {
     Accepted(Conn, Arc<Link>, Identity),
-    Messages(Conn, Arc<Link>, Messages),
+    /// With the room that they take in their credential's intake.
+    Messages(Conn, Arc<Link>, Messages, Option<OwnedSemaphorePermit>),
     Lost(Conn),
     Done(T),
     /// The time that the machine asked for has come.
@@ -83,7 +88,7 @@ pub enum Arrival<T> {
 
 impl<T> Arrival<T> {
     pub fn messages(&self) -> usize {
-        if let Arrival::Messages(.., messages) = self { messages.len() } else { 1 }
+        if let Arrival::Messages(_, _, messages, _) = self { messages.len() } else { 1 }
     }
 }
 
@@ -96,7 +101,7 @@ impl<M: Machine> Core<M> {
                 self.links.insert(conn, link);
                 deliver(Event::Accepted { conn, peer });
             }
-            Arrival::Messages(conn, link, messages) => {
+            Arrival::Messages(conn, link, messages, _room) => {
                 link.undelivered.fetch_sub(messages.len(), Relaxed);
                 if self.links.contains_key(&conn) {
                     messages.into_iter().for_each(|message| deliver(Event::Message { conn, message }));
@@ -185,7 +190,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
                     }
                 }
                 Effect::Dial { conn, address, role } => {
-                    let link = Link::new(self.is_urgent(role));
+                    let link = Link::new(self.is_urgent(role), None);
                     core.links.insert(conn, link.clone());
                     chores.push(Chore::Dial { conn, link, address, role });
                 }

@@ -19,15 +19,28 @@ pub fn encode(message: &Message, out: &mut Vec<u8>) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// The length of the first frame's message, if its header has arrived.
+pub fn length(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk::<HEADER_BYTES>().map(|header| u32::from_le_bytes(*header) as usize)
+}
+
+/// The same for each frame that has arrived whole.
+pub fn whole_lengths(mut bytes: &[u8]) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let length = length(bytes)?;
+        bytes = bytes.get(HEADER_BYTES + length..)?;
+        Some(length)
+    })
+}
+
 /// Takes one frame off the front of `bytes`, if all of it has arrived. A claimed length allocates
 /// nothing.
 pub fn decode(bytes: &mut &[u8]) -> Result<Option<Message>, Refusal> {
-    let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
-    let length = u32::from_le_bytes(*header) as usize;
+    let Some(length) = length(bytes) else { return Ok(None) };
     if length > MAX_MESSAGE_BYTES {
         return Err(Refusal::Oversized(length));
     }
-    let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    let Some((body, rest)) = bytes[HEADER_BYTES..].split_at_checked(length) else { return Ok(None) };
     let Ok((message, [])) = postcard::take_from_bytes(body) else { return Err(Refusal::Malformed) };
     *bytes = rest;
     Ok(Some(message))

@@ -3,7 +3,7 @@
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Ino, Kind, Name, RankId, Topic,
     attr::SET_GID,
-    ops::{MAX_SYMLINK_BYTES, NewNode, Outcome},
+    ops::{NewNode, Outcome},
 };
 
 use super::Author;
@@ -51,7 +51,6 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
     match new.kind {
         Kind::Symlink => {
             require(!new.target.is_empty(), Errno::NotFound)?;
-            require(new.target.len() <= MAX_SYMLINK_BYTES, Errno::NameTooLong)?;
             (mode, size) = (0o777, new.target.len() as u64);
         }
         Kind::Directory if inherits_group => mode |= SET_GID,

@@ -18,7 +18,7 @@ use crate::{
     ledger::Note,
     namespace::{Plan, RemoteRows, Step, Stop, View},
     rows::SessionNo,
-    sessions::{Violation, authority, confine, tokens},
+    sessions::{Charge, Violation, authority, confine, tokens},
     tasks::Goal,
 };
 
@@ -28,6 +28,7 @@ pub struct ChangeTask {
     pub request: Request,
     /// The time in the early reply that a predecessor gave.
     pub replay: Option<Timestamp>,
+    pub charge: Charge,
 }
 
 impl Rank {
@@ -37,6 +38,7 @@ impl Rank {
         (no, conn): (SessionNo, Conn),
         mut request: Request,
         replay: Option<Timestamp>,
+        charge: Charge,
     ) -> Result<(), Violation> {
         let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
         else {
@@ -55,6 +57,7 @@ impl Rank {
         if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
             mark!("rank: a retry gets the original result");
             let (seq, identity) = (self.db.submitted(), session.identity.clone());
+            self.accounts.keep_until_durable(seq, charge);
             self.send_tokens(seq, conn, &identity, tokens::shown_by_outcome(&outcome));
             self.send_after(seq, conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
             return Ok(());
@@ -69,7 +72,7 @@ impl Rank {
         }
         authority::vet(&identity, &self.key, &mut request.caller);
         self.counters.changes_total += 1;
-        self.spawn(Goal::Change(ChangeTask { session: no, identity, request, replay }));
+        self.spawn(Goal::Change(ChangeTask { session: no, identity, request, replay, charge }));
         Ok(())
     }
 

@@ -39,7 +39,6 @@ pub fn use_blocks(view: &mut View, session: SessionNo, blocks: &[Block]) -> Step
 
 pub fn release_blocks(view: &mut View, session: SessionNo, ids: &[BlockId]) -> Step<Outcome> {
     view.plan.safe_only = true;
-    require(ids.len() <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
     let record = view.db.ledger().sessions.get(&session).ok_or(Errno::Invalid)?;
     let ids: BlockIds = ids.iter().copied().filter(|&id| record.blocks.contains(id)).collect();
     if !ids.is_empty() {

@@ -7,7 +7,6 @@ use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, Name,
     access::{READ, WRITE},
     attr::STICKY,
-    name::MAX_NAME,
     ops::{MAX_XATTR_BYTES, Outcome, XattrMode},
 };
 
@@ -15,8 +14,6 @@ use crate::{
     namespace::{Step, View, require},
     rows::{self, Key},
 };
-
-const MAX_VALUE_BYTES: usize = 64 << 10;
 
 pub type Xattrs = BTreeMap<Name, Bytes>;
 
@@ -32,10 +29,7 @@ pub fn set_xattr(
     check_namespace(caller, node.core(), name, WRITE)?;
     let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
     let existed = match value {
-        Some(value) => {
-            require(value.len() <= MAX_VALUE_BYTES, Errno::TooBig)?;
-            xattrs.insert(name.clone(), value.clone()).is_some()
-        }
+        Some(value) => xattrs.insert(name.clone(), value.clone()).is_some(),
         None => xattrs.remove(name).is_some(),
     };
     require(!existed || mode != XattrMode::Create, Errno::Exists)?;
@@ -55,7 +49,7 @@ pub fn set_xattr(
 
 /// Linux's rules for who may [`READ`] or [`WRITE`] each family of attributes.
 pub fn check_namespace(caller: &Caller, core: &Core, name: &Name, wanted: u16) -> Step<()> {
-    require((1..=MAX_NAME).contains(&name.len()), Errno::Range)?;
+    require(!name.is_empty(), Errno::Range)?;
     require(!name.contains(&0), Errno::Invalid)?;
     let refusal = if wanted == READ { Errno::NoAttribute } else { Errno::NotPermitted };
     if name.starts_with(b"user.") {

@@ -5,6 +5,7 @@ use std::{collections::hash_map::Entry, time::Duration};
 use rankfs_proto::{Instant, Topic, session::MAX_CAPABILITIES, time::CACHE_LEASE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::reclaimed::Reclaimed;
 use crate::{namespace::Mode, rows::SessionNo};
@@ -29,6 +30,8 @@ struct Cache {
 }
 
 pub struct Capabilities {
+    /// `shards` and `reclaimed` hold topics as scrambled with this.
+    seed: u64,
     shards: Vec<FxHashMap<Topic, Holders>>,
     reclaimed: Reclaimed,
     caches: FxHashMap<CacheId, Cache>,
@@ -41,9 +44,19 @@ pub struct Capabilities {
     sweeps_due: usize,
 }
 
-impl Default for Capabilities {
-    fn default() -> Capabilities {
+fn shard_of(topic: Topic) -> usize {
+    (topic.0 >> 32) as usize % SHARDS
+}
+
+/// A client can choose topics, and must not be able to choose where they are kept. No two come out the same.
+fn scramble(topic: Topic, seed: u64) -> Topic {
+    Topic(xxh3_64_with_seed(&topic.0.to_le_bytes(), seed))
+}
+
+impl Capabilities {
+    pub fn new(seed: u64) -> Capabilities {
         Capabilities {
+            seed,
             shards: (0..SHARDS).map(|_| FxHashMap::default()).collect(),
             reclaimed: Reclaimed::default(),
             caches: FxHashMap::default(),
@@ -54,13 +67,7 @@ impl Default for Capabilities {
             sweeps_due: 0,
         }
     }
-}
 
-fn shard_of(topic: Topic) -> usize {
-    (topic.0 >> 32) as usize % SHARDS
-}
-
-impl Capabilities {
     pub fn open_cache(&mut self, session: SessionNo) -> CacheId {
         loop {
             self.last_cache = self.last_cache.wrapping_add(1);
@@ -87,16 +94,17 @@ impl Capabilities {
 
     /// False if the cache is at its bound.
     pub fn add(&mut self, id: CacheId, topics: &[Topic]) -> bool {
-        let Some(cache) = self.caches.get_mut(&id) else { return false };
-        for &topic in topics {
-            if cache.held >= MAX_CAPABILITIES {
-                return false;
-            }
-            let holders = self.shards[shard_of(topic)].entry(topic).or_default();
-            if let Err(at) = holders.binary_search(&id) {
-                holders.insert(at, id);
-                cache.held += 1;
-            }
+        topics.iter().all(|&topic| self.enter(id, scramble(topic, self.seed)))
+    }
+
+    fn enter(&mut self, id: CacheId, scrambled: Topic) -> bool {
+        let Some(cache) = self.caches.get_mut(&id).filter(|cache| cache.held < MAX_CAPABILITIES) else {
+            return false;
+        };
+        let holders = self.shards[shard_of(scrambled)].entry(scrambled).or_default();
+        if let Err(at) = holders.binary_search(&id) {
+            holders.insert(at, id);
+            cache.held += 1;
         }
         true
     }
@@ -105,19 +113,30 @@ impl Capabilities {
     pub fn reclaim(&mut self, id: CacheId, topics: &[Topic]) -> bool {
         match self.caches.get_mut(&id) {
             Some(cache) if cache.held + topics.len() <= MAX_CAPABILITIES => {
-                cache.held += topics.len();
-                self.reclaimed.add(id, topics);
-                true
+                let scrambled = topics.iter().map(|&topic| scramble(topic, self.seed));
+                let left_over = self.reclaimed.add(id, scrambled);
+                cache.held += topics.len() - left_over.len();
+                left_over.into_iter().all(|topic| self.enter(id, topic))
             }
             // Those that it holds already may leave room after all.
             _ => self.add(id, topics),
         }
     }
 
+    /// For the few topics that come with a change.
     pub fn release(&mut self, id: CacheId, topics: &[Topic]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
         for &topic in topics {
-            cache.held -= self.reclaimed.extract(topic, |holder| holder == id).count();
+            cache.held -= self.reclaimed.extract(scramble(topic, self.seed), |holder| holder == id).count();
+        }
+        self.release_in_bulk(id, topics);
+    }
+
+    /// Leaves those that are still among the reclaimed, since to find each would take a search. At worst such
+    /// a one is revoked needlessly.
+    pub fn release_in_bulk(&mut self, id: CacheId, topics: &[Topic]) {
+        let Some(cache) = self.caches.get_mut(&id) else { return };
+        for topic in topics.iter().map(|&topic| scramble(topic, self.seed)) {
             let Entry::Occupied(mut slot) = self.shards[shard_of(topic)].entry(topic) else { continue };
             if let Ok(at) = slot.get().binary_search(&id) {
                 slot.get_mut().remove(at);
@@ -131,6 +150,7 @@ impl Capabilities {
 
     /// Takes a topic away from all who hold it, and names them.
     pub fn take(&mut self, topic: Topic) -> SmallVec<[SessionNo; 4]> {
+        let topic = scramble(topic, self.seed);
         let mut holders = self.shards[shard_of(topic)].remove(&topic).unwrap_or_default();
         holders.extend(self.reclaimed.extract(topic, |_| true));
         holders.sort_unstable();
@@ -184,7 +204,7 @@ impl Capabilities {
             entered += bucket.len();
             for (topic, id) in bucket {
                 self.caches.entry(id).and_modify(|cache| cache.held -= 1);
-                self.add(id, &[topic]);
+                self.enter(id, topic);
             }
         }
     }
@@ -209,11 +229,12 @@ impl Capabilities {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::coherence::reclaimed::MAX_BUCKET;
 
     #[test]
     fn what_is_reclaimed_counts_before_and_after_it_is_entered_in_the_table() {
         for swept in [false, true] {
-            let mut table = Capabilities::default();
+            let mut table = Capabilities::new(7);
             let [a, b, gone] = [1, 2, 3].map(|session| table.open_cache(session));
             let [shared, released, kept] = [Topic(1), Topic(2), Topic(u64::MAX)];
             table.add(a, &[shared, released]);
@@ -229,5 +250,13 @@ mod tests {
             assert_eq!(table.take(released)[..], [2]);
             assert_eq!((table.take(shared).len(), table.total()), (0, 2));
         }
+    }
+
+    #[test]
+    fn a_topic_that_is_reclaimed_over_and_over_makes_no_long_bucket() {
+        let mut table = Capabilities::new(7);
+        let cache = table.open_cache(1);
+        assert!(table.reclaim(cache, &vec![Topic(5); 500_000]));
+        assert_eq!(table.held_by(cache), MAX_BUCKET + 1);
     }
 }

@@ -58,10 +58,9 @@ impl Lessor {
 impl Rank {
     pub(crate) fn lessor(&self, no: SessionNo) -> Lessor {
         let now = self.now.instant;
-        let session = self
-            .sessions
-            .get(&no)
-            .filter(|session| now < session.lease_end && !session.revokes.is_emptying());
+        let session = self.sessions.get(&no).filter(|session| {
+            now < session.lease_end && !session.revokes.is_emptying() && session.account.may_cache()
+        });
         Lessor {
             session: no,
             cache: session.map(|session| session.cache),

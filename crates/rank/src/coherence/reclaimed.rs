@@ -9,6 +9,8 @@ use super::CacheId;
 
 /// Few enough that the end of each stays in the processor's cache.
 const BUCKETS: usize = 8 << 10;
+/// Searching one takes about ten microseconds at most.
+pub(super) const MAX_BUCKET: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Reclaimed {
@@ -23,10 +25,18 @@ fn bucket_of(topic: Topic) -> usize {
 }
 
 impl Reclaimed {
-    pub fn add(&mut self, cache: CacheId, topics: &[Topic]) {
+    /// Returns those whose bucket is full.
+    pub fn add(&mut self, cache: CacheId, topics: impl Iterator<Item = Topic>) -> Vec<Topic> {
         self.buckets.resize_with(BUCKETS, Vec::new);
         self.end = BUCKETS;
-        topics.iter().for_each(|&topic| self.buckets[bucket_of(topic)].push((topic, cache)));
+        let mut left_over = Vec::new();
+        for topic in topics {
+            match &mut self.buckets[bucket_of(topic)] {
+                bucket if bucket.len() < MAX_BUCKET => bucket.push((topic, cache)),
+                _ => left_over.push(topic),
+            }
+        }
+        left_over
     }
 
     /// Takes out the topic, for those of its holders that are `wanted`.

@@ -22,6 +22,8 @@ use crate::{
 const RANGE_BITS: u32 = 16;
 const RANK_SHIFT: u32 = 53;
 const MAX_TOMBSTONES: usize = 1 << 16;
+/// In all tombstones together. No credential is charged for those, since a dead client can never give them back.
+const MAX_TOMBSTONE_RESULTS: usize = 1 << 19;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -29,6 +31,7 @@ pub struct Ledger {
     pub(crate) sessions: FxHashMap<SessionNo, Arc<SessionRecord>>,
     pub(crate) tokens: FxHashMap<SessionToken, SessionNo>,
     pub(crate) tombstones: BTreeMap<SessionNo, Arc<SessionRecord>>,
+    tombstone_results: usize,
     /// By directory. A write grant is exclusive.
     pub(crate) write_grants: FxHashMap<Ino, SessionNo>,
     /// By directory, and only in those where nobody has a write grant.
@@ -95,16 +98,22 @@ impl Ledger {
         if let Some(mut record) = self.sessions.remove(&session) {
             let remains = Arc::make_mut(&mut record);
             (remains.read_grants, remains.blocks) = Default::default();
+            self.tombstone_results += record.results.len();
             self.tombstones.insert(session, record);
         }
-        let erased = if !tombstone {
-            self.tombstones.remove(&session)
-        } else if self.tombstones.len() > MAX_TOMBSTONES {
-            self.tombstones.pop_first().map(|(_, oldest)| oldest)
-        } else {
-            None
-        };
-        if let Some(record) = erased {
+        if !tombstone {
+            self.erase_tombstone(session);
+        }
+        while (self.tombstones.len() > MAX_TOMBSTONES || self.tombstone_results > MAX_TOMBSTONE_RESULTS)
+            && let Some(&oldest) = self.tombstones.keys().next()
+        {
+            self.erase_tombstone(oldest);
+        }
+    }
+
+    fn erase_tombstone(&mut self, session: SessionNo) {
+        if let Some(record) = self.tombstones.remove(&session) {
+            self.tombstone_results -= record.results.len();
             self.tokens.remove(&record.token);
         }
     }

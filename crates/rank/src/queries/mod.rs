@@ -25,7 +25,7 @@ use crate::{
     import,
     namespace::{RemoteRows, Step, Stop, View},
     rows::SessionNo,
-    sessions::{Violation, authority, confine, tokens},
+    sessions::{Charge, Violation, authority, confine, tokens},
     tasks::Goal,
 };
 
@@ -36,6 +36,7 @@ pub struct QueryTask {
     pub id: u64,
     pub caller: Caller,
     pub query: Query,
+    pub charge: Charge,
 }
 
 impl Rank {
@@ -45,6 +46,7 @@ impl Rank {
         id: u64,
         mut caller: Caller,
         query: Query,
+        charge: Charge,
     ) -> Result<(), Violation> {
         let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
         if session.open_queries >= WINDOW {
@@ -54,7 +56,7 @@ impl Rank {
         let identity = session.identity.clone();
         authority::vet(&identity, &self.key, &mut caller);
         self.counters.queries_total += 1;
-        self.spawn(Goal::Query(QueryTask { session: no, conn, identity, id, caller, query }));
+        self.spawn(Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, charge }));
         Ok(())
     }
 
@@ -91,6 +93,10 @@ impl Rank {
         self.chores.balancer.count(scope);
         if depends_on > self.db.durable() {
             mark!("rank: holds an answer that saw an unsafe change");
+            let Some(charge) = self.accounts.charge_answer(&task.charge, bytes_in(&answer)) else {
+                return Err(Stop::Retry);
+            };
+            self.accounts.keep_until_durable(self.db.submitted(), charge);
         }
         self.send_tokens(
             depends_on,
@@ -114,6 +120,11 @@ impl Rank {
             request => Answer::Report(self.manage(request)),
         }
     }
+}
+
+/// About how much memory it holds. Numbers take several times more there than on the wire.
+fn bytes_in(answer: &Answer) -> usize {
+    4 * postcard::experimental::serialized_size(answer).unwrap_or_default()
 }
 
 /// Each of these reads everything first and leases last, when it is sure to answer.

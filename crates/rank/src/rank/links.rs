@@ -22,9 +22,11 @@ pub(crate) enum Link {
 impl Rank {
     pub(crate) fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
         let Some(link) = self.links.get(&conn) else { return Ok(()) };
+        let bytes = if let Message::ToRank(message) = &message { message.check() } else { Ok(0) };
+        let bytes = bytes.map_err(|_| Violation("a message with a field that is out of bounds"))?;
         match (link, message) {
             (&Link::Client(session), Message::ToRank(message)) => {
-                self.client_message(session, conn, message)?
+                self.client_message(session, conn, message, bytes)?
             }
             (&Link::Peer(rank, _), Message::Peer(bytes)) => {
                 self.peer_message(

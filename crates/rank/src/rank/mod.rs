@@ -24,7 +24,7 @@ use crate::{
     ledger::{Ledger, Note},
     outbox::Outbox,
     rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
-    sessions::Session,
+    sessions::{Accounts, Session},
     takeover::Takeover,
     tasks::{Budget, Limits, Tasks, Wait},
     txn::{Locks, Peers, Transactions},
@@ -66,6 +66,7 @@ pub struct Rank {
 
     pub(crate) links: FxHashMap<Conn, Link>,
     pub(crate) sessions: FxHashMap<SessionNo, Session>,
+    pub(crate) accounts: Accounts,
     /// When a client was last heard that may have been kept waiting.
     pub(crate) last_straggler: Instant,
     pub(crate) hears_monitors: bool,
@@ -107,7 +108,7 @@ impl Rank {
     pub fn new(now: Now, setup: Setup) -> Rank {
         let Setup { rank, epoch, database, data, map, key, limits, replay_took, first_dial } = setup;
         let inherited = || database.ledger().sessions.keys().copied();
-        let mut capabilities = Capabilities::default();
+        let mut capabilities = Capabilities::new(key.hash_seed());
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
             (no, Session::inherit(capabilities.open_cache(no), now.instant, record.absence))
         });
@@ -121,6 +122,7 @@ impl Rank {
             counters: RankCounters::default(),
             links: FxHashMap::default(),
             sessions: sessions.collect(),
+            accounts: Accounts::new(limits.memory),
             last_straggler: now.instant,
             hears_monitors: true,
             tasks: Tasks::default(),
@@ -203,6 +205,7 @@ impl Rank {
         if self.durable < self.db.durable() {
             self.durable = self.db.durable();
             self.undurable.advance(self.durable);
+            self.accounts.advance(self.durable);
             self.release_durable();
         }
         self.db.take_warmed().into_iter().for_each(|block| self.tasks.wake(Wait::Block(block)));
@@ -221,6 +224,7 @@ impl Rank {
         self.next_tick = self.now.instant + TICK;
         self.ticks += 1;
         self.lapse_revokes();
+        self.drop_orphans();
         self.give_up_slow_prepares();
         self.check_peers();
         self.capabilities.sweep(self.now.instant);
@@ -229,6 +233,7 @@ impl Rank {
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.remind(None);
             self.judge_silence();
+            self.measure_accounts();
             self.drop_idle_write_grants();
         }
     }

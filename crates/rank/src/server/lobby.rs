@@ -23,6 +23,9 @@ use crate::RankDone;
 const MAX_GUESTS: usize = 64 << 10;
 const MAX_BYTES: usize = 1 << 30;
 const MAX_GUEST_BYTES: usize = 32 << 20;
+/// A credential that is confined to a path has this share of the bytes. Each of its guests counts as some.
+const MAX_CONFINED_BYTES: usize = MAX_BYTES / 8;
+const GUEST_BYTES: usize = 8 << 10;
 /// The rank is given this much between two looks at the timers.
 const SLICE_BYTES: usize = 256 << 10;
 /// For a hello, and for a map that bears it out.
@@ -34,16 +37,45 @@ pub type Seat = (RankId, Epoch);
 struct Guest {
     /// None once the rank has been told of the connection.
     peer: Option<Identity>,
+    /// Its credential, if that is confined.
+    confined: Option<String>,
     since: Instant,
     wants: Option<Seat>,
     messages: VecDeque<(Message, usize)>,
     bytes: usize,
 }
 
+/// What the guests hold.
+#[derive(Default)]
+struct Bytes {
+    total: usize,
+    by_confined: BTreeMap<String, usize>,
+}
+
+impl Bytes {
+    /// Returns whether it is within every bound.
+    fn add(&mut self, guest: &mut Guest, bytes: usize) -> bool {
+        guest.bytes += bytes;
+        self.total += bytes;
+        let share = guest.confined.as_ref().map_or(0, |name| {
+            *self.by_confined.entry(name.clone()).and_modify(|share| *share += bytes).or_insert(bytes)
+        });
+        guest.bytes <= MAX_GUEST_BYTES && self.total <= MAX_BYTES && share <= MAX_CONFINED_BYTES
+    }
+
+    fn remove(&mut self, guest: &mut Guest, bytes: usize) {
+        guest.bytes -= bytes;
+        self.total -= bytes;
+        if let Some(share) = guest.confined.as_ref().and_then(|name| self.by_confined.get_mut(name)) {
+            *share -= bytes;
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Lobby {
     guests: BTreeMap<Conn, Guest>,
-    bytes: usize,
+    bytes: Bytes,
     map: Arc<RankMap>,
     /// What this server holds or is replaying.
     seat: Option<Seat>,
@@ -61,15 +93,22 @@ impl Lobby {
     }
 
     pub fn enter(&mut self, now: Instant, conn: Conn, peer: Identity, out: &mut Out) {
-        if self.guests.len() >= MAX_GUESTS {
-            return out.push(Effect::Close { conn });
+        let confined = peer.path.is_some().then(|| peer.name.clone());
+        let mut guest =
+            Guest { peer: Some(peer), confined, since: now, wants: None, messages: [].into(), bytes: 0 };
+        let bytes = if guest.confined.is_some() { GUEST_BYTES } else { 0 };
+        let has_room = self.bytes.add(&mut guest, bytes) && self.guests.len() < MAX_GUESTS;
+        self.guests.insert(conn, guest);
+        if !has_room {
+            self.turn_away(conn, out);
         }
-        self.guests
-            .insert(conn, Guest { peer: Some(peer), since: now, wants: None, messages: [].into(), bytes: 0 });
     }
 
     pub fn remove(&mut self, conn: Conn) {
-        self.bytes -= self.guests.remove(&conn).map_or(0, |guest| guest.bytes);
+        if let Some(mut guest) = self.guests.remove(&conn) {
+            let bytes = guest.bytes;
+            self.bytes.remove(&mut guest, bytes);
+        }
     }
 
     fn turn_away(&mut self, conn: Conn, out: &mut Out) {
@@ -87,9 +126,7 @@ impl Lobby {
         }
         let bytes = weight(&message);
         guest.messages.push_back((message, bytes));
-        guest.bytes += bytes;
-        self.bytes += bytes;
-        if guest.wants.is_none() || guest.bytes > MAX_GUEST_BYTES || self.bytes > MAX_BYTES {
+        if !self.bytes.add(guest, bytes) || guest.wants.is_none() {
             tracing::debug!(?conn, "closing a connection that has no hello, or has sent too much to hold");
             self.turn_away(conn, out);
         } else if greeting {
@@ -146,22 +183,21 @@ impl Lobby {
 
     /// Gives the rank one slice. A connection leaves the lobby with the last of its messages.
     pub fn feed(&mut self, mut deliver: impl FnMut(Event<RankDone>)) {
-        let target = self.bytes.saturating_sub(SLICE_BYTES);
+        let target = self.bytes.total.saturating_sub(SLICE_BYTES);
         while let Some(&conn) = self.queue.front() {
             if let Some(guest) = self.guests.get_mut(&conn) {
                 guest.peer.take().into_iter().for_each(|peer| deliver(Event::Accepted { conn, peer }));
                 while let Some((message, bytes)) = guest.messages.pop_front() {
-                    guest.bytes -= bytes;
-                    self.bytes -= bytes;
+                    self.bytes.remove(guest, bytes);
                     deliver(Event::Message { conn, message });
-                    if self.bytes <= target && !guest.messages.is_empty() {
+                    if self.bytes.total <= target && !guest.messages.is_empty() {
                         return;
                     }
                 }
             }
-            self.guests.remove(&conn);
+            self.remove(conn);
             self.queue.pop_front();
-            if self.bytes <= target {
+            if self.bytes.total <= target {
                 return;
             }
         }
@@ -182,12 +218,11 @@ fn seat_named(role: Role, message: &Message) -> Option<Seat> {
     }
 }
 
-/// About how much memory a message holds.
+/// About how much memory a message holds. One that is out of bounds is too much for any guest.
 fn weight(message: &Message) -> usize {
-    size_of::<Message>()
-        + match message {
-            Message::ToRank(ToRank::Rejoin(topics) | ToRank::Release(topics)) => size_of_val(&topics[..]),
-            Message::ToRank(ToRank::Holding { open, .. }) => size_of_val(&open[..]),
-            _ => postcard::experimental::serialized_size(message).unwrap_or(MAX_GUEST_BYTES),
-        }
+    let held = match message {
+        Message::ToRank(message) => message.check().ok(),
+        _ => postcard::experimental::serialized_size(message).ok(),
+    };
+    size_of::<Message>() + held.unwrap_or(MAX_GUEST_BYTES)
 }

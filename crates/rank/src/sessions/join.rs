@@ -47,6 +47,10 @@ impl Rank {
                 tracing::warn!("this rank has {MAX_SESSIONS} sessions, and takes no more: add ranks");
                 self.close(conn);
             }
+            None if hello.new && !self.accounts.has_room_for_session(&identity.name) => {
+                tracing::debug!(credential = identity.name, "a credential has no room for another session");
+                self.close(conn);
+            }
             None if hello.new => {
                 let no = self.open_session(&identity, &hello);
                 self.attach(no, conn, identity, &hello);
@@ -82,6 +86,9 @@ impl Rank {
         self.takeover.reconnected(no);
         self.links.insert(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
+        if !session.account.is_open() {
+            session.account = self.accounts.open(&identity);
+        }
         session.conn = Some(conn);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
@@ -96,9 +103,8 @@ impl Rank {
     pub(crate) fn detach(&mut self, no: SessionNo) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         (session.conn, session.stage) = (None, Stage::Away);
-        if std::mem::take(&mut session.open_queries) > 0 {
-            self.tasks.discard_queries(no);
-        }
+        self.tasks.may_have_orphans |=
+            std::mem::take(&mut session.open_queries) > 0 || !session.running.is_empty();
     }
 
     pub(super) fn queue_replay(
@@ -107,6 +113,7 @@ impl Rank {
         mut request: Request,
         outcome: Outcome,
         receipt: Receipt,
+        bytes: usize,
     ) -> Result<(), Violation> {
         let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
         else {
@@ -114,9 +121,11 @@ impl Rank {
         };
         match &mut session.stage {
             Stage::Rejoining(replays) if (replays.len() as u64) < WINDOW => {
+                let charge = self.accounts.charge_replay(&session.account, bytes);
+                let charge = charge.ok_or(Violation("more replays than there is room for"))?;
                 authority::vet(&session.identity, &self.key, &mut request.caller);
                 let genuine = receipt == self.key.receipt(record.token, &request, &outcome, receipt.time);
-                replays.push_back(Replay { request, time: genuine.then_some(receipt.time) });
+                replays.push_back(Replay { request, time: genuine.then_some(receipt.time), charge });
                 Ok(())
             }
             _ => Err(Violation("a replay out of turn")),
@@ -124,10 +133,13 @@ impl Rank {
     }
 
     pub(super) fn reclaim_capabilities(&mut self, no: SessionNo, topics: &[Topic]) -> Result<(), Violation> {
-        let Some(Session { stage: Stage::Rejoining(_), cache, .. }) = self.sessions.get(&no) else {
+        let Some(Session { stage: Stage::Rejoining(_), cache, account, .. }) = self.sessions.get(&no) else {
             return Err(Violation("a rejoin out of turn"));
         };
-        if !self.capabilities.reclaim(*cache, topics) {
+        // Of any other session this holder knows every capability, so it need not take the client's word.
+        if self.inherited.contains(no)
+            && !(account.reclaim(topics.len()) && self.capabilities.reclaim(*cache, topics))
+        {
             self.empty_cache(no);
         }
         Ok(())
@@ -149,7 +161,7 @@ impl Rank {
         while let Some(session) = self.sessions.get_mut(&no)
             && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
         {
-            let Some(Replay { request, time }) = replays.front().cloned() else {
+            let Some(Replay { request, time, charge }) = replays.front().cloned() else {
                 session.stage = Stage::Settling;
                 return self.spawn(Goal::Welcome(no, conn));
             };
@@ -163,7 +175,7 @@ impl Rank {
             }
             // Only a predecessor's early replies can be missing from the results.
             let replay = time.filter(|_| self.inherited.contains(no));
-            if let Err(violation) = self.accept_change((no, conn), request, replay) {
+            if let Err(violation) = self.accept_change((no, conn), request, replay, charge) {
                 return self.reject(conn, violation);
             }
             if !done {

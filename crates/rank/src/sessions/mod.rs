@@ -1,6 +1,7 @@
 //! A client's session with this rank: joining, staying alive and leaving.
 //! `rankfs_proto::session` describes the conversation.
 
+mod accounts;
 pub mod authority;
 pub mod confine;
 mod join;
@@ -14,12 +15,16 @@ use rankfs_database::Seq;
 use rankfs_proto::{
     Identity, Instant, Role, Timestamp,
     machine::Conn,
-    session::{Request, RequestId, ToClient, ToRank},
+    mark,
+    session::{Deferred, Request, RequestId, ToClient, ToRank},
     time::{CACHE_LEASE, outwait},
 };
 use rustc_hash::FxHashMap;
 
-pub use self::silence::Absence;
+pub use self::{
+    accounts::{Account, Accounts, Charge, MemoryLimits, Tenant},
+    silence::Absence,
+};
 use crate::{
     Rank,
     coherence::{CacheId, Revokes},
@@ -37,6 +42,7 @@ pub struct Session {
     pub stage: Stage,
     attempt: u64,
     pub identity: Arc<Identity>,
+    pub account: Account,
     heard: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
     inherited_silence: Option<Absence>,
@@ -70,6 +76,7 @@ pub struct Replay {
     request: Request,
     /// Of its early reply. None if its receipt is false, in which case it is judged like any new change.
     time: Option<Timestamp>,
+    charge: Charge,
 }
 
 impl Session {
@@ -79,6 +86,7 @@ impl Session {
             stage: Stage::Away,
             attempt: 0,
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
+            account: Account::default(),
             heard: now,
             inherited_silence: None,
             lease_end,
@@ -104,11 +112,13 @@ impl Session {
 }
 
 impl Rank {
+    /// The message has been checked, and holds `bytes` of memory.
     pub(crate) fn client_message(
         &mut self,
         no: SessionNo,
         conn: Conn,
         message: ToRank,
+        bytes: usize,
     ) -> Result<(), Violation> {
         let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
         if session.hear(self.now.instant) {
@@ -116,17 +126,25 @@ impl Rank {
         }
         match (message, &session.stage) {
             (ToRank::Query { id, caller, query }, Stage::Welcomed) => {
-                self.accept_query((no, conn), id, caller, query)?
+                let Some(charge) = self.charge_or_defer(no, conn, Deferred::Query(id), bytes) else {
+                    return Ok(());
+                };
+                self.accept_query((no, conn), id, caller, query, charge)?
             }
-            (ToRank::Change(request), Stage::Welcomed) => self.accept_change((no, conn), request, None)?,
+            (ToRank::Change(request), Stage::Welcomed) => {
+                let Some(charge) = self.charge_or_defer(no, conn, Deferred::Change(request.id), bytes) else {
+                    return Ok(());
+                };
+                self.accept_change((no, conn), request, None, charge)?
+            }
             (ToRank::Replay { request, outcome, receipt }, _) => {
-                self.queue_replay(no, request, *outcome, receipt)?
+                self.queue_replay(no, request, *outcome, receipt, bytes)?
             }
             (ToRank::Rejoin(topics), _) => self.reclaim_capabilities(no, &topics)?,
             (ToRank::Ready, _) => self.start_replays(no)?,
             (ToRank::Renew { sent, acked }, _) => self.renew(no, conn, sent, acked),
             (ToRank::Revoked { serial }, _) => self.revokes_answered(no, serial),
-            (ToRank::Release(topics), _) => self.capabilities.release(session.cache, &topics),
+            (ToRank::Release(topics), _) => self.capabilities.release_in_bulk(session.cache, &topics),
             (ToRank::Holding { census, open }, _) => self.chores.purge.counted(no, census, open),
             (ToRank::Flush, _) => self.db.hurry(session.last_early),
             (ToRank::Goodbye, _) => self.goodbye(no, conn),
@@ -136,6 +154,22 @@ impl Rank {
             }
         }
         Ok(())
+    }
+
+    fn charge_or_defer(
+        &mut self,
+        no: SessionNo,
+        conn: Conn,
+        request: Deferred,
+        bytes: usize,
+    ) -> Option<Charge> {
+        let results = self.db.ledger().sessions.get(&no)?.results.len();
+        let charge = self.accounts.charge_request(&self.sessions.get(&no)?.account, bytes, results);
+        if charge.is_none() {
+            mark!("rank: has no room for a request");
+            self.send(conn, ToClient::Busy(request));
+        }
+        charge
     }
 
     pub(crate) fn tell_all_welcomed(&mut self, message: ToClient) {

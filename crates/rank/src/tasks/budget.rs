@@ -3,7 +3,10 @@
 //!
 //! [`View`]: crate::namespace::View
 
-use crate::namespace::{Step, Stop};
+use crate::{
+    namespace::{Step, Stop},
+    sessions::MemoryLimits,
+};
 
 const BYTES_PER_UNIT: usize = 128;
 
@@ -17,19 +20,21 @@ pub struct Limits {
     pub step: usize,
     /// A task is stopped here, whatever it is doing. That also bounds its record and its messages.
     pub task: usize,
+    /// These alone are in bytes.
+    pub memory: MemoryLimits,
 }
 
 impl Default for Limits {
     /// A turn is a few milliseconds, and a step moves about a thousand small files.
     fn default() -> Limits {
-        Limits { turn: 4096, step: 16 << 10, task: 64 << 10 }
+        Limits { turn: 4096, step: 16 << 10, task: 64 << 10, memory: MemoryLimits::default() }
     }
 }
 
 impl Limits {
     /// So small that a directory of three names moves in steps.
     pub fn tiny() -> Limits {
-        Limits { turn: 32, step: 32, task: 512 }
+        Limits { turn: 32, step: 32, task: 512, memory: MemoryLimits::default() }
     }
 
     /// How many directories a request may walk up. It leaves room to do so more than once.
@@ -140,7 +145,8 @@ mod tests {
 
     #[test]
     fn each_task_has_a_budget_of_its_own_and_the_turn_counts_them_all() {
-        let mut budget = Budget::new(Limits { turn: 30, step: 10, task: 20 });
+        let mut budget =
+            Budget::new(Limits { turn: 30, step: 10, task: 20, memory: MemoryLimits::default() });
         budget.begin_task();
         assert!(budget.spend(8).is_ok() && budget.has_room());
         assert!(budget.spend(11).is_ok() && !budget.has_room());

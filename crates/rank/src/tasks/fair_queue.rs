@@ -21,10 +21,6 @@ impl<K, T> Default for FairQueue<K, T> {
 }
 
 impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
-    pub fn is_empty(&self) -> bool {
-        self.line.is_empty()
-    }
-
     pub fn push(&mut self, sender: K, item: T) {
         match self.behind.entry(sender) {
             Entry::Occupied(waiting) => waiting.into_mut().push_back(item),
@@ -43,19 +39,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         }
         Some(item)
     }
-
-    /// Drops those of one sender's items that are not wanted. The rest keep their order.
-    pub fn retain(&mut self, sender: K, wanted: impl Fn(&T) -> bool) {
-        let Some(rest) = self.behind.remove(&sender) else { return };
-        let first =
-            self.line.iter().position(|(other, _)| *other == sender).and_then(|at| self.line.remove(at));
-        first
-            .map(|(_, item)| item)
-            .into_iter()
-            .chain(rest)
-            .filter(wanted)
-            .for_each(|item| self.push(sender, item));
-    }
 }
 
 #[cfg(test)]
@@ -68,10 +51,9 @@ mod tests {
         for item in ["a1", "a2", "a3", "a4", "b1", "c1", "b2"] {
             queue.push(&item[..1], item);
         }
-        queue.retain("a", |item| *item != "a1");
         assert_eq!(
             std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(),
-            ["b1", "c1", "a2", "b2", "a3", "a4"]
+            ["a1", "b1", "c1", "a2", "b2", "a3", "a4"]
         );
     }
 }

@@ -4,12 +4,12 @@
 
 use std::collections::VecDeque;
 
-use super::{Task, fair_queue::FairQueue};
-use crate::rows::SessionNo;
+use super::{Task, tenants::Tenants};
+use crate::{rows::SessionNo, sessions::Tenant};
 
 pub enum Lane {
-    /// Here each session takes its turn. The chores that can wait count as one more.
-    Sessions(Option<SessionNo>),
+    /// Here each session of a tenant takes its turn. The chores that can wait count as one more.
+    Sessions(Tenant, Option<SessionNo>),
     Peers,
     /// At the head of the peers' lane.
     First,
@@ -24,18 +24,18 @@ const MIGRATION: usize = 2;
 #[derive(Default)]
 pub struct Lanes {
     peers: VecDeque<Task>,
-    sessions: FairQueue<Option<SessionNo>, Task>,
+    sessions: Tenants<Task>,
     migration: VecDeque<Task>,
     /// The work that each of those three has done in this turn.
     spent: [usize; 3],
-    /// Which ran last, and how much the turn had done before.
+    /// Which ran last, and how much of the turn has been charged.
     last: (usize, usize),
 }
 
 impl Lanes {
     pub fn push(&mut self, lane: Lane, task: Task) {
         match lane {
-            Lane::Sessions(session) => self.sessions.push(session, task),
+            Lane::Sessions(tenant, session) => self.sessions.push(tenant, session, task),
             Lane::Peers => self.peers.push_back(task),
             Lane::First => self.peers.push_front(task),
             Lane::Migration => self.migration.push_back(task),
@@ -50,8 +50,16 @@ impl Lanes {
         (self.spent, self.last) = Default::default();
     }
 
-    pub fn pop(&mut self, spent: usize) -> Option<Task> {
-        self.spent[self.last.0] += spent - self.last.1;
+    /// Tells it how much the turn has done, now that a task has run.
+    pub fn charge(&mut self, spent: usize) {
+        let work = spent - std::mem::replace(&mut self.last.1, spent);
+        self.spent[self.last.0] += work;
+        if self.last.0 == SESSIONS {
+            self.sessions.charge(work);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Task> {
         let lanes = [
             (PEERS, self.peers.is_empty()),
             (SESSIONS, self.sessions.is_empty()),
@@ -59,16 +67,11 @@ impl Lanes {
         ];
         let waiting = lanes.into_iter().filter_map(|(lane, is_empty)| (!is_empty).then_some(lane));
         let lane = waiting.min_by_key(|&lane| self.spent[lane]);
-        self.last = (lane.unwrap_or_default(), spent);
+        self.last.0 = lane.unwrap_or_default();
         match lane? {
             PEERS => self.peers.pop_front(),
             SESSIONS => self.sessions.pop(),
             _ => self.migration.pop_front(),
         }
-    }
-
-    pub fn retain(&mut self, session: SessionNo, wanted: impl Fn(&Task) -> bool) {
-        self.peers.retain(&wanted);
-        self.sessions.retain(Some(session), wanted);
     }
 }

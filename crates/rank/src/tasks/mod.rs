@@ -5,6 +5,7 @@ mod budget;
 mod fair_queue;
 mod lanes;
 mod run;
+mod tenants;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -20,6 +21,7 @@ use crate::{
     namespace::RemoteRows,
     queries::QueryTask,
     rows::SessionNo,
+    sessions::Tenant,
     txn::{PeerRead, TxnId},
 };
 
@@ -74,17 +76,21 @@ pub struct Tasks {
     ready: Lanes,
     parked: FxHashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
+    /// A connection or a session has ended while it had requests open.
+    pub may_have_orphans: bool,
 }
 
 impl Tasks {
     pub fn push(&mut self, task: Task) {
         let lane = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
-            Goal::Query(QueryTask { session, .. })
-            | Goal::Change(ChangeTask { session, .. })
-            | Goal::Welcome(session, _) => Lane::Sessions(Some(*session)),
+            Goal::Query(QueryTask { session, charge, .. })
+            | Goal::Change(ChangeTask { session, charge, .. }) => {
+                Lane::Sessions(charge.tenant(), Some(*session))
+            }
+            Goal::Welcome(session, _) => Lane::Sessions(Tenant::default(), Some(*session)),
             Goal::Chore(chore) if chore.sheds_load() => Lane::Migration,
-            Goal::Chore(_) => Lane::Sessions(None),
+            Goal::Chore(_) => Lane::Sessions(Tenant::default(), None),
             Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers,
         };
         self.ready.push(lane, task);
@@ -129,11 +135,9 @@ impl Tasks {
         !self.settling.is_empty() || (serving && !self.ready.is_empty())
     }
 
-    pub fn discard_queries(&mut self, session: SessionNo) {
-        let wanted = |task: &Task| !matches!(&task.goal, Goal::Query(query) if query.session == session);
-        self.ready.retain(session, wanted);
+    fn retain_parked(&mut self, wanted: impl Fn(&Goal) -> bool) {
         self.parked.retain(|_, tasks| {
-            tasks.retain(wanted);
+            tasks.retain(|task| wanted(&task.goal));
             !tasks.is_empty()
         });
     }

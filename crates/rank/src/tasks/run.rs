@@ -35,13 +35,25 @@ impl Rank {
         self.tasks.ready.begin_turn();
         while !self.budget.turn_is_over() {
             let next = self.tasks.settling.pop_front();
-            let Some(task) =
-                next.or_else(|| serving.then(|| self.tasks.ready.pop(self.budget.spent_in_turn()))?)
-            else {
+            let Some(task) = next.or_else(|| serving.then(|| self.tasks.ready.pop())?) else {
                 return;
             };
             self.budget.begin_task();
             self.run(task);
+            self.tasks.ready.charge(self.budget.spent_in_turn());
+        }
+    }
+
+    /// Drops the parked requests that nobody waits for any more. Those that are ready find out when they run.
+    pub(crate) fn drop_orphans(&mut self) {
+        if std::mem::take(&mut self.tasks.may_have_orphans) {
+            self.tasks.retain_parked(|goal| match goal {
+                Goal::Query(query) => {
+                    self.sessions.get(&query.session).is_some_and(|it| it.conn == Some(query.conn))
+                }
+                Goal::Change(change) => self.sessions.contains_key(&change.session),
+                _ => true,
+            });
         }
     }
 

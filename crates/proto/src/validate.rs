@@ -1,0 +1,130 @@
+//! The bounds on all that a client sends, in one place.
+//!
+//! A rank checks each message before it keeps, fetches or forwards anything for it, and closes a connection
+//! that fails. A client checks each call before it sends it, so that its caller gets the error instead.
+//!
+//! These are the checks that Linux makes before a file system sees a call. A name of 300 bytes passes, so that
+//! the operation can refuse it in the order that POSIX expects, after the directory's permissions.
+
+use crate::{
+    Caller, Errno, Handle, Name,
+    content::{Data, Extent},
+    ids::MAX_RANKS,
+    name::MAX_NAME,
+    ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query},
+    session::{MAX_TOPICS, Request, ToRank},
+};
+
+/// Linux's limits.
+pub const MAX_PATH_BYTES: usize = 4095;
+pub const MAX_GROUPS: usize = 64 << 10;
+pub const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
+
+/// The most memory that one change may hold.
+pub const MAX_CHANGE_BYTES: usize = 3 << 20;
+/// A change touches no more topics than this.
+const MAX_RELEASED: usize = 16;
+/// The rank keeps only the start of it.
+const MAX_LABEL_BYTES: usize = 4096;
+
+/// How many bytes a value holds beyond its own size, or why it must not be sent.
+pub type Checked = Result<usize, Errno>;
+
+fn at_most<T>(items: &[T], most: usize, errno: Errno) -> Checked {
+    if items.len() <= most { Ok(size_of_val(items)) } else { Err(errno) }
+}
+
+fn name(name: &Name) -> Checked {
+    at_most(name, MAX_PATH_BYTES, Errno::NameTooLong)
+}
+
+fn xattr_name(name: &Name) -> Checked {
+    at_most(name, MAX_NAME, Errno::Range)
+}
+
+fn extents(extents: &[Extent]) -> usize {
+    let inline = |extent: &Extent| if let Data::Inline(bytes) = &extent.data { bytes.len() } else { 0 };
+    size_of_val(extents) + extents.iter().map(inline).sum::<usize>()
+}
+
+impl ToRank {
+    pub fn check(&self) -> Checked {
+        match self {
+            ToRank::Hello(hello) => at_most(hello.label.as_bytes(), MAX_LABEL_BYTES, Errno::TooBig),
+            ToRank::Change(request) | ToRank::Replay { request, .. } => request.check(),
+            ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
+            ToRank::Rejoin(topics) | ToRank::Release(topics) => at_most(topics, MAX_TOPICS, Errno::TooBig),
+            ToRank::Holding { open, .. } => Ok(size_of_val(&open[..])),
+            ToRank::Ready
+            | ToRank::Renew { .. }
+            | ToRank::Revoked { .. }
+            | ToRank::Goodbye
+            | ToRank::Flush => Ok(0),
+        }
+    }
+}
+
+impl Request {
+    fn check(&self) -> Checked {
+        Ok(self.caller.check()?
+            + self.change.check()?
+            + at_most(&self.released, MAX_RELEASED, Errno::TooBig)?)
+    }
+}
+
+impl Caller {
+    pub fn check(&self) -> Checked {
+        at_most(&self.groups, MAX_GROUPS, Errno::TooBig)
+    }
+}
+
+impl Query {
+    pub fn check(&self) -> Checked {
+        match self {
+            Query::Lookup { name: it, .. }
+            | Query::Shadow { name: it, .. }
+            | Query::List { after: it, .. } => name(it),
+            Query::GetXattr { name, .. } => xattr_name(name),
+            // Only an administrator's are run, and anyone's are charged for.
+            Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),
+            Query::GetAttr { .. }
+            | Query::Parent { .. }
+            | Query::ReadLink { .. }
+            | Query::ListXattrs { .. }
+            | Query::Extents { .. }
+            | Query::TestLock { .. }
+            | Query::Usage
+            | Query::Manage(_) => Ok(0),
+        }
+    }
+}
+
+impl Change {
+    pub fn check(&self) -> Checked {
+        let is_possible = |handle: Handle| handle.rank < MAX_RANKS;
+        if !is_possible(self.home()) || !self.other().is_none_or(is_possible) {
+            return Err(Errno::Stale);
+        }
+        let bytes = match self {
+            Change::Make { name: it, node, .. } => {
+                at_most(&node.target, MAX_SYMLINK_BYTES, Errno::NameTooLong)? + name(it)?
+            }
+            Change::Unlink { name: it, .. }
+            | Change::Rmdir { name: it, .. }
+            | Change::Link { name: it, .. } => name(it)?,
+            Change::Rename { from_name, to_name, .. } => name(from_name)? + name(to_name)?,
+            Change::SetXattr { name, value, .. } => {
+                xattr_name(name)?
+                    + at_most(value.as_deref().unwrap_or_default(), MAX_XATTR_VALUE_BYTES, Errno::TooBig)?
+            }
+            Change::Write { write, .. } => extents(&write.extents),
+            Change::ReleaseBlocks { ids, .. } => at_most(ids, MAX_RESERVED_BLOCKS, Errno::TooBig)?,
+            Change::SetAttr { .. }
+            | Change::ReserveBlocks { .. }
+            | Change::Lock { .. }
+            | Change::Move { .. }
+            | Change::Spread { .. } => 0,
+        };
+        if bytes <= MAX_CHANGE_BYTES { Ok(bytes) } else { Err(Errno::TooBig) }
+    }
+}

@@ -1,0 +1,253 @@
+//! What a rank keeps for a client is charged, in bytes, to its session and to its credential.
+//!
+//! A request carries its [`Charge`] wherever it waits, and gives it back by being dropped, so no path can forget
+//! to. Results, grants and capabilities change in too many places for that, and are measured twice a second.
+//!
+//! As a credential nears its limit it first gets no more capabilities, then no more sessions, and last is told
+//! to send its requests again later. Each session has paid for a few requests in advance, so one whose
+//! neighbours have used up the credential's share still gets on.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use rankfs_database::Seq;
+use rankfs_proto::Identity;
+use rustc_hash::FxHashMap;
+
+use crate::{Rank, ledger::SessionRecord};
+
+/// A task with its place in the queues and the rows that it has fetched, apart from the request's own fields.
+const REQUEST_BYTES: usize = 1 << 10;
+/// Dearer than its size, because every checkpoint and every standby carries it too.
+const RESULT_BYTES: usize = 1 << 10;
+const CAPABILITY_BYTES: usize = 64;
+/// A read grant or a reserved block.
+const LEDGER_ITEM_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryLimits {
+    /// What any session may have in requests and results, whatever its credential has spent. Its connection
+    /// is taken to cost as much again.
+    pub prepaid: usize,
+    /// For one session's requests. Early changes count until they are safe, so its replays fit too.
+    pub session: usize,
+    /// For all that is kept for a credential that is confined to a path, and for any other.
+    pub confined: usize,
+    pub unconfined: usize,
+}
+
+impl Default for MemoryLimits {
+    fn default() -> MemoryLimits {
+        MemoryLimits { prepaid: 16 << 10, session: 16 << 20, confined: 512 << 20, unconfined: 4 << 30 }
+    }
+}
+
+impl MemoryLimits {
+    /// A session has three requests open, and a confined credential has a dozen sessions.
+    pub fn tiny() -> MemoryLimits {
+        MemoryLimits { prepaid: 2 << 10, session: 4 << 10, confined: 64 << 10, unconfined: 1 << 20 }
+    }
+}
+
+/// Whose turn it is, among the tasks of sessions. Each limited credential has its own, and the rest share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tenant(u32);
+
+/// The counters are atomic only because the rank, as a whole, moves between threads.
+#[derive(Default)]
+struct CredentialAccount {
+    tenant: Tenant,
+    limit: usize,
+    requests: AtomicUsize,
+    measured: AtomicUsize,
+}
+
+impl CredentialAccount {
+    fn total(&self) -> usize {
+        self.requests.load(Relaxed) + self.measured.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+struct SessionAccount {
+    credential: Arc<CredentialAccount>,
+    requests: AtomicUsize,
+}
+
+/// One session's. The default, for a session that is not back since a takeover, has room for nothing.
+#[derive(Clone, Default)]
+pub struct Account(Arc<SessionAccount>);
+
+impl Account {
+    pub fn is_open(&self) -> bool {
+        self.0.credential.limit > 0
+    }
+
+    pub fn may_cache(&self) -> bool {
+        self.0.credential.total() < self.0.credential.limit / 4 * 3
+    }
+
+    /// Counts them at once, since a session can bring back a million between two measurements.
+    pub fn reclaim(&self, capabilities: usize) -> bool {
+        let room = self.may_cache();
+        self.0.credential.measured.fetch_add(usize::from(room) * capabilities * CAPABILITY_BYTES, Relaxed);
+        room
+    }
+
+    fn charge(&self, bytes: usize) -> Charge {
+        self.0.requests.fetch_add(bytes, Relaxed);
+        self.0.credential.requests.fetch_add(bytes, Relaxed);
+        Charge { account: self.clone(), bytes }
+    }
+
+    /// Whether these bytes are within `times` the session's limit and the credential's. One request of any size is.
+    fn has_room(&self, limits: &MemoryLimits, bytes: usize, times: usize) -> bool {
+        let (own, credential) = (self.0.requests.load(Relaxed), &self.0.credential);
+        (own == 0 || own + bytes <= times * limits.session)
+            && credential.total() + bytes <= times * credential.limit
+    }
+}
+
+pub struct Charge {
+    account: Account,
+    bytes: usize,
+}
+
+impl Charge {
+    pub fn tenant(&self) -> Tenant {
+        self.account.0.credential.tenant
+    }
+}
+
+impl Clone for Charge {
+    fn clone(&self) -> Charge {
+        self.account.charge(self.bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.0.requests.fetch_sub(self.bytes, Relaxed);
+        self.account.0.credential.requests.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+pub struct Accounts {
+    limits: MemoryLimits,
+    credentials: FxHashMap<String, Arc<CredentialAccount>>,
+    last_tenant: u32,
+    /// For what is kept until a record is durable.
+    undurable: VecDeque<(Seq, Charge)>,
+}
+
+impl Accounts {
+    pub fn new(limits: MemoryLimits) -> Accounts {
+        Accounts { limits, credentials: FxHashMap::default(), last_tenant: 0, undurable: VecDeque::new() }
+    }
+
+    pub fn has_room_for_session(&self, credential: &str) -> bool {
+        self.credentials.get(credential).is_none_or(|account| account.total() < account.limit / 8 * 7)
+    }
+
+    pub fn open(&mut self, identity: &Identity) -> Account {
+        let credential = self.credentials.entry(identity.name.clone()).or_insert_with(|| {
+            self.last_tenant += 1;
+            Arc::new(CredentialAccount {
+                tenant: if identity.is_limited() { Tenant(self.last_tenant) } else { Tenant::default() },
+                limit: if identity.path.is_some() { self.limits.confined } else { self.limits.unconfined },
+                ..CredentialAccount::default()
+            })
+        });
+        credential.measured.fetch_add(2 * self.limits.prepaid, Relaxed);
+        Account(Arc::new(SessionAccount { credential: credential.clone(), requests: AtomicUsize::new(0) }))
+    }
+
+    /// For a request that holds `bytes`, from a session that has yet to acknowledge `results`. None if it must wait.
+    pub fn charge_request(&self, account: &Account, bytes: usize, results: usize) -> Option<Charge> {
+        let bytes = REQUEST_BYTES + bytes;
+        let prepaid =
+            account.0.requests.load(Relaxed) + results * RESULT_BYTES + bytes <= self.limits.prepaid;
+        (prepaid || account.has_room(&self.limits, bytes, 1)).then(|| account.charge(bytes))
+    }
+
+    /// A session's replays fitted the limits once, and must fit again beside whatever it has waiting here.
+    pub fn charge_replay(&self, account: &Account, bytes: usize) -> Option<Charge> {
+        let bytes = REQUEST_BYTES + bytes;
+        account.has_room(&self.limits, bytes, 2).then(|| account.charge(bytes))
+    }
+
+    /// For an answer that must be held back. The charge for its query covers a small one.
+    pub fn charge_answer(&self, query: &Charge, bytes: usize) -> Option<Charge> {
+        let account = &query.account;
+        let is_alone = account.0.requests.load(Relaxed) == query.bytes;
+        let fits = account.has_room(&self.limits, if is_alone { 0 } else { bytes }, 2);
+        (bytes <= REQUEST_BYTES || fits).then(|| account.charge(bytes.max(REQUEST_BYTES)))
+    }
+
+    pub fn keep_until_durable(&mut self, seq: Seq, charge: Charge) {
+        self.undurable.push_back((seq, charge));
+    }
+
+    pub fn advance(&mut self, durable: Seq) {
+        let done = self.undurable.iter().take_while(|(seq, _)| *seq <= durable).count();
+        self.undurable.drain(..done);
+    }
+
+    /// What is charged to a credential.
+    pub fn total(&self, credential: &str) -> usize {
+        self.credentials.get(credential).map_or(0, |account| account.total())
+    }
+
+    fn measure<'a>(&mut self, sessions: impl Iterator<Item = (&'a Account, &'a SessionRecord, usize)>) {
+        self.credentials.retain(|_, account| Arc::strong_count(account) > 1);
+        self.credentials.values().for_each(|account| account.measured.store(0, Relaxed));
+        for (account, record, capabilities) in sessions {
+            let bytes = 2 * self.limits.prepaid
+                + record.results.len() * RESULT_BYTES
+                + (record.read_grants.len() + record.blocks.len()) * LEDGER_ITEM_BYTES
+                + capabilities * CAPABILITY_BYTES;
+            account.0.credential.measured.fetch_add(bytes, Relaxed);
+        }
+    }
+}
+
+impl Rank {
+    pub(crate) fn measure_accounts(&mut self) {
+        let records = &self.db.ledger().sessions;
+        self.accounts.measure(self.sessions.iter().filter_map(|(no, session)| {
+            Some((&session.account, &**records.get(no)?, self.capabilities.held_by(session.cache)))
+        }));
+    }
+
+    /// How many bytes this holder keeps for a credential.
+    pub fn kept_for(&self, credential: &str) -> usize {
+        self.accounts.total(credential)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankfs_proto::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_full_credential_leaves_each_of_its_sessions_a_little_and_others_everything() {
+        let limits =
+            MemoryLimits { prepaid: 2 << 10, session: 32 << 10, confined: 64 << 10, unconfined: 64 << 10 };
+        let mut accounts = Accounts::new(limits);
+        let [first, second, third, stranger] = ["lab", "lab", "lab", "other"]
+            .map(|name| accounts.open(&Identity::unrestricted(Role::Client, name)));
+        let fill = |account| Vec::from_iter(std::iter::from_fn(|| accounts.charge_request(account, 0, 0)));
+        let charges = [&first, &second, &third, &stranger].map(fill);
+        assert_eq!(charges.each_ref().map(Vec::len), [32, 20, 2, 32]);
+        assert!(!first.may_cache() && !accounts.has_room_for_session("lab"));
+        drop(charges);
+        assert_eq!(accounts.total("lab"), 3 * 2 * limits.prepaid);
+    }
+}

@@ -1,0 +1,100 @@
+//! Shares the sessions' lane among tenants by the work that their tasks do (deficit round robin).
+//!
+//! Sessions take turns task by task. That alone would let a credential take the rank by opening a thousand
+//! sessions, or by asking only for the largest listings.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::fair_queue::FairQueue;
+use crate::{rows::SessionNo, sessions::Tenant};
+
+/// The work that a tenant may do before the next has its turn: a few dozen small requests.
+const QUANTUM: usize = 256;
+
+struct Share<T> {
+    queue: FairQueue<Option<SessionNo>, T>,
+    /// Work that its turns have not yet paid for.
+    debt: usize,
+    in_line: bool,
+}
+
+pub struct Tenants<T> {
+    shares: FxHashMap<Tenant, Share<T>>,
+    /// Those with tasks or a debt. It is the first one's turn.
+    line: VecDeque<Tenant>,
+    waiting: usize,
+}
+
+impl<T> Default for Tenants<T> {
+    fn default() -> Self {
+        Tenants { shares: FxHashMap::default(), line: VecDeque::new(), waiting: 0 }
+    }
+}
+
+impl<T> Tenants<T> {
+    pub fn is_empty(&self) -> bool {
+        self.waiting == 0
+    }
+
+    pub fn push(&mut self, tenant: Tenant, session: Option<SessionNo>, task: T) {
+        let idle = || Share { queue: FairQueue::default(), debt: 0, in_line: false };
+        let share = self.shares.entry(tenant).or_insert_with(idle);
+        share.queue.push(session, task);
+        self.waiting += 1;
+        if !std::mem::replace(&mut share.in_line, true) {
+            self.line.push_back(tenant);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        while self.waiting > 0 {
+            let tenant = *self.line.front()?;
+            let share = self.shares.get_mut(&tenant)?;
+            if share.debt >= QUANTUM {
+                share.debt -= QUANTUM;
+                self.line.rotate_left(1);
+            } else if let Some(task) = share.queue.pop() {
+                self.waiting -= 1;
+                return Some(task);
+            } else {
+                share.in_line = false;
+                self.line.pop_front();
+                // The one that nearly every task belongs to is kept for its capacity.
+                if tenant != Tenant::default() {
+                    self.shares.remove(&tenant);
+                }
+            }
+        }
+        None
+    }
+
+    /// For the task that was popped last.
+    pub fn charge(&mut self, work: usize) {
+        if let Some(share) = self.line.front().and_then(|tenant| self.shares.get_mut(tenant)) {
+            share.debt += work;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankfs_proto::{Identity, Role};
+
+    use super::*;
+    use crate::sessions::{Accounts, MemoryLimits};
+
+    #[test]
+    fn many_sessions_with_costly_tasks_get_no_more_work_done_than_one_with_cheap_ones() {
+        let mut accounts = Accounts::new(MemoryLimits::default());
+        let account =
+            accounts.open(&Identity { read_only: true, ..Identity::unrestricted(Role::Client, "greedy") });
+        let greedy = accounts.charge_request(&account, 0, 0).unwrap().tenant();
+        let mut tenants = Tenants::default();
+        (0..1000).for_each(|session| tenants.push(greedy, Some(session), 2000));
+        (0..1000).for_each(|_| tenants.push(Tenant::default(), Some(1000), 10));
+        let run = std::iter::from_fn(|| tenants.pop().inspect(|&work| tenants.charge(work)));
+        assert!(run.take(1006).filter(|&work| work == 10).count() == 1000);
+    }
+}
