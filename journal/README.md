@@ -65,3 +65,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
 - 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)
 - 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
+- 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
+- 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)

@@ -146,6 +146,16 @@ impl Layout {
         format!("{}/jobs{}", self.root, number % JOB_DIRECTORIES)
     }
 
+    /// One for each client and rank, which stays on that rank. No other client enters it.
+    pub fn bystander_directory(&self, seat: Seat, rank: RankId) -> String {
+        format!("{}/bystander{rank}-{seat}", self.root)
+    }
+
+    /// The rank of a path in one of those.
+    pub fn bystander_rank(path: &str) -> Option<RankId> {
+        path.split_once("/bystander")?.1.split_once('-')?.0.parse().ok()
+    }
+
     pub fn lock_file(&self, slot: Slot) -> String {
         format!("{}/lock", self.directory(Cell::Shared(0), slot))
     }

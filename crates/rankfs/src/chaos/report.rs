@@ -120,6 +120,11 @@ impl fmt::Display for Report {
             "jobs: {files} files, {writes} writes of {written} MiB, {reads} reads of {read} MiB, {locks} locks; \
              {killed_jobs} jobs killed, {failed_calls} calls failed"
         )?;
+        let Totals { timed_calls, longest_wait_ms, .. } = &self.contents;
+        writeln!(
+            f,
+            "bystanders: {timed_calls} calls that no fault excuses, the longest of {longest_wait_ms} ms"
+        )?;
         writeln!(
             f,
             "{faults} faults, {takeovers} takeovers, {migrations} migrations, {evictions} evictions"

@@ -34,6 +34,7 @@ pub enum Promise {
     LiveClients,
     Takeover,
     OtherRanks,
+    Bystanders,
     HealthyServers,
     /// Not the file system's promise but the checker's: that it came to a verdict, on some work.
     Checked,
@@ -42,7 +43,7 @@ pub enum Promise {
 impl Promise {
     /// Whether a few seconds without a processor are enough to break it.
     pub fn is_timely(self) -> bool {
-        matches!(self, Promise::OtherRanks | Promise::HealthyServers)
+        matches!(self, Promise::OtherRanks | Promise::Bystanders | Promise::HealthyServers)
     }
 }
 

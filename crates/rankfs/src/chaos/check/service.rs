@@ -83,7 +83,7 @@ fn stalled(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'stati
 }
 
 /// Whether the store and one holder of the rank were left alone throughout.
-fn is_healthy(timeline: &Timeline<'_>, rank: RankId, from: Time, to: Time) -> bool {
+pub fn is_healthy(timeline: &Timeline<'_>, rank: RankId, from: Time, to: Time) -> bool {
     let sightings = timeline.holders.get(&rank).map_or(&[][..], Vec::as_slice);
     let before = sightings.iter().rfind(|sighting| sighting.time <= from);
     let after = sightings.iter().find(|sighting| sighting.time >= to);

@@ -4,17 +4,19 @@ use std::{
     ffi::c_int,
     fs,
     io::{self, Write},
-    os::unix::fs::FileExt,
-    path::PathBuf,
+    os::{fd::AsFd, unix::fs::FileExt},
+    path::{Path, PathBuf},
 };
 
 use nix::fcntl::{FcntlArg, fcntl};
-use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock, flock};
+use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, fcntl_lock, flock, openat, unlinkat};
 
 use super::bindings::CClient;
 
 pub enum Door {
     Mount(PathBuf),
+    /// One directory of a mount, which holds every file that is named. No path is walked to reach it.
+    Directory(fs::File),
     Library(CClient),
 }
 
@@ -36,11 +38,13 @@ pub enum LockKind {
 
 impl Door {
     pub fn open(&self, path: &str, flags: OFlags) -> io::Result<Descriptor<'_>> {
+        let in_kernel = |directory, path: &Path| {
+            let file = openat(directory, path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o644))?;
+            io::Result::Ok(Descriptor::Kernel(file.into()))
+        };
         Ok(match self {
-            Door::Mount(mount) => {
-                let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o644));
-                Descriptor::Kernel(rustix::fs::open(mount.join(path), flags, mode)?.into())
-            }
+            Door::Mount(mount) => in_kernel(CWD, &mount.join(path))?,
+            Door::Directory(directory) => in_kernel(directory.as_fd(), last_name(path))?,
             Door::Library(client) => Descriptor::Library(client, client.open(path, flags.bits() as c_int)?),
         })
     }
@@ -48,9 +52,14 @@ impl Door {
     pub fn remove(&self, path: &str) -> io::Result<()> {
         match self {
             Door::Mount(mount) => fs::remove_file(mount.join(path)),
+            Door::Directory(directory) => Ok(unlinkat(directory, last_name(path), AtFlags::empty())?),
             Door::Library(client) => client.unlink(path),
         }
     }
+}
+
+fn last_name(path: &str) -> &Path {
+    Path::new(path.rsplit_once('/').map_or(path, |(_, name)| name))
 }
 
 impl Descriptor<'_> {

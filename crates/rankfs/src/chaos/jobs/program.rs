@@ -1,7 +1,7 @@
 //! What each kind of job does.
 
 use std::{
-    fmt, io,
+    fmt, fs, io,
     ops::RangeInclusive,
     os::fd::AsFd,
     path::PathBuf,
@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use rustix::fs::OFlags;
+use rustix::{fs::OFlags, process::Uid, thread::set_thread_uid};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -32,6 +32,8 @@ const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 /// Jobs turn to new shared files this often, so that a read of one stays short.
 const SHARED_FILE_LIFE: Time = 4 * SECOND;
+/// A user id. All other jobs are root's.
+const BYSTANDER: u32 = 7001;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -58,6 +60,8 @@ pub enum JobKind {
     Watch,
     /// Read the outputs of other jobs, and remove most
     Read,
+    /// As another user of each mount, keep to one rank, and time each call
+    Bystander,
 }
 
 impl fmt::Display for JobKind {
@@ -75,7 +79,7 @@ pub struct Args {
     pub kind: JobKind,
     pub seed: u64,
     pub mount: PathBuf,
-    /// The files of a job that was taken from a queue
+    /// The files or the directory that it is to work on, if it does not choose them
     pub paths: Vec<String>,
     /// Only write at this offset of the standard output, which is a copy of the opening with this number
     #[arg(long, num_args = 2)]
@@ -124,6 +128,7 @@ pub fn run(door: &Door, args: &Args) -> Result<()> {
         JobKind::Lock => job.lock(),
         JobKind::Watch => job.watch(),
         JobKind::Read => job.read(),
+        JobKind::Bystander => job.stand_by()?,
     };
     match outputs {
         Some(paths) if !paths.is_empty() => Queue::of(&args.history, JobKind::Read)?.put(&paths),
@@ -267,7 +272,7 @@ impl<'a> Job<'a> {
 
     fn lock(&mut self) -> Outputs {
         let kind = match self.door {
-            Door::Mount(_) => {
+            Door::Mount(_) | Door::Directory(_) => {
                 *[LockKind::Flock, LockKind::Process, LockKind::Opening].choose(&mut self.random)?
             }
             Door::Library(_) => LockKind::Flock,
@@ -318,11 +323,32 @@ impl<'a> Job<'a> {
         for path in &self.args.paths {
             self.read_whole(path);
             if self.random.random_ratio(7, 8) {
-                self.recorder.record(Event::Removing(path.clone()));
-                _ = self.door.remove(path);
+                self.remove(path);
             }
         }
         None
+    }
+
+    fn stand_by(&mut self) -> Result<Outputs> {
+        let directory = self.args.paths.first().context("a bystander needs a directory")?;
+        let door = Door::Directory(fs::File::open(self.args.mount.join(directory))?);
+        set_thread_uid(Uid::from_raw(BYSTANDER))?;
+        let mut job = Job { door: &door, random: StdRng::from_rng(&mut self.random), ..*self };
+        for number in 0..50 {
+            let path = format!("{directory}/{:x}.{number}", self.args.seed);
+            let Some(file) = job.open(&path, OFlags::WRONLY) else { continue };
+            file.write(Some(0), job.length(WORD..=64 * KIB));
+            job.finish(file);
+            job.read_whole(&path);
+            job.remove(&path);
+            job.rest(0..=100);
+        }
+        Ok(None)
+    }
+
+    fn remove(&self, path: &str) {
+        self.recorder.record(Event::Removing(path.into()));
+        _ = self.door.remove(path);
     }
 
     fn read_whole(&mut self, path: &str) {

@@ -59,8 +59,8 @@ pub fn run(cluster: &Path, args: Args) -> Result<()> {
     let mut seeds = StdRng::seed_from_u64(scheduler.args.seed);
     thread::scope(|threads| {
         let lanes: Vec<_> = (scheduler.lanes().into_iter())
-            .map(|kind| (kind, StdRng::from_rng(&mut seeds), &scheduler))
-            .map(|(kind, random, scheduler)| threads.spawn(move || scheduler.run_lane(kind, random)))
+            .map(|lane| (lane, StdRng::from_rng(&mut seeds), &scheduler))
+            .map(|(lane, random, scheduler)| threads.spawn(move || scheduler.run_lane(lane, random)))
             .collect();
         lanes.into_iter().try_for_each(|lane| lane.join().expect("no lane panics"))
     })?;
@@ -79,17 +79,19 @@ struct Scheduler {
 }
 
 impl Scheduler {
-    fn lanes(&self) -> Vec<JobKind> {
+    /// Each with its number among those of its kind.
+    fn lanes(&self) -> Vec<(JobKind, u16)> {
         use JobKind::*;
         let lanes = |kind| match kind {
-            Mapping | Fork | Killed if self.args.mount.is_none() => 0,
+            Mapping | Fork | Killed | Bystander if self.args.mount.is_none() => 0,
+            Bystander => self.layout.ranks,
             Append | Lock | Read => 2,
             _ => 1,
         };
-        self.layout.jobs.iter().flat_map(|&kind| vec![kind; lanes(kind)]).collect()
+        self.layout.jobs.iter().flat_map(|&kind| (0..lanes(kind)).map(move |number| (kind, number))).collect()
     }
 
-    fn run_lane(&self, kind: JobKind, mut random: StdRng) -> Result<()> {
+    fn run_lane(&self, (kind, number): (JobKind, u16), mut random: StdRng) -> Result<()> {
         let queue = Queue::of(&self.args.history, kind)?;
         while !self.input.is_finished() {
             let mut job = program::Args {
@@ -111,6 +113,10 @@ impl Scheduler {
                     if let Some(paths) = queue.take() {
                         self.run_job(&program::Args { paths, ..job })?;
                     }
+                }
+                JobKind::Bystander => {
+                    let paths = vec![self.layout.bystander_directory(self.args.seat, number)];
+                    self.run_job(&program::Args { paths, ..job })?;
                 }
                 _ => self.run_job(&job)?,
             }
@@ -150,7 +156,7 @@ impl Scheduler {
             JobKind::Mapping => 3000,
             JobKind::Ranges | JobKind::Fork | JobKind::Killed | JobKind::Lock | JobKind::Watch => 600,
             JobKind::Append => 200,
-            JobKind::Rerun | JobKind::Read => 20,
+            JobKind::Rerun | JobKind::Read | JobKind::Bystander => 20,
         })
     }
 

@@ -16,7 +16,7 @@ use crate::{
     chaos::{
         check::Promise,
         history::{Event, History, Op, Recorder},
-        jobs,
+        jobs::{self, JobKind},
         layout::{Cell, Layout, SLOTS, Use},
     },
 };
@@ -36,6 +36,13 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
     for (directory, rank) in probes.chain(layout.movable()).zip((0..layout.ranks).cycle()) {
         paths.mkdir(&directory, 0o755).await?;
         subtree::pin(&paths, &directory, rank).await?;
+    }
+    for seat in (0..layout.seats).filter(|_| layout.jobs.contains(&JobKind::Bystander)) {
+        for rank in 0..layout.ranks {
+            let directory = layout.bystander_directory(seat, rank);
+            paths.mkdir(&directory, 0o777).await?;
+            subtree::pin(&paths, &directory, rank).await?;
+        }
     }
     for directory in layout.movable() {
         for number in 0..BALLAST {

@@ -11,6 +11,7 @@ mod writes;
 
 use std::collections::BTreeMap;
 
+use rankfs_proto::time::EVICT_AFTER;
 use serde::Serialize;
 
 use self::{
@@ -18,11 +19,20 @@ use self::{
     reads::Read,
     writes::Write,
 };
-use super::{Evidence, Finding, Promise, service::is_full};
-use crate::chaos::{
-    history::{Event, NEVER},
-    jobs::FileCall,
+use super::{
+    Evidence, Finding, Promise,
+    service::{is_full, is_healthy},
+    timeline::Span,
 };
+use crate::chaos::{
+    faults::Kind,
+    history::{Event, NEVER, SECOND, Time},
+    jobs::FileCall,
+    layout::Layout,
+};
+
+/// The longest that other jobs on a mount, or their ranks, may keep a job waiting.
+const BYSTANDER_LIMIT: Time = SECOND / 4;
 
 /// How much was checked.
 #[derive(Default, Serialize)]
@@ -35,6 +45,9 @@ pub struct Totals {
     pub locks: usize,
     pub killed_jobs: usize,
     pub failed_calls: usize,
+    /// The calls of bystanders that no fault could excuse, and the longest of their waits.
+    pub timed_calls: usize,
+    pub longest_wait_ms: u64,
 }
 
 pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
@@ -62,6 +75,15 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
         for (first, second) in shared_locks(evidence, openings) {
             let (first, then) = (first.show(evidence.clock), second.show(evidence.clock));
             report(Promise::Locks, second.returned, format!("two had the lock at once\n{then}\n{first}"));
+        }
+        for call in openings.iter().flat_map(|opening| unhindered_calls(evidence, opening)) {
+            let wait = call.returned - call.sent;
+            totals.timed_calls += 1;
+            totals.longest_wait_ms = totals.longest_wait_ms.max(wait / 1000);
+            if wait > BYSTANDER_LIMIT {
+                let what = "no fault had touched this call's rank or its mount";
+                report(Promise::Bystanders, call.sent, format!("{what}\n{}", call.show(evidence.clock)));
+            }
         }
         totals.writes += writes.len();
         totals.bytes_written += writes.iter().map(Write::length).sum::<u64>();
@@ -118,6 +140,28 @@ fn wrong_errors<'a>(
         written &= !(*call.what == FileCall::Sync && call.succeeded());
     }
     wrong
+}
+
+/// The calls of a bystander that began while its rank, its mount and the store were well.
+fn unhindered_calls<'a>(
+    evidence: &'a Evidence<'_>,
+    opening: &'a Opening<'a>,
+) -> impl Iterator<Item = &'a Call<'a>> {
+    let (timeline, rank) = (&evidence.timeline, Layout::bystander_rank(opening.path));
+    opening.calls.iter().filter(move |call| {
+        let (Some(rank), Some(seat)) = (rank, opening.client.log.seat()) else { return false };
+        let until = call.returned.min(call.sent + BYSTANDER_LIMIT);
+        // A mount that was killed keeps its grants from its successor until it is evicted.
+        let silences = |span: &Span<'_>| span.fault.silenced.contains(&seat);
+        let kills = |span: &Span<'_>| {
+            silences(span) && matches!(span.fault.kind, Kind::KillClient | Kind::LoseChanges)
+        };
+        let lately = call.sent.saturating_sub(EVICT_AFTER.as_micros() as Time);
+        call.returned != NEVER
+            && is_healthy(timeline, rank, call.sent, until)
+            && !timeline.felt(call.sent, until).any(silences)
+            && !timeline.felt(lately, until).any(kills)
+    })
 }
 
 /// Pairs of the call that ended a tenure, and of a lock that was granted before that.
