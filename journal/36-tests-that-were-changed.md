@@ -140,4 +140,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 |---|---|---|
 | `thirty_seeds_of_long_outages_pass` runs thirty more seeds if the first thirty had too few evictions | It demands more than 15 evictions, to show that the seeds are not tame. At `6c1af07` thirty seeds average 16 (130 in 240), so any change to the protocol's timing tossed a coin, and a change to file locks got 15. The same seeds must still pass, and the same totals be reached | |
 | `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | |
-| Two regression tests of a link that waits for a vote stall rank 0's journal, and no longer its reads too | They need rank 0 to prepare while its vote cannot become durable. Cut off from the whole store, it could prepare only if the rows happened to be in its cache of 2 KiB, and a new way of compacting left other rows there. All that they assert is unchanged | |
+| The setting of two regression tests of a link that waits for a vote takes a client's capability back before it cuts the client off | They need a directory that is half moved, and got it only if three look-ups were all answered before their read grant was durable. One more operation on the store changed that, and the move ran to its end. The faults and all that they assert are unchanged | |

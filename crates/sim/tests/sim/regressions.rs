@@ -250,6 +250,8 @@ fn local_file_and_half_moved_directory() -> (Scene, Handle, Handle, Handle) {
     let file = scene.by(B).make(elsewhere, "f", Kind::File);
     (0..20).for_each(|number| _ = scene.by(B).make(dir, &format!("f{number}"), Kind::File));
     (0..3).for_each(|_| _ = scene.exists(A, dir, "zzz"));
+    // A keeps its read grant, which holds up the move's last step, and no capability, which would hold up its first.
+    scene.by(B).change(chmod(dir, 0o775));
     scene.cut_off(A);
     scene.by(B).change(Change::Move { dir, to: 0, pinned: true });
     scene.run_for(seconds(1));
@@ -260,7 +262,7 @@ fn local_file_and_half_moved_directory() -> (Scene, Handle, Handle, Handle) {
 #[test]
 fn a_link_that_waits_for_a_vote_does_not_revive_a_local_file() {
     let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
-    scene.stall_appends(0);
+    scene.stall_journal(0);
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
     scene.begin(C, unlink(elsewhere, "f"));
@@ -289,7 +291,7 @@ fn a_files_last_name_stays_until_a_link_in_flight_is_decided() {
 fn a_link_that_waited_for_a_vote_reports_the_count_as_of_its_commit() {
     let (mut scene, dir, elsewhere, file) = local_file_and_half_moved_directory();
     scene.by(B).change(link(file, elsewhere, "popular"));
-    let stall = scene.stall_appends(0);
+    let stall = scene.stall_journal(0);
     scene.begin(B, link(file, dir, "a"));
     scene.expect("rank 0 prepares", seconds(1), |cluster| cluster.prepared(0) > 0);
     scene.begin(C, link(file, elsewhere, "g"));

@@ -19,7 +19,7 @@ use rankfs_sim::{
     },
     cluster::{Cluster, Fault, FaultId, Shape, Ways, change, make},
     dice::seconds,
-    world::{NodeId, Objects, STORE, Trace},
+    world::{NodeId, STORE, Trace},
 };
 
 /// Two clients with caches, and one without.
@@ -168,12 +168,6 @@ impl Scene {
     pub fn stall_journal(&mut self, rank: RankId) -> FaultId {
         let holder = self.server(rank);
         self.block(holder, &[STORE])
-    }
-
-    /// The holder can still read its tables, so what it does meanwhile does not depend on its cache.
-    pub fn stall_appends(&mut self, rank: RankId) -> FaultId {
-        let holder = self.server(rank);
-        self.inflict(Fault::StoreStall(Objects::JournalsFrom(holder)))
     }
 
     pub fn cut_off(&mut self, client: ClientId) -> FaultId {
