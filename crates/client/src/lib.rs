@@ -1,10 +1,11 @@
 //! The client library. It hides takeovers from its caller: a call waits, and takes effect exactly once.
 //!
 //! [`machine::ClientMachine`] holds all of the protocol and does no I/O. [`Client`] drives it over
-//! real sockets and offers operations by handle, and [`Paths`] offers them by path. [`file`](mod@file) has open
-//! files: their buffers, their blocks in the data pool, and their locks.
+//! real sockets and offers operations by handle, and [`Paths`] offers them by path. [`contents`] is a second machine
+//! beside it, for the bytes of files, and [`file`](mod@file) offers those as open files, with their locks.
 
 mod client;
+pub mod contents;
 mod error;
 pub mod file;
 mod lock_set;

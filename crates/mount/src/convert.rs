@@ -69,6 +69,7 @@ pub fn set_attr(set: fuser::SetAttr, opened: bool) -> SetAttr {
         atime: set.atime.map(time),
         mtime: set.mtime.map(time),
         opened,
+        if_version: None,
     }
 }
 

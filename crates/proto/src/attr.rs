@@ -69,6 +69,16 @@ pub struct Counts {
     pub ctime: Timestamp,
 }
 
+impl Counts {
+    /// Stamps a write with the time when the program made it, so that `close` moves no time that `fstat` has shown.
+    /// If the file has changed since, or the writer's clock is behind, the times still move, but never backwards.
+    pub fn note_write(&mut self, at: Timestamp) {
+        let after = |time: Timestamp| if time <= at { at } else { time.next() };
+        self.mtime = if self.ctime <= at { at } else { after(self.mtime) };
+        self.ctime = after(self.ctime);
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attr {
     pub handle: Handle,

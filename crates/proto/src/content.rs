@@ -1,5 +1,7 @@
 //! Where a file's bytes are. A file is cut into chunks, and a chunk is a sorted list of extents.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -7,13 +9,29 @@ use crate::block::Block;
 
 pub const CHUNK_BYTES: u64 = 4 << 20;
 pub const MAX_FILE_BYTES: u64 = 1 << 50;
-/// A write that would take a chunk past either bound fails with `Fragmented`.
-pub const MAX_CHUNK_EXTENTS: usize = 64;
-pub const MAX_CHUNK_INLINE_BYTES: usize = 4096;
-/// The most chunks that one write may touch, or one answer describe.
-pub const MAX_CHUNKS_AT_ONCE: usize = 256;
-/// The most stored chunks that one truncation may drop.
-pub const MAX_CHUNKS_CUT: u64 = 1024;
+/// The most chunks that one write may touch.
+pub const MAX_CHUNKS_WRITTEN: usize = 32;
+/// Inline extents that touch are joined, up to this length.
+const MAX_JOINED_BYTES: usize = 4096;
+
+/// How crowded a chunk may get. Each write stores the chunk's whole list again, so less room means smaller
+/// records, and more means fewer bytes rewritten by compaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub extents: u16,
+    pub inline_bytes: u32,
+}
+
+impl Room {
+    /// No write is given more.
+    pub const MOST: Room = Room { extents: 256, inline_bytes: 16 << 10 };
+}
+
+impl Default for Room {
+    fn default() -> Room {
+        Room::MOST
+    }
+}
 
 /// A run of bytes inside one chunk. What no extent covers reads as zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +44,8 @@ pub struct Extent {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Data {
     Inline(Bytes),
-    /// A block serves one chunk of one file, and is made visible by a single write.
+    /// A block is made visible by a single write. It serves one chunk of one file or, if it was appended
+    /// across the end of a chunk, two.
     Block {
         block: Block,
         skip: u32,
@@ -69,9 +88,49 @@ impl Extent {
 
     /// Lays this extent over a sorted list, which stays sorted and free of overlaps and holes.
     pub fn lay_over(self, extents: &mut Vec<Extent>) {
-        let before = extents.iter().filter_map(|old| old.clip(0, self.offset));
-        let after = extents.iter().filter_map(|old| old.clip(self.end(), u64::MAX));
-        let own = (!matches!(self.data, Data::Hole { .. })).then(|| self.clone());
-        *extents = before.chain(own).chain(after).collect();
+        // One that merely touches its start is taken too, since the two may be joined.
+        let first = extents.partition_point(|old| old.end() < self.offset);
+        let last = extents.partition_point(|old| old.offset < self.end()).max(first);
+        let mut new: Vec<_> =
+            extents[first..last].iter().filter_map(|old| old.clip(0, self.offset)).collect();
+        let after = extents[first..last].last().and_then(|old| old.clip(self.end(), u64::MAX));
+        match (new.last_mut(), &self.data) {
+            (_, Data::Hole { .. }) => {}
+            (Some(Extent { data: Data::Inline(before), .. }), Data::Inline(own))
+                if before.len() + own.len() <= MAX_JOINED_BYTES
+                    && !self.offset.is_multiple_of(CHUNK_BYTES) =>
+            {
+                *before = [&before[..], own].concat().into()
+            }
+            _ => new.push(self),
+        }
+        extents.splice(first..last, new.into_iter().chain(after));
     }
+}
+
+/// The parts of a sorted list that lie in `range`.
+pub fn within(extents: &[Extent], range: Range<u64>) -> impl Iterator<Item = Extent> + Clone {
+    let first = extents.partition_point(|extent| extent.end() <= range.start);
+    let touching = extents[first..].iter().take_while(move |extent| extent.offset < range.end);
+    touching.filter_map(move |extent| extent.clip(range.start, range.end))
+}
+
+/// How many bytes of a list are inline.
+pub fn inline_bytes(extents: &[Extent]) -> usize {
+    let inline = extents.iter().filter(|extent| matches!(extent.data, Data::Inline(_)));
+    inline.map(Extent::length).sum::<u64>() as usize
+}
+
+/// Cuts a range of a file where its chunks end.
+pub fn by_chunk(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let chunks =
+        if range.is_empty() { 0..0 } else { range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) };
+    chunks.map(move |chunk| range.start.max(chunk * CHUNK_BYTES)..range.end.min((chunk + 1) * CHUNK_BYTES))
+}
+
+#[test]
+fn ranges_are_cut_at_the_ends_of_chunks() {
+    const C: u64 = CHUNK_BYTES;
+    assert_eq!(by_chunk(C - 1..2 * C + 1).collect::<Vec<_>>(), [C - 1..C, C..2 * C, 2 * C..2 * C + 1]);
+    assert_eq!(by_chunk(5..5).count(), 0);
 }

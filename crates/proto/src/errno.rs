@@ -16,7 +16,7 @@ pub enum Errno {
     TooBig = 7,
     #[error("the file has been closed")]
     BadDescriptor = 9,
-    /// A file lock is taken, or a conditional write's version is out of date.
+    /// A file lock is taken, or somebody has changed the file since the version that a change names.
     #[error("resource temporarily unavailable")]
     Again = 11,
     #[error("permission denied")]
@@ -51,7 +51,7 @@ pub enum Errno {
     Loop = 40,
     #[error("no such attribute")]
     NoAttribute = 61,
-    /// The write would leave a chunk in too many pieces: rewrite the chunk as one block.
+    /// The write would leave a chunk in too many pieces: compact it first.
     #[error("the chunk is too fragmented")]
     Fragmented = 75,
     #[error("not supported")]

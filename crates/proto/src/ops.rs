@@ -1,12 +1,14 @@
 //! What a client can ask of a rank: queries, which read, and changes, which take effect exactly once.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
     block::Place,
-    content::Extent,
+    content::{Extent, Room},
     lock::FileLock,
     manage::{Manage, Report},
 };
@@ -123,7 +125,7 @@ pub enum Answer {
     Bytes(Leased<Bytes>),
     Names(Vec<Name>),
     /// Every extent in the chunks from `first_chunk` up to `next_chunk`, or to the end of the file.
-    /// They hold for as long as `core.version` does.
+    /// That is two chunks at least. They hold for as long as `core.version` does.
     Extents {
         core: Leased<Core>,
         extents: Vec<Extent>,
@@ -283,25 +285,62 @@ pub struct SetAttr {
     pub mode: Option<u16>,
     pub uid: Option<u32>,
     pub gid: Option<u32>,
-    /// If that drops too many chunks for one change, the file is cut only part of the way, from its end, and
-    /// nothing else is set. The outcome's size shows it.
     pub size: Option<u64>,
     pub atime: Option<SetTime>,
     pub mtime: Option<SetTime>,
     /// The caller has the file open for writing, so truncation needs no permission.
     pub opened: bool,
+    /// Fails with `Again` unless the file has this version.
+    pub if_version: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    pub kind: WriteKind,
     /// Laid over the file in this order.
     pub extents: Vec<Extent>,
     /// The file grows to this size, and to the end of every extent that is not a hole.
     pub min_size: u64,
-    /// None leaves the times and set-id bits alone, for a rewrite of the same bytes.
+    /// When the program wrote, if that was not now. See [`Counts::note_write`]. Only a compaction without one leaves
+    /// the times alone, and it is refused if it would take the file's set-id bits or capabilities.
     pub mtime: Option<SetTime>,
     /// Fails with `Again` unless the file has this version.
     pub if_version: Option<u64>,
+    /// Without it, the extents go on top of whatever is there.
+    pub seen: Option<Seen>,
+    /// Fails with `Fragmented` if a chunk lacks this room.
+    pub room: Room,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteKind {
+    /// Each extent lies inside one chunk.
+    #[default]
+    Place,
+    /// The extents' offsets count from where the file ends when the write is applied.
+    Append,
+    /// These bytes read as zeros from now on, however many they are. It has no extents.
+    Erase(Range<u64>),
+    /// The extents hold the same bytes as `read`, which is sorted, and zeros where that has none. They are all in
+    /// one chunk, and replace only what is still as it was read.
+    Compact { read: Vec<Extent> },
+}
+
+/// What a writer knew of its file. Whoever has changed the same bytes since, or truncated them away, has *overtaken* it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub version: u64,
+    pub size: u64,
+    /// A later version that an earlier write of its own made.
+    pub own: Option<u64>,
+    /// The writer has gone. If the write was overtaken it goes beneath, and does not fail with `Again`.
+    pub late: bool,
+}
+
+impl Seen {
+    pub fn lacks(&self, version: u64) -> bool {
+        version > self.version && Some(version) != self.own
+    }
 }
 
 /// A change's result. It is journaled with the change, and a retry gets the same one.

@@ -81,6 +81,12 @@ pub enum Breach {
     HastyEviction,
     /// Each rank's first holder is deposed for nothing, after some seconds.
     HastyTakeover,
+    /// A writer whose session may hold no more block ids loses its bytes, and does not wait.
+    ReservationsFail,
+    /// Lost writes are reported to one flush only.
+    ErrorOnce,
+    /// A killed job's writes go on top of later ones.
+    LateOnTop,
     /// A dead holder is not replaced.
     NoTakeover,
     /// The ids that a session never used are looked for only once.

@@ -76,6 +76,16 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
+impl Timestamp {
+    /// A nanosecond later.
+    pub fn next(self) -> Timestamp {
+        match self.nanos {
+            ..999_999_999 => Timestamp { nanos: self.nanos + 1, ..self },
+            _ => Timestamp { seconds: self.seconds.saturating_add(1), nanos: 0 },
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub instant: Instant,

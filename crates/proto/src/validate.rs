@@ -8,10 +8,10 @@
 
 use crate::{
     Caller, Errno, Handle, Name,
-    content::{Data, Extent},
+    content::{Extent, Room, inline_bytes},
     ids::MAX_RANKS,
     name::MAX_NAME,
-    ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query},
+    ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     session::{MAX_TOPICS, Request, ToRank},
 };
 
@@ -43,8 +43,7 @@ fn xattr_name(name: &Name) -> Checked {
 }
 
 fn extents(extents: &[Extent]) -> usize {
-    let inline = |extent: &Extent| if let Data::Inline(bytes) = &extent.data { bytes.len() } else { 0 };
-    size_of_val(extents) + extents.iter().map(inline).sum::<usize>()
+    size_of_val(extents) + inline_bytes(extents)
 }
 
 impl ToRank {
@@ -117,7 +116,11 @@ impl Change {
                 xattr_name(name)?
                     + at_most(value.as_deref().unwrap_or_default(), MAX_XATTR_VALUE_BYTES, Errno::TooBig)?
             }
-            Change::Write { write, .. } => extents(&write.extents),
+            Change::Write { write, .. } => {
+                let read = if let WriteKind::Compact { read } = &write.kind { &read[..] } else { &[] };
+                at_most(read, 4 * usize::from(Room::MOST.extents), Errno::TooBig)?;
+                extents(&write.extents) + extents(read)
+            }
             Change::ReleaseBlocks { ids, .. } => at_most(ids, MAX_RESERVED_BLOCKS, Errno::TooBig)?,
             Change::SetAttr { .. }
             | Change::ReserveBlocks { .. }

@@ -91,14 +91,8 @@ impl Client {
         self.change(caller, Change::Link { file, dir, name: Name::new(name) }).await?.node()
     }
 
-    /// A truncation that drops over 4 GiB of data takes several changes, each of which shortens the file.
     pub async fn setattr(&self, caller: &Caller, node: Handle, set: SetAttr) -> Result<Reply<Attr>> {
-        loop {
-            let reply = self.change(caller, Change::SetAttr { node, set }).await?.node()?;
-            if set.size.is_none_or(|size| reply.outcome.core.size <= size) {
-                return Ok(reply);
-            }
-        }
+        self.change(caller, Change::SetAttr { node, set }).await?.node()
     }
 
     /// No value removes the attribute.

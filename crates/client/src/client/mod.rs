@@ -1,17 +1,18 @@
 //! The asynchronous shell around the machine.
 
 mod changes;
+mod contents;
 mod reads;
 mod reply;
 mod shell;
 
 use std::{
     path::Path,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
-use rankfs_net::{ClusterConfig, Credential, Driver};
+use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
 use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
 use rankfs_store::{Pools, SetupError, SharedStore};
 use tokio::{
@@ -63,6 +64,27 @@ struct Cluster {
     credential: Credential,
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
+    /// For uploads and fetches, which would hold up the sockets with their cryptography.
+    transfers: OnceLock<Arc<Threads>>,
+}
+
+impl Cluster {
+    async fn data_store(&self) -> Result<SharedStore> {
+        let open = || async {
+            loop {
+                let pools = self.pools.clone();
+                match tokio::task::spawn_blocking(move || pools.open_data())
+                    .await
+                    .map_err(|_| Error::Closed)?
+                {
+                    // Reads and writes wait through an outage, and so does the first.
+                    Err(SetupError::Silent(_)) => {}
+                    opened => return opened.map_err(|error| Error::Store(error.to_string())),
+                }
+            }
+        };
+        self.data.get_or_try_init(open).await.cloned()
+    }
 }
 
 impl Connector {
@@ -73,7 +95,14 @@ impl Connector {
         let config = ClusterConfig::load(dir).map_err(|error| setup(&error))?;
         let credential = Credential::load(dir, &options.credential).map_err(|error| setup(&error))?;
         let (pools, monitors) = (config.pools(), config.monitors);
-        Ok(Connector(Arc::new(Cluster { monitors, pools, credential, options, data: Default::default() })))
+        Ok(Connector(Arc::new(Cluster {
+            monitors,
+            pools,
+            credential,
+            options,
+            data: <_>::default(),
+            transfers: <_>::default(),
+        })))
     }
 
     /// Starts a new client on the current runtime, and returns once it has a rank map.
@@ -173,17 +202,6 @@ impl Client {
         Held { client: Arc::downgrade(&self.0), ino }
     }
 
-    /// Keeps a session from leaving a rank that is being drained. None if it has ended.
-    pub(crate) fn stay(&self, session: SessionId) -> Option<Stay> {
-        let is_live = self.0.driver.read(|shell, _| shell.machine.stay(session));
-        is_live.then(|| Stay { client: Arc::downgrade(&self.0), session })
-    }
-
-    /// Where to begin what needs a session to the end: at `rank`, unless that is on its way out.
-    pub(crate) fn lasting_rank(&self, rank: RankId) -> RankId {
-        self.0.driver.read(|shell, _| shell.machine.map().resolve_ahead(rank))
-    }
-
     /// Checks a permission as a rank would for this credential, for what no rank is asked about.
     pub fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
         let identity = self.0.cluster.credential.identity();
@@ -196,10 +214,6 @@ impl Client {
     /// Whether the session's file locks and reserved blocks still stand, as far as the client knows.
     pub fn is_live(&self, session: SessionId) -> bool {
         self.0.driver.read(|shell, _| shell.machine.is_live(session))
-    }
-
-    pub(crate) fn has_lost_locks(&self, file: Ino) -> bool {
-        self.0.driver.read(|shell, _| shell.machine.has_lost_locks(file))
     }
 
     /// Every session that ends from now on, evictions included, with the fate of its changes.
@@ -223,21 +237,7 @@ impl Client {
 
     /// The pool of file contents. It is opened on first use, once for each [`Connector`].
     pub async fn data_store(&self) -> Result<SharedStore> {
-        let cluster = &self.0.cluster;
-        let open = || async {
-            loop {
-                let pools = cluster.pools.clone();
-                match tokio::task::spawn_blocking(move || pools.open_data())
-                    .await
-                    .map_err(|_| Error::Closed)?
-                {
-                    // Reads and writes wait through an outage, and so does the first.
-                    Err(SetupError::Silent(_)) => {}
-                    opened => return opened.map_err(|error| Error::Store(error.to_string())),
-                }
-            }
-        };
-        cluster.data.get_or_try_init(open).await.cloned()
+        self.0.cluster.data_store().await
     }
 
     async fn call(&self, call: Call) -> Result<Finished> {
@@ -258,20 +258,6 @@ impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
             client.driver.read(|shell, _| shell.machine.let_go(self.ino));
-        }
-    }
-}
-
-/// See [`Client::stay`]. Dropping it lets the session go.
-pub(crate) struct Stay {
-    client: Weak<Inner>,
-    pub session: SessionId,
-}
-
-impl Drop for Stay {
-    fn drop(&mut self) {
-        if let Some(client) = self.client.upgrade() {
-            client.driver.read(|shell, _| shell.machine.end_stay(self.session));
         }
     }
 }

@@ -9,9 +9,10 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot};
 
-use super::reply::Fate;
+use super::{contents::ContentsShell, reply::Fate};
 use crate::{
     Ending, Lost, Result, SessionEnd, Ticket, Value,
+    contents::FIRST_TICKET,
     machine::{Call, ClientMachine, Notice, Out},
 };
 
@@ -31,6 +32,7 @@ pub(super) struct Waiter {
 
 pub(super) struct Shell {
     pub machine: ClientMachine,
+    pub contents: ContentsShell,
     next_ticket: Ticket,
     waiters: FxHashMap<Ticket, Waiter>,
     unsettled: FxHashMap<Ticket, Arc<Fate>>,
@@ -43,6 +45,7 @@ impl Shell {
     pub fn new(machine: ClientMachine, mapped: oneshot::Sender<()>) -> Shell {
         Shell {
             machine,
+            contents: ContentsShell::default(),
             next_ticket: 0,
             waiters: FxHashMap::default(),
             unsettled: FxHashMap::default(),
@@ -62,7 +65,9 @@ impl Shell {
     }
 
     fn deliver(&mut self, notice: Notice) {
+        self.contents.machine.on_notice(&mut self.machine, &notice);
         match notice {
+            Notice::Done { ticket, .. } if ticket >= FIRST_TICKET => {}
             Notice::Done { ticket, result } => {
                 let early = matches!(result, Ok(Value::Changed { early: true, .. }));
                 let fate = early.then(|| self.unsettled.entry(ticket).or_default().clone());
@@ -96,10 +101,15 @@ impl Machine for Shell {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
-        let wake = self.machine.poll(now, out);
-        while let Some(notice) = self.machine.next_notice() {
-            self.deliver(notice);
-        }
+        // What either machine does may give the other more to do.
+        let wake = loop {
+            let wake = self.contents.poll(now, &mut self.machine, out).min(self.machine.poll(now, out));
+            let Some(first) = self.machine.next_notice() else { break wake };
+            self.deliver(first);
+            while let Some(notice) = self.machine.next_notice() {
+                self.deliver(notice);
+            }
+        };
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());
         }

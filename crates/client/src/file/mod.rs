@@ -1,40 +1,32 @@
 //! Open files, shared by the mount and the C interface.
 //!
-//! Writes gather in a [`buffer`], go to the data pool as immutable [`blocks`], and become visible
-//! when [`commit`] names those blocks in one change. [`read`] lays the buffer over what is committed.
+//! This is a thin shell around the [`contents`](crate::contents) machine. Dropping the future of a call abandons
+//! it, which is what to do when its caller has been killed.
 
-mod blocks;
-mod buffer;
-mod cache;
-mod commit;
-mod compact;
 mod directory;
 mod inode;
 mod locks;
 mod opening;
-mod read;
-mod reserve;
-mod write;
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rankfs_proto::{
-    Attr, Caller, Core, Errno, Handle, Ino, Kind,
+    Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},
     ops::{SetAttr, SetTime},
 };
 use rustc_hash::FxHashMap;
 
-use self::{blocks::Blocks, inode::Inode, write::Budget};
+use self::inode::Inode;
 pub use self::{
     directory::{Directory, Listing},
     opening::File,
 };
-use crate::Client;
+use crate::{
+    Client,
+    contents::{Done, Op},
+};
 
 pub type Result<T> = std::result::Result<T, Errno>;
 
@@ -72,34 +64,24 @@ pub struct Files(Arc<Shared>);
 
 struct Shared {
     client: Client,
-    blocks: Arc<Blocks>,
-    budget: Budget,
     open: Mutex<FxHashMap<Ino, Weak<Inode>>>,
-    failed_writes: AtomicU64,
 }
 
 impl Files {
     pub fn new(client: Client) -> Files {
-        let blocks = Arc::new(Blocks::new(client.clone()));
-        Files(Arc::new(Shared {
-            client,
-            blocks,
-            budget: Budget::new(),
-            open: Mutex::default(),
-            failed_writes: AtomicU64::new(0),
-        }))
+        Files(Arc::new(Shared { client, open: Mutex::default() }))
     }
 
     /// Rises whenever writes may have been lost. Bytes that were cached before may then be ones that no
     /// version of their file ever had.
     pub fn losses(&self) -> u64 {
-        self.0.failed_writes.load(Ordering::SeqCst) + self.0.client.stats().evictions
+        self.0.client.contents(|contents| contents.losses()) + self.0.client.stats().evictions
     }
 
     /// Opens a regular file if the caller may, and returns what it was like at that moment.
     pub async fn open(&self, caller: &Caller, handle: Handle, access: Access) -> Result<(File, Core)> {
         // This holds the inode, so if it is still there below it stays.
-        let file = self.share(caller, handle);
+        let file = self.share(caller, handle, access);
         let mut core = self.0.client.core(caller, handle).await?;
         match core.kind {
             Kind::File => self.0.client.may(caller, access.wanted(), &core)?,
@@ -112,7 +94,7 @@ impl Files {
                 SetAttr { size: Some(0), mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             core = self.setattr(caller, handle, empty).await?.core;
         } else if access.read {
-            file.inode.commit_if_overtaken(core).await;
+            self.settle_size(Attr { handle, core, counts: Counts::default() }).await;
         }
         Ok((file, core))
     }
@@ -129,11 +111,7 @@ impl Files {
     ) -> Result<(File, Attr)> {
         loop {
             match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
-                Ok(made) => {
-                    let file = self.share(caller, made.outcome.handle);
-                    let attr = file.inode.state.lock().await.watch(made);
-                    return Ok((file, attr));
-                }
+                Ok(made) => return Ok((self.share(caller, made.outcome.handle, access), made.outcome)),
                 Err(Errno::Exists) if !exclusive => {}
                 Err(errno) => return Err(errno),
             }
@@ -153,78 +131,69 @@ impl Files {
     }
 
     /// A new opening, of the inode that any others have.
-    fn share(&self, caller: &Caller, handle: Handle) -> File {
+    fn share(&self, caller: &Caller, handle: Handle, access: Access) -> File {
         let mut open = self.0.open.lock();
         let inode = open.get(&handle.ino).and_then(Weak::upgrade).unwrap_or_else(|| {
             let inode = Arc::new(Inode::new(self.0.clone(), handle));
             open.insert(handle.ino, Arc::downgrade(&inode));
             inode
         });
-        File::new(inode, caller.clone())
+        drop(open);
+        File::new(inode, caller.clone(), access.write)
     }
 
     /// The attributes as they will be once this client's writes are committed.
     pub async fn getattr(&self, caller: &Caller, handle: Handle) -> Result<Attr> {
-        // Taken first, because the file may be committed and closed while the answer is on its way.
-        let inode = self.inode(handle.ino);
-        let attr = self.0.client.getattr(caller, handle).await?;
-        Ok(overlay_writes(inode, attr).await)
+        // Kept, because the file may be committed and closed while the answer is on its way.
+        let has_writes = self.0.client.contents(|contents| contents.has_backlog(handle.ino));
+        let _kept = has_writes.then(|| self.share(caller, handle, Access::default()));
+        Ok(self.with_own_writes(self.0.client.getattr(caller, handle).await?).await)
     }
 
     /// The same for attributes that were read in another way.
     pub async fn with_own_writes(&self, attr: Attr) -> Attr {
-        overlay_writes(self.inode(attr.handle.ino), attr).await
+        let _kept = self.settle_size(attr).await;
+        self.0.client.contents(|contents| contents.with_own_writes(attr))
     }
 
-    /// It never waits, so the size lacks any appends that have overtaken ours.
+    /// It never waits, so the size may lack another client's appends.
     pub fn core_with_own_writes(&self, ino: Ino, core: Core) -> Core {
-        self.inode(ino).map_or(core, |inode| inode.core_with_own_writes(core))
+        let attr = Attr { handle: Handle { ino, rank: 0 }, core, counts: Counts::default() };
+        self.0.client.contents(|contents| contents.with_own_writes(attr)).core
+    }
+
+    /// Commits, if only that can tell where our appends end. The file's new size is known while the result is kept.
+    async fn settle_size(&self, attr: Attr) -> Option<File> {
+        let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr));
+        let kept = is_unsure.then(|| self.share(&Caller::root(), attr.handle, Access::default()))?;
+        kept.inode.commit().await;
+        Some(kept)
     }
 
     /// Changes attributes after any buffered writes, which would otherwise undo a new size or time.
     pub async fn setattr(&self, caller: &Caller, handle: Handle, set: SetAttr) -> Result<Attr> {
-        match self.inode(handle.ino) {
-            Some(inode) => inode.setattr(caller, set).await,
-            None => Ok(self.0.client.setattr(caller, handle, set).await?.outcome),
+        match self.0.client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
+            Done::Attr(attr) => Ok(attr),
+            other => unreachable!("setting attributes gave {other:?}"),
         }
     }
 
     /// Commits the file with this name before a rename, so that it is whole when it appears.
     pub async fn commit_named(&self, caller: &Caller, (dir, name): (Handle, &[u8])) {
-        if self.0.budget.in_use()
+        if self.0.client.contents(|contents| contents.has_any_backlog())
             && let Ok(step) = self.0.client.step(caller, dir, name).await
         {
             self.commit(step.entry.handle.ino).await;
         }
     }
 
-    /// Commits a file's writes, if it is open. Those who have it open hear of a failure.
+    /// Commits a file's writes, if it has any. Those who wrote them hear of a failure.
     pub async fn commit(&self, ino: Ino) {
-        if let Some(inode) = self.inode(ino) {
-            inode.commit().await;
-        }
+        self.0.client.commit(ino).await;
     }
 
     /// Returns once every write and every other change so far is safe.
     pub async fn sync(&self) -> Result<()> {
-        let inodes: Vec<_> = self.0.open.lock().values().filter_map(Weak::upgrade).collect();
-        let commits = futures::future::join_all(inodes.iter().map(|inode| async {
-            let before = inode.failures().0;
-            inode.commit().await;
-            inode.failure_since(before)
-        }));
-        let committed: Result<()> = commits.await.into_iter().collect();
-        self.0.client.sync().await?;
-        committed
+        self.0.client.perform(Op::Sync).await.map(drop)
     }
-
-    fn inode(&self, ino: Ino) -> Option<Arc<Inode>> {
-        self.0.open.lock().get(&ino).and_then(Weak::upgrade)
-    }
-}
-
-async fn overlay_writes(inode: Option<Arc<Inode>>, attr: Attr) -> Attr {
-    let Some(inode) = inode else { return attr };
-    inode.commit_if_overtaken(attr.core).await;
-    inode.with_own_writes(attr)
 }

@@ -1,38 +1,29 @@
 //! What a descriptor stands for.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rankfs_proto::{Caller, Errno, Handle};
+use rankfs_proto::{Caller, Handle, content::CHUNK_BYTES};
 
-use super::{Result, inode::Inode, locks::Locker, read::ReadAhead};
+use super::{Result, inode::Inode, locks::Locker};
+use crate::{
+    Client,
+    contents::{Done, Op, OpeningId, Settings},
+};
 
 /// One opening of a file. [`File::flush`] before dropping it, to learn whether the writes worked.
 pub struct File {
     pub(super) inode: Arc<Inode>,
     pub(super) caller: Caller,
     pub(super) locker: Locker,
-    failures_seen: AtomicU64,
-    /// Counted apart: closing any copy of a descriptor flushes, as after a fork, and nobody looks at that error.
-    failures_synced: AtomicU64,
-    read_ahead: Mutex<ReadAhead>,
+    opening: OpeningId,
+    is_writable: bool,
 }
 
 impl File {
-    pub(super) fn new(inode: Arc<Inode>, caller: Caller) -> File {
-        let [failures_seen, failures_synced] = [inode.failures().0; 2].map(AtomicU64::new);
-        File {
-            inode,
-            caller,
-            locker: Locker::default(),
-            failures_seen,
-            failures_synced,
-            read_ahead: Mutex::default(),
-        }
+    pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
+        let opening = inode.shared.client.open_contents(caller.clone(), inode.handle);
+        File { inode, caller, locker: Locker::default(), opening, is_writable }
     }
 
     pub fn handle(&self) -> Handle {
@@ -41,42 +32,84 @@ impl File {
 
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let ahead = self.read_ahead.lock().advance(offset, length, self.inode.shared.blocks.cache());
-        self.inode.read(&self.caller, offset, length, ahead).await
+        let (mut parts, mut done) = (Vec::new(), 0);
+        loop {
+            let (offset, wanted) =
+                (offset.saturating_add(done as u64), (length - done).min(CHUNK_BYTES as usize));
+            let part = match self
+                .client()
+                .perform(Op::Read { opening: self.opening, offset, length: wanted })
+                .await?
+            {
+                Done::Bytes(part) => part.into_bytes(),
+                other => unreachable!("a read gave {other:?}"),
+            };
+            done += part.len();
+            let is_last = part.len() < wanted || done == length;
+            parts.push(part);
+            if is_last {
+                return Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() });
+            }
+        }
     }
 
     pub async fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        self.inode.write(&self.caller, Some(offset), data).await
+        self.copy_in(Some(offset), data).await
     }
 
     /// Writes at wherever the end of the file is at the commit, so appenders on different machines
-    /// never overwrite each other.
+    /// never overwrite each other. Up to 16 MiB stay together.
     pub async fn append(&self, data: &[u8]) -> Result<()> {
-        self.inode.write(&self.caller, None, data).await
+        self.copy_in(None, data).await
+    }
+
+    /// One write of up to 16 MiB, with no copy. Without an offset it appends. `writer` is whoever has the descriptor
+    /// now, if that is known, since set-id bits are cleared unless root writes.
+    pub async fn write_as(&self, writer: Option<&Caller>, offset: Option<u64>, data: Bytes) -> Result<()> {
+        let caller = writer.unwrap_or(&self.caller).clone();
+        self.run(Op::Write { opening: self.opening, caller, offset, data }).await
+    }
+
+    async fn copy_in(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
+        let most = Settings::default().max_write();
+        for (part, skip) in data.chunks(most).zip((0..).step_by(most)) {
+            self.write_as(
+                None,
+                offset.map(|offset| offset.saturating_add(skip)),
+                Bytes::copy_from_slice(part),
+            )
+            .await?;
+        }
+        Ok(())
     }
 
     /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros.
-    pub async fn allocate(&self, min_size: u64, zero: std::ops::Range<u64>) -> Result<()> {
-        self.inode.allocate(&self.caller, min_size, zero).await
+    pub async fn allocate(&self, min_size: u64, zero: Range<u64>) -> Result<()> {
+        self.run(Op::Allocate { opening: self.opening, min_size, zero }).await
     }
 
-    /// Makes the writes visible everywhere, and reports each failure once to each opening.
+    /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
+    /// writes. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
-        self.inode.commit().await;
-        self.take_failure(&self.failures_seen)
+        if self.is_writable { self.run(Op::Flush { opening: self.opening }).await } else { Ok(()) }
     }
 
     /// Returns once the writes, and the changes that made and named the file, are safe.
     pub async fn fsync(&self) -> Result<()> {
-        self.inode.commit().await;
-        let synced = self.inode.shared.client.sync_rank(self.inode.rank()).await;
-        self.inode.await_safety().await;
-        _ = self.take_failure(&self.failures_seen);
-        self.take_failure(&self.failures_synced).and(synced.map_err(Errno::from))
+        self.run(Op::Fsync { opening: self.opening }).await
     }
 
-    fn take_failure(&self, seen: &AtomicU64) -> Result<()> {
-        let (failures, errno) = self.inode.failures();
-        if seen.swap(failures, Ordering::Relaxed) == failures { Ok(()) } else { Err(errno) }
+    async fn run(&self, op: Op) -> Result<()> {
+        self.client().perform(op).await.map(drop)
+    }
+
+    fn client(&self) -> &Client {
+        &self.inode.shared.client
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        self.client().close_contents(self.opening);
     }
 }

@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{
     changes::Xattrs,
-    rows::{HeldLock, Key, LockTable, Place, Purge, Shadow, StoredCounts, decode},
+    rows::{Chunk, HeldLock, Key, LockTable, Place, Purge, Shadow, StoredCounts, decode},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,7 +78,9 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),
-        Key::Chunk(ino, _) => (ino, Says::Chunk { end: decode::<Vec<Extent>>(value)?.last()?.end() }),
+        Key::Chunk(ino, _) => {
+            (ino, Says::Chunk { end: decode::<Chunk>(value)?.extents.last().map_or(0, Extent::end) })
+        }
         Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
         Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),
         Key::Export(dir) | Key::Sweep(dir) => {
@@ -88,7 +90,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
             Purge::Remains(ino, _) => (ino, Says::Purged),
-            Purge::Stub(..) | Purge::Blocks(_) => return Some(Facts::new()),
+            Purge::Stub(..) | Purge::Cut(_) | Purge::Blocks(_) => return Some(Facts::new()),
         },
         Key::Session(..) => return Some(Facts::new()),
         Key::Transaction(txn) => {

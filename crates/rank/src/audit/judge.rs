@@ -102,7 +102,10 @@ impl Dossier {
         self.wrong.extend(
             astray.map(|rank| format!("is on rank {owner}, and its stub on rank {rank} leads elsewhere")),
         );
-        self.require(self.contents_end <= inode.core.size, || "has contents beyond its size".into());
+        let is_being_cut = inode.cuts.unswept().is_some();
+        self.require(is_being_cut || self.contents_end <= inode.core.size, || {
+            "has contents beyond its size".into()
+        });
         let Some((links, entries)) = self.counts else { return self.wrong.push("has no counts".into()) };
         let (names, found) = (self.names, self.entries);
         self.require(entries == found, || format!("counts {entries} entries, and has {found}"));

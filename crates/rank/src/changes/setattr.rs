@@ -4,30 +4,26 @@ use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind,
     access::WRITE,
     attr::{SET_GID, SET_UID},
-    content::{CHUNK_BYTES, MAX_CHUNKS_CUT, MAX_FILE_BYTES},
+    content::{MAX_FILE_BYTES, Room},
     ops::{Outcome, SetAttr, SetTime},
 };
 
-use crate::namespace::{Adjust, Node, Step, View, blocks_in, require};
+use super::xattr::drop_capabilities;
+use crate::namespace::{Adjust, Node, Step, View, require};
 
 pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Step<Outcome> {
     let mut node = view.home(ino)?;
     let old = *node.core();
     check_times(caller, &old, set)?;
+    require(set.if_version.is_none_or(|version| version == old.version), Errno::Again)?;
     if let Some(size) = set.size {
         node.check_regular()?;
         if !set.opened {
             caller.may(WRITE, &old)?;
         }
-        let step = next_size(view, &node, size)?;
-        truncate(view, &mut node, step)?;
-        if !caller.is_root() {
-            drop_set_id(&mut node.inode.core);
-        }
+        truncate(view, &mut node, size)?;
+        drop_privileges(view, caller, &mut node)?;
     }
-    // A new mode or owner might forbid the steps that remain.
-    let unfinished = set.size.is_some_and(|size| size < node.core().size);
-    let set = if unfinished { &SetAttr { size: set.size, ..SetAttr::default() } } else { set };
     let core = &mut node.inode.core;
     if set.uid.is_some() || set.gid.is_some() {
         chown(caller, core, set)?;
@@ -77,40 +73,23 @@ fn chown(caller: &Caller, core: &mut Core, set: &SetAttr) -> Step<()> {
 }
 
 /// Set-gid without group execute means mandatory locking, and stays.
-pub fn drop_set_id(core: &mut Core) {
+fn drop_set_id(core: &mut Core) {
     core.mode &= !(SET_UID | if core.mode & 0o010 != 0 { SET_GID } else { 0 });
 }
 
-/// The size nearest to `wanted` that one record can reach. The client asks again for the rest.
-fn next_size(view: &mut View, file: &Node, wanted: u64) -> Step<u64> {
-    require(wanted <= MAX_FILE_BYTES, Errno::FileTooBig)?;
-    let (first, mut end) = (wanted / CHUNK_BYTES, file.core().size.div_ceil(CHUNK_BYTES));
-    if end <= first + MAX_CHUNKS_CUT || view.chunks(file, first, MAX_CHUNKS_CUT as usize)?.1.is_none() {
-        return Ok(wanted);
+/// For a file whose bytes change. Says whether it had any to lose.
+pub fn drop_privileges(view: &mut View, caller: &Caller, file: &mut Node) -> Step<bool> {
+    let mode = file.core().mode;
+    if !caller.is_root() {
+        drop_set_id(&mut file.inode.core);
     }
-    // The file may end in a vast hole, and rows can only be read forwards.
-    let mut last = first;
-    while end - last > 1 {
-        let middle = last.midpoint(end);
-        match view.chunks(file, middle, 1)?.0.last() {
-            Some(&(found, _)) => last = found,
-            None => end = middle,
-        }
-    }
-    Ok(wanted.max(end.saturating_sub(MAX_CHUNKS_CUT) * CHUNK_BYTES))
+    Ok(drop_capabilities(view, file)? || file.core().mode != mode)
 }
 
 fn truncate(view: &mut View, file: &mut Node, size: u64) -> Step<()> {
-    let mut next = (size < file.core().size).then_some(size / CHUNK_BYTES);
-    while let Some(first) = next {
-        let chunks;
-        (chunks, next) = view.chunks(file, first, MAX_CHUNKS_CUT as usize)?;
-        for (index, extents) in chunks {
-            let kept: Vec<_> = extents.iter().filter_map(|extent| extent.clip(0, size)).collect();
-            view.save_chunk(file, index, &kept, blocks_in(&extents))?;
-        }
-    }
-    file.inode.core.size = size;
+    require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     file.inode.core.version += 1;
+    view.erase(file, size..u64::MAX, Room::MOST)?;
+    file.inode.core.size = size;
     Ok(())
 }

@@ -1,27 +1,27 @@
-//! Making written bytes visible. The blocks are already in the data pool; this only names them.
+//! Making written bytes visible. The blocks are already in the data pool; this only names them, and gives them
+//! their place and their order.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rankfs_proto::{
     Errno, Handle,
-    content::{
-        CHUNK_BYTES, Data, Extent, MAX_CHUNK_EXTENTS, MAX_CHUNK_INLINE_BYTES, MAX_CHUNKS_AT_ONCE,
-        MAX_FILE_BYTES,
-    },
-    ops::{Outcome, SetTime, Write},
+    content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN, MAX_FILE_BYTES, Room, by_chunk, within},
+    mark,
+    ops::{Outcome, SetTime, Write, WriteKind},
 };
 
-use super::{Author, reserve_blocks::use_blocks, setattr::drop_set_id};
+use super::{Author, reserve_blocks::use_blocks, setattr::drop_privileges};
 use crate::{
     namespace::{Adjust, Node, Step, View, blocks_in, require},
     rows::Key,
 };
 
+/// Extents by the chunk that they lie in, in the order of writing.
+type ByChunk = BTreeMap<u64, Vec<Extent>>;
+
 pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> Step<Outcome> {
-    let by_chunk = by_chunk(&write.extents)?;
-    let blocks: Vec<_> = by_chunk.values().flat_map(|extents| blocks_in(extents)).collect();
     // Only this rank knows that the blocks are the session's, so it runs the write wherever the file is.
-    let mut file = if blocks.is_empty() {
+    let mut file = if blocks_in(&write.extents).is_empty() {
         view.home(file.ino)?
     } else {
         view.prefetch_remote_counts(file);
@@ -31,53 +31,174 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
-    use_blocks(view, author.session, &blocks)?;
 
-    if file.rank != view.rank {
-        by_chunk.keys().for_each(|&index| view.prefetch(file.rank, Key::Chunk(file.ino, index)));
-    }
-    for (index, extents) in by_chunk {
-        write_chunk(view, &file, index, extents)?;
-    }
-    let filled = write.extents.iter().filter(|extent| !matches!(extent.data, Data::Hole { .. }));
-    let core = &mut file.inode.core;
-    core.size = filled.map(Extent::end).fold(core.size.max(write.min_size), u64::max);
-    core.version += 1;
-    if write.mtime.is_some() {
-        if !author.caller.is_root() {
-            drop_set_id(core);
+    file.inode.core.version += 1;
+    match &write.kind {
+        WriteKind::Place => place(view, author, &mut file, write)?,
+        WriteKind::Append => append(view, author, &mut file, write)?,
+        WriteKind::Erase(bytes) => {
+            require(write.extents.is_empty(), Errno::Invalid)?;
+            view.erase(
+                &mut file,
+                bytes.start.min(MAX_FILE_BYTES)..bytes.end.min(MAX_FILE_BYTES),
+                write.room,
+            )?;
         }
-        view.adjust(file.rank, Adjust { mtime: write.mtime, ..Adjust::touch(file.ino, view.time) })?;
+        WriteKind::Compact { read } => compact(view, author, &file, &write.extents, read)?,
+    }
+    file.inode.core.size = file.core().size.max(write.min_size);
+
+    // Nothing shows that a compaction holds the same bytes, so it may no more keep privileges than a write may.
+    let had_privileges = drop_privileges(view, author.caller, &mut file)?;
+    match (&write.kind, write.mtime) {
+        (WriteKind::Compact { .. }, None) => require(!had_privileges, Errno::NotPermitted)?,
+        (_, Some(SetTime::To(time))) => view.adjust(file.rank, Adjust::written(file.ino, time, view.time))?,
+        _ => view
+            .adjust(file.rank, Adjust { mtime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) })?,
     }
     view.save(&file)?;
     Ok(Outcome::Node(view.attr(&file)?))
 }
 
-fn by_chunk(extents: &[Extent]) -> Step<BTreeMap<u64, Vec<Extent>>> {
-    let mut chunks = BTreeMap::<_, Vec<_>>::new();
+fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+    let chunks = sort_into_chunks(view, file, write.extents.iter().cloned())?;
+    take_blocks(view, author, chunks.values())?;
+    let late = write.seen.filter(|seen| seen.late);
+    // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
+    let version = late.map_or(file.core().version, |seen| seen.version.min(file.core().version));
+    let filled = write.extents.iter().filter(|extent| !matches!(extent.data, Data::Hole { .. }));
+    let size = match late.and_then(|seen| file.inode.cuts.truncated_since(seen)) {
+        Some(_) => file.core().size,
+        None => filled.map(Extent::end).fold(file.core().size, u64::max),
+    };
+    for (index, offered) in chunks {
+        let mut open = view.open_chunk(file, index)?;
+        let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
+        let mut overtaken: Vec<_> = write.seen.into_iter().flat_map(changed_since).collect();
+        overtaken.push(size..u64::MAX);
+        overtaken.sort_unstable_by_key(|bytes| bytes.start);
+        let laid: Vec<_> = offered.iter().flat_map(|extent| outside(extent, &overtaken)).collect();
+        let length = |extents: &[Extent]| {
+            extents.iter().filter_map(|extent| extent.clip(0, size)).map(|e| e.length()).sum::<u64>()
+        };
+        if length(&laid) < length(&offered) {
+            require(late.is_some(), Errno::Again)?;
+            mark!("rank: lays a late write beneath a later one");
+        }
+        laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), version));
+        open.lay(&offered, laid, write.room)?;
+        view.save_chunk(file, open)?;
+    }
+    file.inode.core.size = size;
+    Ok(())
+}
+
+/// The parts of an extent that lie in none of these ranges, which are sorted by their starts.
+fn outside(extent: &Extent, ranges: &[Range<u64>]) -> Vec<Extent> {
+    let (mut parts, mut from) = (Vec::new(), 0);
+    for range in ranges {
+        parts.extend(extent.clip(from, range.start));
+        from = from.max(range.end);
+    }
+    parts.extend(extent.clip(from, u64::MAX));
+    parts
+}
+
+fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+    // Each block is one extent, so it reaches two chunks at most.
+    take_blocks(view, author, write.extents.chunks(1))?;
+    if let Some(seen) = write.seen
+        && file.inode.cuts.truncated_since(seen).is_some_and(|size| size <= seen.size)
+    {
+        require(seen.late, Errno::Again)?;
+        mark!("rank: a late append was truncated away");
+        blocks_in(&write.extents).iter().for_each(|block| view.part(file.rank).free(block));
+        return Ok(());
+    }
+    let (mut parts, mut shared, mut end) = (Vec::new(), Vec::new(), file.core().size);
+    for extent in &write.extents {
+        let is_next = extent.offset == end - file.core().size && !matches!(extent.data, Data::Hole { .. });
+        require(is_next && (1..=CHUNK_BYTES).contains(&extent.length()), Errno::Invalid)?;
+        let extent = Extent { offset: end, data: extent.data.clone() };
+        if end / CHUNK_BYTES != (extent.end() - 1) / CHUNK_BYTES {
+            shared.extend(blocks_in(std::slice::from_ref(&extent)));
+        }
+        parts.extend(by_chunk(end..extent.end()).filter_map(|part| extent.clip(part.start, part.end)));
+        end = extent.end();
+    }
+    for (index, offered) in sort_into_chunks(view, file, parts)? {
+        let mut open = view.open_chunk(file, index)?;
+        let own = blocks_in(&offered);
+        open.chunk
+            .shared
+            .extend(shared.iter().filter(|block| own.contains(block)).map(|block| block.name.id));
+        open.chunk.note_change(offered[0].offset..offered[offered.len() - 1].end(), file.core().version);
+        open.lay(&offered, offered.clone(), write.room)?;
+        view.save_chunk(file, open)?;
+    }
+    file.inode.core.size = end;
+    Ok(())
+}
+
+fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: &[Extent]) -> Step<()> {
+    let mut chunks = sort_into_chunks(view, file, new.iter().cloned())?;
+    take_blocks(view, author, chunks.values())?;
+    let (index, offered) = chunks.pop_first().filter(|_| chunks.is_empty()).ok_or(Errno::Invalid)?;
+    let mut open = view.open_chunk(file, index)?;
+    let mut laid = Vec::new();
+    for extent in &offered {
+        let span = extent.offset..extent.end().min(file.core().size);
+        let changed = differences(&open.chunk.extents, read, span.clone());
+        if !changed.is_empty() {
+            mark!("rank: a compaction spares what was written meanwhile");
+        }
+        laid.extend(extent.clip(span.start, span.end).iter().flat_map(|extent| outside(extent, &changed)));
+    }
+    open.lay(&offered, laid, Room::MOST)?;
+    view.save_chunk(file, open)
+}
+
+/// Where in `span` the extents and the gaps of `now` are not those of `before`, in order. A block never changes,
+/// so the same place in the same block means the same bytes.
+fn differences(now: &[Extent], before: &[Extent], span: Range<u64>) -> Vec<Range<u64>> {
+    let (mut stretches, mut at) = (Vec::new(), span.start);
+    for extent in within(now, span.clone()) {
+        stretches.extend([at..extent.offset, extent.offset..extent.end()]);
+        at = extent.end();
+    }
+    stretches.push(at..span.end);
+    stretches.retain(|stretch| !within(now, stretch.clone()).eq(within(before, stretch.clone())));
+    stretches
+}
+
+/// It also starts to fetch those chunks, if they are on another rank.
+fn sort_into_chunks(
+    view: &mut View,
+    file: &Node,
+    extents: impl IntoIterator<Item = Extent>,
+) -> Step<ByChunk> {
+    let mut chunks = ByChunk::new();
     for extent in extents {
         require(extent.end() <= MAX_FILE_BYTES, Errno::FileTooBig)?;
         let index = extent.offset / CHUNK_BYTES;
         require(extent.length() > 0 && extent.end() <= (index + 1) * CHUNK_BYTES, Errno::Invalid)?;
         let chunk = chunks.entry(index).or_default();
-        chunk.push(extent.clone());
-        require(chunk.len() <= 4 * MAX_CHUNK_EXTENTS, Errno::Fragmented)?;
+        chunk.push(extent);
+        require(chunk.len() <= Room::MOST.extents.into(), Errno::Fragmented)?;
+        require(chunks.len() <= MAX_CHUNKS_WRITTEN, Errno::TooBig)?;
     }
-    require(chunks.len() <= MAX_CHUNKS_AT_ONCE, Errno::TooBig)?;
+    if file.rank != view.rank {
+        chunks.keys().for_each(|&index| view.prefetch(file.rank, Key::Chunk(file.ino, index)));
+    }
     Ok(chunks)
 }
 
-fn write_chunk(view: &mut View, file: &Node, index: u64, new: Vec<Extent>) -> Step<()> {
-    let beyond_end = index * CHUNK_BYTES >= file.core().size;
-    let stored = if beyond_end { None } else { view.get(file.rank, Key::Chunk(file.ino, index))? };
-    let mut extents: Vec<Extent> = stored.unwrap_or_default();
-    let blocks = &blocks_in(&extents) | &blocks_in(&new);
-    new.into_iter().for_each(|extent| extent.lay_over(&mut extents));
-    let inline = extents.iter().filter(|extent| matches!(extent.data, Data::Inline(_)));
-    let inline_bytes: u64 = inline.map(Extent::length).sum();
-    require(
-        extents.len() <= MAX_CHUNK_EXTENTS && inline_bytes <= MAX_CHUNK_INLINE_BYTES as u64,
-        Errno::Fragmented,
-    )?;
-    view.save_chunk(file, index, &extents, blocks)
+/// No block may be in two of the lists.
+fn take_blocks(
+    view: &mut View,
+    author: &Author,
+    lists: impl Iterator<Item = impl AsRef<[Extent]>>,
+) -> Step<()> {
+    let blocks: Vec<_> = lists.flat_map(|extents| blocks_in(extents.as_ref())).collect();
+    use_blocks(view, author.session, &blocks)
 }

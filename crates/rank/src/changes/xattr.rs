@@ -11,9 +11,11 @@ use rankfs_proto::{
 };
 
 use crate::{
-    namespace::{Step, View, require},
+    namespace::{Node, Step, View, require},
     rows::{self, Key},
 };
+
+const CAPABILITIES: &[u8] = b"security.capability";
 
 pub type Xattrs = BTreeMap<Name, Bytes>;
 
@@ -26,7 +28,12 @@ pub fn set_xattr(
     mode: XattrMode,
 ) -> Step<Outcome> {
     let mut node = view.home(ino)?;
-    check_namespace(caller, node.core(), name, WRITE)?;
+    if value.is_none() && **name == *CAPABILITIES {
+        // Linux removes them in the name of whoever writes or gives away the file.
+        require(caller.owns(node.core()) || caller.may(WRITE, node.core()).is_ok(), Errno::NotPermitted)?;
+    } else {
+        check_namespace(caller, node.core(), name, WRITE)?;
+    }
     let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
     let existed = match value {
         Some(value) => xattrs.insert(name.clone(), value.clone()).is_some(),
@@ -45,6 +52,18 @@ pub fn set_xattr(
     }
     view.count_links(&node, 0)?;
     Ok(Outcome::Done)
+}
+
+/// Says whether the file had any. The caller saves it.
+pub fn drop_capabilities(view: &mut View, file: &mut Node) -> Step<bool> {
+    let stored = if file.core().has_xattrs { view.get(file.rank, Key::Xattrs(file.ino))? } else { None };
+    let mut xattrs: Xattrs = stored.unwrap_or_default();
+    if xattrs.remove(&Name::new(CAPABILITIES)).is_none() {
+        return Ok(false);
+    }
+    file.inode.core.has_xattrs = !xattrs.is_empty();
+    view.write(file.rank, Key::Xattrs(file.ino), (!xattrs.is_empty()).then(|| rows::encode(&xattrs)))?;
+    Ok(true)
 }
 
 /// Linux's rules for who may [`READ`] or [`WRITE`] each family of attributes.

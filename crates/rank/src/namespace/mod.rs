@@ -3,9 +3,9 @@
 //! An operation is a plain function over a [`View`], whichever ranks hold the rows. It changes nothing:
 //! it either leaves a [`Plan`], or stops and is run again from the start.
 
+mod chunks;
 mod counts;
 mod entries;
-mod files;
 mod inherited;
 mod lock_table;
 mod moves;
@@ -16,7 +16,7 @@ mod view;
 
 use rankfs_proto::{Errno, Handle, RankId};
 
-pub use files::blocks_in;
+pub use chunks::blocks_in;
 pub use lock_table::FileLocks;
 pub use nodes::Node;
 pub use plan::{Adjust, Claim, Mode, Part, Plan, Rows};

@@ -128,6 +128,8 @@ pub struct Adjust {
     pub at: Option<Timestamp>,
     pub mtime: Option<SetTime>,
     pub atime: Option<SetTime>,
+    /// The time of a write that is committed only now.
+    pub written: Option<Timestamp>,
 }
 
 /// Times from other ranks, and from transactions that took a while, may arrive this far out of order.
@@ -136,12 +138,21 @@ const CLOCK_SLACK_SECONDS: i64 = 60;
 impl Adjust {
     /// Moves the ctime alone.
     pub fn touch(ino: Ino, at: Timestamp) -> Adjust {
-        Adjust { ino, links: 0, entries: 0, at: Some(at), mtime: None, atime: None }
+        Adjust { ino, links: 0, entries: 0, at: Some(at), mtime: None, atime: None, written: None }
+    }
+
+    /// For a write that its client says was made `at`, which is believed as far as clocks may differ.
+    pub fn written(ino: Ino, at: Timestamp, now: Timestamp) -> Adjust {
+        let at = if at.seconds < now.seconds.saturating_add(CLOCK_SLACK_SECONDS) { at } else { now };
+        Adjust { at: None, written: Some(at), ..Adjust::touch(ino, now) }
     }
 
     pub fn apply(&self, counts: &mut Counts) {
         counts.links = counts.links.saturating_add_signed(self.links);
         counts.entries = counts.entries.saturating_add_signed(self.entries.into());
+        if let Some(at) = self.written {
+            counts.note_write(at);
+        }
         let Some(at) = self.at else { return };
         let slightly_late = counts.ctime.seconds.saturating_sub(at.seconds) < CLOCK_SLACK_SECONDS;
         let now = if slightly_late { at.max(counts.ctime) } else { at };

@@ -1,6 +1,6 @@
 //! What is inside an inode: a link's target, a file's extents and its locks.
 
-use rankfs_proto::{Errno, Ino, Kind, Topic, content::MAX_CHUNKS_AT_ONCE, lock::FileLock, ops::Answer};
+use rankfs_proto::{Errno, Ino, Kind, Topic, lock::FileLock, ops::Answer};
 
 use crate::{
     coherence::Lessor,
@@ -18,8 +18,7 @@ pub fn readlink(view: &mut View, lessor: &mut Lessor, ino: Ino) -> Step<Answer> 
 pub fn extents(view: &mut View, lessor: &mut Lessor, ino: Ino, first_chunk: u64) -> Step<Answer> {
     let file = view.home(ino)?;
     file.check_regular()?;
-    let (chunks, next_chunk) = view.chunks(&file, first_chunk, MAX_CHUNKS_AT_ONCE)?;
-    let extents = chunks.into_iter().flat_map(|(_, extents)| extents).collect();
+    let (extents, next_chunk) = view.extents(&file, first_chunk)?;
     Ok(Answer::Extents {
         core: lessor.lease(view, Topic::core(ino), file.scope(), *file.core()),
         extents,

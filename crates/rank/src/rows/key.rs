@@ -24,7 +24,7 @@ pub enum Key {
     Locks(Ino),
     /// A [`HeldLock`](super::HeldLock), at this place in one of the table's two indexes.
     Lock(Ino, Name),
-    /// A sorted list of [`Extent`](rankfs_proto::content::Extent)s.
+    /// A [`Chunk`](super::Chunk).
     Chunk(Ino, u64),
     /// A [`Shadow`](super::Shadow).
     Shadow(Ino),

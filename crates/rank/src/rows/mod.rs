@@ -1,5 +1,6 @@
 //! The namespace as it is stored: keys, and the rows behind them.
 
+mod contents;
 mod garbage;
 mod key;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 pub use self::{
+    contents::{Chunk, Cuts},
     garbage::{BlockIds, Garbage, LateUpload},
     key::{Key, Table},
 };
@@ -50,6 +52,7 @@ pub struct Inode {
     pub came_from: SmallVec<[RankId; 2]>,
     /// It is a large file, some of whose rows are already copied to this rank.
     pub leaving_for: Option<RankId>,
+    pub cuts: Cuts,
     pub directory: Option<Box<Directory>>,
 }
 
@@ -63,6 +66,7 @@ impl Inode {
             parent_rank,
             came_from: SmallVec::new(),
             leaving_for: None,
+            cuts: Cuts::default(),
             directory: directory.map(Box::new),
         }
     }
@@ -202,6 +206,8 @@ pub struct HeldLock {
 pub enum Purge {
     Orphan(Ino),
     Stub(Ino, Stamp),
+    /// The dead chunks that a file's [`Cuts`] cover.
+    Cut(Ino),
     /// The rows of an inode that is already gone, from this key on.
     Remains(Ino, RawKey),
     /// These need no census, so they have queues of their own.

@@ -179,6 +179,7 @@ impl Choices<'_> {
             min_size: self.dice.one_of(&[0, 0, 20]),
             mtime: self.dice.one_of(&times),
             if_version: self.dice.chance(0.1).then(|| self.dice.within(0..=2)),
+            ..Write::default()
         };
         Change::Write { file: self.file(), write }
     }

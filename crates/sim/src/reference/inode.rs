@@ -100,7 +100,10 @@ impl Node {
             }
             extent.clone().lay_over(&mut self.extents);
         }
-        self.touch(write.mtime);
+        // The time of a write never takes a file's own backwards, and these are decades old.
+        if !matches!(write.mtime, Some(SetTime::To(_))) {
+            self.touch(Some(SetTime::Now));
+        }
     }
 
     fn touch(&mut self, mtime: Option<SetTime>) {

@@ -43,7 +43,7 @@ fn stored(cluster: &Cluster) -> usize {
 fn commit(scene: &mut Scene, session: SessionId, file: Handle, chunk: u64, block: Block) -> Option<Outcome> {
     let extents =
         vec![Extent { offset: chunk * CHUNK_BYTES, data: Data::Block { block, skip: 0, length: 1 } }];
-    let change = Change::Write { file, write: Write { extents, min_size: 0, mtime: None, if_version: None } };
+    let change = Change::Write { file, write: Write { extents, ..Write::default() } };
     let call = scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) });
     scene.finish(call)
 }

@@ -84,7 +84,7 @@ fn a_write_that_is_aborted_leaves_the_files_time_alone() {
     let block = Block::unreadable(BlockName { place, id: first }, 1);
     let extents = vec![Extent { offset: 0, data: Data::Block { block, skip: 0, length: 1 } }];
     let mtime = Some(SetTime::To(Timestamp { seconds: 7, nanos: 0 }));
-    let change = Change::Write { file, write: Write { extents, min_size: 0, mtime, if_version: None } };
+    let change = Change::Write { file, write: Write { extents, mtime, ..Write::default() } };
     let write = scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) });
     scene.expect("rank 1 prepares", seconds(1), |cluster| cluster.prepared(1) > 0);
     let client = scene.clients[A];

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Ino, RankId, content::Extent, control::Service, mark};
+use rankfs_proto::{Errno, Ino, RankId, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
@@ -66,6 +66,7 @@ impl Purging {
                     orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
                 }
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
+                Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
                 Purge::Blocks(_) => None,
             };
             view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;
@@ -161,7 +162,7 @@ fn purge_rows(view: &mut View, ino: Ino, from: &RawKey) -> Step<Option<Purge>> {
     let scanned = view.scan_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, view.budget.step() / 2)?;
     for (key, value) in scanned.rows {
         if let Key::Chunk(..) = key {
-            let extents: Vec<Extent> = rows::decode(&value).ok_or(Errno::Io)?;
+            let rows::Chunk { extents, .. } = rows::decode(&value).ok_or(Errno::Io)?;
             blocks_in(&extents).iter().for_each(|block| view.plan.local.free(block));
         }
         view.delete(view.rank, key)?;

@@ -29,7 +29,7 @@ on_the_local_store!(
 
 fn scribble(file: Handle) -> Change {
     let extents = vec![Extent { offset: 0, data: Data::Inline("scribble".into()) }];
-    Change::Write { file, write: Write { extents, min_size: 0, mtime: None, if_version: None } }
+    Change::Write { file, write: Write { extents, ..Write::default() } }
 }
 
 /// Every way to change `file`, which is `f` in `dir`, or `dir` itself, which also has the directory `d`.

@@ -7,7 +7,7 @@ use rankfs_proto::{
     Caller,
     Errno::*,
     Kind, Timestamp,
-    content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_AT_ONCE, MAX_CHUNKS_CUT},
+    content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN},
     ops::{
         Change, NewNode,
         RenameMode::{Exchange, NoReplace, Replace},
@@ -371,8 +371,7 @@ async fn contents(Users { alice, bob, .. }: Users) {
     };
     let extents =
         vec![Extent { offset: 0, data: Data::Inline("abc".into()) }, Extent { offset: 10, data: block }];
-    let write =
-        Write { extents: extents.clone(), min_size: 0, mtime: Some(SetTime::Now), if_version: Some(0) };
+    let write = Write { extents: extents.clone(), if_version: Some(0), ..Write::default() };
     client.write(caller, file, write.clone(), Some(reserved.session)).await.unwrap();
     assert_eq!(bob.stat("b/f").await.unwrap().core.size, 110);
     assert_eq!(bob.client().extents(bob.caller(), file, 0).await.unwrap().extents, extents);
@@ -420,17 +419,21 @@ async fn truncating_a_vast_file(Users { alice, .. }: Users) {
     let (client, caller) = (alice.client(), alice.caller());
     let file = alice.create("a/vast", 0o644).await.unwrap().outcome.handle;
     let byte = |chunk| Extent { offset: chunk * CHUNK_BYTES, data: Data::Inline(Bytes::from_static(b"x")) };
-    let stored: Vec<_> = (0..3 * MAX_CHUNKS_CUT).map(byte).collect();
-    for extents in stored.chunks(MAX_CHUNKS_AT_ONCE) {
-        let write = Write { extents: extents.to_vec(), min_size: 1 << 45, mtime: None, if_version: None };
+    let stored: Vec<_> = (0..3072).map(byte).collect();
+    for extents in stored.chunks(MAX_CHUNKS_WRITTEN) {
+        let write = Write { extents: extents.to_vec(), min_size: 1 << 45, ..Write::default() };
         client.write(caller, file, write, None).await.unwrap();
     }
     let set = SetAttr { size: Some(1), mode: Some(0o400), ..SetAttr::default() };
-    let step = client.change(caller, Change::SetAttr { node: file, set }).await.unwrap().node().unwrap();
-    assert_eq!(step.outcome.core.size, 2 * MAX_CHUNKS_CUT * CHUNK_BYTES, "one change drops no more");
-    let cut = client.setattr(caller, file, set).await.unwrap().outcome.core;
-    assert_eq!((cut.size, cut.mode), (1, 0o400));
+    let cut = client.change(caller, Change::SetAttr { node: file, set }).await.unwrap().node().unwrap();
+    assert_eq!((cut.outcome.core.size, cut.outcome.core.mode), (1, 0o400), "one change does it all");
     let regrow = SetAttr { size: Some(1 << 45), opened: true, ..SetAttr::default() };
     client.setattr(caller, file, regrow).await.unwrap();
-    assert_eq!(client.extents(caller, file, 0).await.unwrap().extents, [byte(0)]);
+    let (mut left, mut next) = (Vec::new(), Some(0));
+    while let Some(first) = next {
+        let found = client.extents(caller, file, first).await.unwrap();
+        left.extend(found.extents);
+        next = found.next_chunk;
+    }
+    assert_eq!(left, [byte(0)]);
 }

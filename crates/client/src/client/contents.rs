@@ -1,0 +1,127 @@
+//! Drives the machine for file contents, under the same lock as the client's.
+
+use std::sync::{Arc, Weak};
+
+use rankfs_net::Threads;
+use rankfs_proto::{Caller, Errno, Handle, Ino, Instant, Now};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::{Client, Inner};
+use crate::{
+    contents::{Contents, Done, Op, OpId, OpeningId, Output, Settings, Transfer},
+    machine::{ClientMachine, Out},
+};
+
+/// Each encrypts or verifies about 2 GB a second.
+const TRANSFER_THREADS: usize = 4;
+
+pub(super) struct ContentsShell {
+    pub machine: Contents,
+    last_op: OpId,
+    waiters: FxHashMap<OpId, oneshot::Sender<Result<Done, Errno>>>,
+    /// Known from the first opening on, and there are no transfers before that.
+    client: Weak<Inner>,
+    threads: Option<Arc<Threads>>,
+}
+
+impl Default for ContentsShell {
+    fn default() -> ContentsShell {
+        let machine = Contents::new(Settings::default(), rand::random());
+        ContentsShell {
+            machine,
+            last_op: 0,
+            waiters: FxHashMap::default(),
+            client: Weak::new(),
+            threads: None,
+        }
+    }
+}
+
+impl ContentsShell {
+    pub fn poll(&mut self, now: Now, client: &mut ClientMachine, out: &mut Out) -> Instant {
+        let wake = self.machine.poll(now, client);
+        while let Some(output) = self.machine.next_output() {
+            match output {
+                Output::Done { op, result } => _ = self.waiters.remove(&op).map(|waiter| waiter.send(result)),
+                Output::Call { ticket, call } => client.submit(now, call, ticket, out),
+                Output::Transfer(transfer) => {
+                    let threads = self.threads.as_ref().expect("a file has been opened");
+                    threads.next().spawn(run(self.client.clone(), transfer));
+                }
+            }
+        }
+        wake
+    }
+}
+
+/// It does not keep the client alive.
+async fn run(client: Weak<Inner>, transfer: Transfer) {
+    let Some(cluster) = client.upgrade().map(|client| client.cluster.clone()) else { return };
+    let transferred = match cluster.data_store().await {
+        Ok(store) => transfer.run(store).await,
+        Err(error) => transfer.fail(error.to_string()),
+    };
+    if let Some(client) = client.upgrade() {
+        client.driver.with(|shell, _, _| shell.contents.machine.on_transferred(transferred));
+    }
+}
+
+impl Client {
+    pub(crate) fn contents<T>(&self, look: impl FnOnce(&Contents) -> T) -> T {
+        self.0.driver.read(|shell, _| look(&shell.contents.machine))
+    }
+
+    pub(crate) fn open_contents(&self, caller: Caller, handle: Handle) -> OpeningId {
+        let threads = self.0.cluster.transfers.get_or_init(|| Arc::new(Threads::start(TRANSFER_THREADS)));
+        self.0.driver.read(|shell, _| {
+            if shell.contents.threads.is_none() {
+                (shell.contents.client, shell.contents.threads) =
+                    (Arc::downgrade(&self.0), Some(threads.clone()));
+            }
+            shell.contents.machine.open(&mut shell.machine, caller, handle)
+        })
+    }
+
+    pub(crate) fn close_contents(&self, opening: OpeningId) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.close(&mut shell.machine, opening));
+    }
+
+    /// Dropping the future abandons the operation.
+    pub(crate) async fn perform(&self, op: Op) -> Result<Done, Errno> {
+        let (finish, finished) = oneshot::channel();
+        let id = self.0.driver.with(|shell, now, _| {
+            let contents = &mut shell.contents;
+            contents.last_op += 1;
+            contents.waiters.insert(contents.last_op, finish);
+            contents.machine.submit(now, &mut shell.machine, op, contents.last_op);
+            contents.last_op
+        });
+        let mut waiting = Waiting { client: self, op: Some(id) };
+        let result = finished.await.unwrap_or(Err(Errno::Io));
+        waiting.op = None;
+        result
+    }
+
+    pub(crate) async fn commit(&self, file: Ino) {
+        if self.contents(|contents| contents.has_backlog(file)) {
+            _ = self.perform(Op::Commit { file }).await;
+        }
+    }
+}
+
+struct Waiting<'a> {
+    client: &'a Client,
+    op: Option<OpId>,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Some(op) = self.op {
+            self.client.0.driver.with(|shell, _, _| {
+                shell.contents.waiters.remove(&op);
+                shell.contents.machine.abandon(op);
+            });
+        }
+    }
+}

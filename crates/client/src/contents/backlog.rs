@@ -1,0 +1,361 @@
+//! One file's acknowledged writes, until they are committed.
+//!
+//! They gather in buffers. A buffer is *sealed* into *pieces*, which keep their order. Pieces get their block ids
+//! in that order, and a commit takes the stored ones from the front. So no commit needs an id that a later one
+//! holds, and a file never has to be committed whole.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use rankfs_proto::{
+    content::{CHUNK_BYTES, Data, Extent, by_chunk, inline_bytes, within},
+    ops::Seen,
+};
+
+use super::{
+    OpeningId, Parts, Settings,
+    buffer::{Buffer, Writers},
+    reservations::Reserved,
+};
+use crate::SessionId;
+
+/// Stands for the chunk where appended bytes will land.
+pub const LAST_CHUNK: u64 = u64::MAX;
+
+pub struct Piece {
+    pub serial: u64,
+    /// Or [`LAST_CHUNK`].
+    chunk: u64,
+    /// Inline until they are stored. Appended bytes are numbered from zero.
+    pub extents: Vec<Extent>,
+    stage: Stage,
+    /// The ids of its blocks, once they are stored.
+    pub reserved: Option<Reserved>,
+    pub writers: Writers,
+    /// The memory that it is charged for.
+    pub cost: usize,
+    /// Its writer has gone, and this is the last that was known of the file by then.
+    late: Option<Seen>,
+}
+
+enum Stage {
+    /// With the runs of each block that it will make. Only an append makes more than one.
+    Sealed(Vec<Vec<Parts>>),
+    Uploading,
+    /// Or small enough to go with its commit.
+    Stored,
+}
+
+/// What a commit adds to a chunk, at most.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub extents: usize,
+    pub inline_bytes: usize,
+}
+
+impl Load {
+    pub fn of(extents: &[Extent]) -> Load {
+        Load { extents: extents.len(), inline_bytes: inline_bytes(extents) }
+    }
+
+    pub fn plus(self, other: Load) -> Load {
+        Load { extents: self.extents + other.extents, inline_bytes: self.inline_bytes + other.inline_bytes }
+    }
+
+    /// Whether it fits in what a compaction leaves free.
+    pub fn is_light(self, settings: &Settings) -> bool {
+        self.extents <= settings.runs_in_a_commit()
+            && self.inline_bytes <= settings.room.inline_bytes as usize / 2
+    }
+}
+
+/// The pieces at the front that one change can carry.
+pub struct Commit {
+    pieces: usize,
+    pub loads: BTreeMap<u64, Load>,
+    pub session: Option<SessionId>,
+    pub late: Option<Seen>,
+}
+
+impl Commit {
+    pub fn appends(&self) -> bool {
+        self.loads.contains_key(&LAST_CHUNK)
+    }
+
+    /// Takes one more piece, if it can.
+    fn add(&mut self, piece: &Piece, settings: &Settings) -> bool {
+        let session = piece.reserved.as_ref().map(|reserved| reserved.session);
+        let load = self.loads.get(&piece.chunk).copied().unwrap_or_default().plus(Load::of(&piece.extents));
+        let chunks = match piece.chunk {
+            LAST_CHUNK => load.extents + 1,
+            chunk => self.loads.len() + usize::from(!self.loads.contains_key(&chunk)),
+        };
+        let fits = load.is_light(settings)
+            && chunks <= settings.commit_chunks
+            && (piece.chunk == LAST_CHUNK, piece.late) == (self.appends(), self.late)
+            && session.zip(self.session).is_none_or(|(one, other)| one == other);
+        if self.pieces > 0 && !fits {
+            return false;
+        }
+        (self.pieces, self.session, self.late) = (self.pieces + 1, self.session.or(session), piece.late);
+        self.loads.insert(piece.chunk, load);
+        true
+    }
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    /// By chunk, or only [`LAST_CHUNK`]. They are newer than any piece of the same chunk.
+    buffers: BTreeMap<u64, Buffer>,
+    /// What the buffers cost.
+    gathering: usize,
+    pieces: VecDeque<Piece>,
+    last_serial: u64,
+    /// Pieces that should be committed as soon as they can be, with all before them.
+    awaited: BTreeSet<u64>,
+    /// How many pieces are in the commit that is with the rank.
+    committing: usize,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.buffers.is_empty()
+    }
+
+    pub fn is_full(&self, settings: &Settings) -> bool {
+        self.pieces.len() + self.buffers.len() >= settings.file_pieces
+    }
+
+    /// The memory that nothing will free until it is sealed.
+    pub fn gathering(&self) -> usize {
+        self.gathering
+    }
+
+    /// Without an offset it appends. Returns the memory that this took.
+    pub fn write(
+        &mut self,
+        opening: OpeningId,
+        offset: Option<u64>,
+        data: &Bytes,
+        settings: &Settings,
+    ) -> usize {
+        let appended = self.buffers.get(&LAST_CHUNK).map(Buffer::end);
+        let joins = match (offset, appended) {
+            (Some(_), None) => true,
+            (None, Some(so_far)) => so_far as usize + data.len() <= settings.block_bytes,
+            _ => false,
+        };
+        if !joins {
+            self.seal_all(settings);
+        }
+        let Some(offset) = offset else {
+            let at = appended.filter(|_| joins).unwrap_or(0);
+            return self.gather(LAST_CHUNK, opening, at, data.clone(), settings);
+        };
+        let parts = by_chunk(offset..offset + data.len() as u64).map(|range| {
+            let part = data.slice((range.start - offset) as usize..(range.end - offset) as usize);
+            // A sliver must not keep the whole allocation alive.
+            let part = if part.len() < data.len() / 2 { Bytes::copy_from_slice(&part) } else { part };
+            self.gather(range.start / CHUNK_BYTES, opening, range.start, part, settings)
+        });
+        parts.sum()
+    }
+
+    fn gather(&mut self, chunk: u64, opening: OpeningId, at: u64, data: Bytes, settings: &Settings) -> usize {
+        let streamed_past = (at + data.len() as u64).is_multiple_of(CHUNK_BYTES);
+        let buffer = self.buffers.entry(chunk).or_default();
+        let cost = buffer.write(opening, at, data);
+        self.gathering += cost;
+        if streamed_past || buffer.is_full(settings) {
+            self.seal(chunk, settings);
+        }
+        cost
+    }
+
+    fn seal_all(&mut self, settings: &Settings) {
+        while let Some((&chunk, _)) = self.buffers.first_key_value() {
+            self.seal(chunk, settings);
+        }
+    }
+
+    fn seal(&mut self, chunk: u64, settings: &Settings) {
+        let Some(buffer) = self.buffers.remove(&chunk) else { return };
+        self.gathering -= buffer.cost();
+        let groups = buffer.groups(settings);
+        // Appended bytes must land together.
+        let pieces = if chunk == LAST_CHUNK {
+            vec![groups]
+        } else {
+            groups.into_iter().map(|runs| vec![runs]).collect()
+        };
+        let last = self.last_serial + pieces.len() as u64;
+        for blocks in pieces {
+            let runs = || blocks.iter().flatten();
+            let (extents, stage) = if runs().map(Parts::length).sum::<usize>() <= settings.inline_bytes {
+                let inline = |run: &Parts| Extent {
+                    offset: run.range().start,
+                    data: Data::Inline(run.slices().concat().into()),
+                };
+                (runs().map(inline).collect(), Stage::Stored)
+            } else {
+                (
+                    runs().flat_map(|run| within(buffer.extents(), run.range())).collect(),
+                    Stage::Sealed(blocks),
+                )
+            };
+            self.last_serial += 1;
+            let (serial, writers) = (self.last_serial, buffer.writers().clone());
+            // The pieces share the buffer's memory, so the last of them pays for it.
+            let cost = if serial == last { buffer.cost() } else { 0 };
+            self.pieces.push_back(Piece {
+                serial,
+                chunk,
+                extents,
+                stage,
+                reserved: None,
+                writers,
+                cost,
+                late: None,
+            });
+        }
+    }
+
+    /// Has all that is written so far committed soon. Returns what to ask [`has_passed`](Backlog::has_passed).
+    pub fn hurry(&mut self, settings: &Settings) -> u64 {
+        self.seal_all(settings);
+        self.awaited.extend(self.pieces.back().map(|piece| piece.serial));
+        self.last_serial
+    }
+
+    /// Whether that piece and all before it are committed or lost.
+    pub fn has_passed(&self, serial: u64) -> bool {
+        self.pieces.front().is_none_or(|piece| piece.serial > serial)
+    }
+
+    /// From now on, what is sealed so far goes beneath whatever `seen` does not include.
+    pub fn make_late(&mut self, seen: Seen) {
+        self.pieces.iter_mut().for_each(|piece| _ = piece.late.get_or_insert(seen));
+    }
+
+    /// A commit that was sent before its pieces became late has made this version, which later ones must not go beneath.
+    pub fn note_own_version(&mut self, version: u64) {
+        self.pieces
+            .iter_mut()
+            .filter_map(|piece| piece.late.as_mut())
+            .for_each(|seen| seen.own = Some(version));
+    }
+
+    pub fn has_writes_of(&self, opening: OpeningId) -> bool {
+        let buffers = self.buffers.values().map(Buffer::writers);
+        buffers
+            .chain(self.pieces.iter().map(|piece| &piece.writers))
+            .any(|writers| writers.contains(&opening))
+    }
+
+    /// How many ids the next piece to upload needs.
+    pub fn next_upload(&self) -> Option<usize> {
+        self.pieces.iter().find_map(|piece| match &piece.stage {
+            Stage::Sealed(blocks) => Some(blocks.len()),
+            _ => None,
+        })
+    }
+
+    /// Returns that piece's serial, and the runs of each of its blocks. It is committed soon if `urgent`.
+    pub fn begin_upload(&mut self, urgent: bool) -> Option<(u64, Vec<Vec<Parts>>)> {
+        let piece = self.pieces.iter_mut().find(|piece| matches!(piece.stage, Stage::Sealed(_)))?;
+        let Stage::Sealed(blocks) = std::mem::replace(&mut piece.stage, Stage::Uploading) else {
+            return None;
+        };
+        self.awaited.extend(urgent.then_some(piece.serial));
+        Some((piece.serial, blocks))
+    }
+
+    /// Returns the bytes that the piece no longer needs, and what they cost. None if the piece is gone.
+    pub fn on_stored(
+        &mut self,
+        serial: u64,
+        extents: &[Extent],
+        reserved: &Reserved,
+    ) -> Option<(Vec<Extent>, usize)> {
+        let piece = self.pieces.iter_mut().find(|piece| piece.serial == serial)?;
+        (piece.stage, piece.reserved) = (Stage::Stored, Some(reserved.clone()));
+        Some((std::mem::replace(&mut piece.extents, extents.to_vec()), std::mem::take(&mut piece.cost)))
+    }
+
+    pub fn remove(&mut self, serial: u64) -> Option<Piece> {
+        let at = self.pieces.iter().position(|piece| piece.serial == serial)?;
+        if self.awaited.remove(&serial) && at > 0 {
+            self.awaited.insert(self.pieces[at - 1].serial);
+        }
+        self.pieces.remove(at)
+    }
+
+    /// Removes all that is not with the rank.
+    pub fn remove_unsent(&mut self, settings: &Settings) -> Vec<Piece> {
+        self.seal_all(settings);
+        self.awaited.clear();
+        self.pieces.split_off(self.committing).into()
+    }
+
+    /// The next commit, if somebody waits for it or it can grow no more.
+    pub fn begin_commit(&mut self, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
+        let mut commit = Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None };
+        let mut stored = self.pieces.iter().take_while(|piece| matches!(piece.stage, Stage::Stored));
+        let is_full = !stored.all(|piece| commit.add(piece, settings));
+        let last = self.pieces[commit.pieces.checked_sub(1)?].serial;
+        if !is_full && self.awaited.first().is_none_or(|&awaited| awaited > last) {
+            return None;
+        }
+        self.committing = commit.pieces;
+        let extents = self.pieces.range(..commit.pieces).flat_map(|piece| piece.extents.iter().cloned());
+        Some((commit, extents.collect()))
+    }
+
+    /// The commit is to be tried again.
+    pub fn cancel_commit(&mut self) {
+        self.committing = 0;
+    }
+
+    pub fn end_commit(&mut self) -> Vec<Piece> {
+        let done: Vec<_> = self.pieces.drain(..std::mem::take(&mut self.committing)).collect();
+        done.iter().for_each(|piece| _ = self.awaited.remove(&piece.serial));
+        done
+    }
+
+    /// Whether only the rank can tell where some of the bytes belong.
+    pub fn has_unplaced(&self) -> bool {
+        self.buffers.contains_key(&LAST_CHUNK)
+            || self.pieces.iter().any(|piece| piece.chunk == LAST_CHUNK || piece.late.is_some())
+    }
+
+    /// The placed bytes in `range`, oldest first, and where all placed bytes end.
+    pub fn overlay(&self, range: Range<u64>) -> (Vec<Extent>, u64) {
+        let pieces =
+            self.pieces.iter().filter(|piece| piece.chunk != LAST_CHUNK).map(|piece| &piece.extents[..]);
+        let lists = pieces.chain(self.buffers.range(..LAST_CHUNK).map(|(_, buffer)| buffer.extents()));
+        let end = lists.clone().filter_map(<[Extent]>::last).map(Extent::end).max();
+        (lists.flat_map(|extents| within(extents, range.clone())).collect(), end.unwrap_or(0))
+    }
+
+    /// What a file of this size grows to through the commit that is with the rank.
+    pub fn size_after_commit(&self, size: u64) -> u64 {
+        self.pieces
+            .range(..self.committing)
+            .fold(size, |size, piece| grown(size, piece.chunk, &piece.extents))
+    }
+
+    /// What it grows to through all the rest.
+    pub fn size_after_unsent(&self, size: u64) -> u64 {
+        let pieces = self.pieces.range(self.committing..).map(|piece| (piece.chunk, &piece.extents[..]));
+        let last_buffer = self.buffers.last_key_value().map(|(&chunk, buffer)| (chunk, buffer.extents()));
+        pieces.chain(last_buffer).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
+    }
+}
+
+fn grown(size: u64, chunk: u64, extents: &[Extent]) -> u64 {
+    let end = extents.last().map_or(0, Extent::end);
+    if chunk == LAST_CHUNK { size + end } else { size.max(end) }
+}

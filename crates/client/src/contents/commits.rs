@@ -1,0 +1,176 @@
+//! Making stored pieces visible, and what happens when they are lost.
+//!
+//! A file has one commit with the rank at a time. It says which version of the file its writer last knew of, and
+//! the rank refuses it if somebody has changed the same bytes since. If the writer is still there, its `close` has
+//! yet to return, so it may go on top: the commit is sent again with the newer version. If the writer has gone,
+//! the other change may be its rerun's, and the commit is *late*: the rank lays it beneath. Deciding only after
+//! a refusal is what covers a commit that was already on its way when the job was killed.
+
+use rankfs_proto::{
+    Errno, Ino,
+    content::CHUNK_BYTES,
+    ops::{Change, Seen, SetTime, Write, WriteKind},
+    probe::Breach,
+};
+
+use super::{
+    Contents,
+    backlog::{LAST_CHUNK, Piece},
+    buffer::Writers,
+    file::Committer,
+    outbox::{Purpose, new_attr},
+};
+use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
+
+impl Contents {
+    pub(super) fn make_late(&mut self, ino: Ino) {
+        self.hurry(ino);
+        let file = self.woken(ino);
+        if !Breach::LateOnTop.planted() {
+            file.backlog.make_late(Seen { late: true, ..file.seen() });
+        }
+    }
+
+    /// Sends the file's next commit, if it is time.
+    pub(super) fn commit(&mut self, client: &ClientMachine, ino: Ino) {
+        let settings = self.settings;
+        if self.has_backlog(ino) && client.has_lost_locks(ino) {
+            // Somebody else may have the locks by now.
+            let unsent = self.change_backlog(ino, |backlog| backlog.remove_unsent(&settings));
+            self.woken_files.remove(&ino);
+            self.lose(ino, unsent, Errno::Io);
+        }
+        let file = self.files.get_mut(&ino).expect("the caller has found it");
+        if !file.is_between_commits() || file.compactor.is_needed() {
+            return;
+        }
+        let Some((commit, mut extents)) = file.backlog.begin_commit(&settings) else { return };
+        if commit.appends() {
+            let mut end = 0;
+            for extent in &mut extents {
+                (extent.offset, end) = (end, end + extent.length());
+            }
+        }
+        let write = Write {
+            extents,
+            kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
+            mtime: Some(SetTime::To(file.written)),
+            seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
+            room: settings.room,
+            ..Write::default()
+        };
+        let change = Change::Write { file: file.handle, write };
+        self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
+        file.committer = Committer::Sent(commit, file.seen());
+    }
+
+    pub(super) fn on_commit_answer(
+        &mut self,
+        client: &mut ClientMachine,
+        ino: Ino,
+        answer: Result<Value, Error>,
+        early: Option<Ticket>,
+    ) {
+        let settings = self.settings;
+        let file = self.woken(ino);
+        let Committer::Sent(commit, _) = std::mem::replace(&mut file.committer, Committer::Idle) else {
+            return;
+        };
+        let attr = match new_attr(answer) {
+            Ok(attr) => attr,
+            Err(Errno::Again) => {
+                file.backlog.cancel_commit();
+                (file.committer, file.overtaken) = (Committer::Asking, file.overtaken.saturating_add(1));
+                let (caller, node) = (file.writer.clone(), file.handle);
+                return self.outbox.read(Purpose::Overtaken(ino), &caller, Read::Core { node });
+            }
+            Err(Errno::Fragmented) => {
+                file.backlog.cancel_commit();
+                return file.compactor.need(commit.loads.into_keys());
+            }
+            Err(errno) => {
+                let pieces = file.backlog.end_commit();
+                return self.lose(ino, pieces, errno);
+            }
+        };
+        let pieces = file.backlog.end_commit();
+        file.on_changed(attr);
+        file.overtaken = 0;
+        if commit.late.is_none() {
+            file.backlog.note_own_version(attr.core.version);
+        }
+        for (chunk, load) in commit.loads {
+            let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
+            file.compactor.note_load(chunk, load, &settings);
+        }
+        let (share, mut writers) = (file.share, Writers::new());
+        for piece in pieces {
+            self.buffers.give_back(share, piece.cost);
+            if let Some(reserved) = piece.reserved {
+                self.reservations.on_used(client, reserved.session, reserved.names.len());
+            }
+            writers.extend(piece.writers);
+        }
+        self.watch(ino, early, writers);
+        self.wake_waiters(ino);
+    }
+
+    pub(super) fn on_overtaken_answer(&mut self, ino: Ino, answer: Result<Value, Error>) {
+        let file = self.woken(ino);
+        file.committer = Committer::Idle;
+        // After an error, the commit will meet the same one.
+        if let Ok(Value::Core(core)) = answer {
+            file.see(core);
+        }
+    }
+
+    /// Keeps an early reply in mind until it is safe, so that its loss is reported.
+    pub(super) fn watch(&mut self, ino: Ino, early: Option<Ticket>, writers: Writers) {
+        if let (Some(ticket), Some(file)) = (early, self.files.get_mut(&ino)) {
+            file.unsettled.insert(ticket);
+            self.unsettled.insert(ticket, (ino, writers));
+        }
+    }
+
+    pub(super) fn on_settled(&mut self, ticket: Ticket, is_safe: bool) {
+        let Some((ino, writers)) = self.unsettled.remove(&ticket) else { return };
+        if !is_safe {
+            self.report_loss(ino, &writers, Errno::Io);
+        }
+        if self.files.get_mut(&ino).is_some_and(|file| file.unsettled.remove(&ticket)) {
+            self.wake_waiters(ino);
+        }
+    }
+
+    /// For pieces that have left the backlog, and will never be committed.
+    pub(super) fn lose(&mut self, ino: Ino, pieces: Vec<Piece>, errno: Errno) {
+        if pieces.is_empty() {
+            return;
+        }
+        let (share, mut writers) = (self.files[&ino].share, Writers::new());
+        for piece in pieces {
+            self.buffers.give_back(share, piece.cost);
+            if let Some(reserved) = piece.reserved {
+                self.reservations.release(&mut self.outbox, reserved);
+            }
+            writers.extend(piece.writers);
+        }
+        self.report_loss(ino, &writers, errno);
+        self.wake_waiters(ino);
+    }
+
+    fn report_loss(&mut self, ino: Ino, writers: &Writers, errno: Errno) {
+        tracing::warn!(%ino, "writes to a file were lost: {errno}");
+        self.losses += 1;
+        // The kernel would take ESTALE as a reason to look the name up again.
+        let errno = match errno {
+            Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
+            _ => Errno::Io,
+        };
+        for id in self.files.get(&ino).into_iter().flat_map(|file| &file.openings) {
+            let opening = self.openings.get_mut(id).expect("a file lists only what is open");
+            if writers.contains(id) { &mut opening.failed } else { &mut opening.witnessed }
+                .get_or_insert(errno);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What all the openings of one file share. It lasts until the last of them is closed and its writes are committed.
+
+use std::collections::BTreeSet;
+
+use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Instant, Timestamp, ops::Seen};
+
+use super::{
+    OpId, OpeningId,
+    backlog::{Backlog, Commit},
+    compaction::Compactor,
+    shares::Share,
+};
+use crate::Ticket;
+
+pub struct File {
+    /// Where it was last seen.
+    pub handle: Handle,
+    pub openings: BTreeSet<OpeningId>,
+    pub backlog: Backlog,
+    /// For whom the backlog is committed, and who pays for it.
+    pub writer: Caller,
+    pub share: Share,
+    /// When the last write was acknowledged.
+    pub written: Timestamp,
+    /// When the backlog is committed if nobody asks sooner.
+    pub due: Option<Instant>,
+    /// It is in a line for block ids and room to upload.
+    pub in_line: bool,
+    pub committer: Committer,
+    /// How often in a row a commit has been overtaken.
+    pub overtaken: u32,
+    pub compactor: Compactor,
+    /// Its changes that were answered early, and are not yet safe.
+    pub unsettled: BTreeSet<Ticket>,
+    /// The operations that wait for one of the above.
+    pub waiting: BTreeSet<OpId>,
+    /// The newest version and size that this client knows of.
+    seen: Seen,
+    /// What this client's last change made of it.
+    changed: Option<Attr>,
+}
+
+pub enum Committer {
+    Idle,
+    /// With what was known of the file when it was sent.
+    Sent(Commit, Seen),
+    /// It was overtaken, and is asking by what.
+    Asking,
+}
+
+impl File {
+    pub fn new(handle: Handle, caller: Caller) -> File {
+        File {
+            handle,
+            openings: BTreeSet::new(),
+            backlog: Backlog::default(),
+            share: Share { rank: handle.rank, uid: caller.uid },
+            writer: caller,
+            written: Timestamp::default(),
+            due: None,
+            in_line: false,
+            committer: Committer::Idle,
+            overtaken: 0,
+            compactor: Compactor::default(),
+            unsettled: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+            seen: Seen::default(),
+            changed: None,
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.openings.is_empty()
+            && self.waiting.is_empty()
+            && self.backlog.is_empty()
+            && self.is_between_commits()
+            && self.compactor.is_idle()
+    }
+
+    pub fn is_between_commits(&self) -> bool {
+        matches!(self.committer, Committer::Idle)
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.seen
+    }
+
+    pub fn see(&mut self, core: Core) {
+        if core.version >= self.seen.version {
+            (self.seen.version, self.seen.size) = (core.version, core.size);
+        }
+    }
+
+    pub fn on_changed(&mut self, attr: Attr) {
+        if attr.core.version >= self.seen.version {
+            (self.handle, self.changed) = (attr.handle, Some(attr));
+        }
+        self.see(attr.core);
+    }
+
+    /// A change that was answered early has been taken back, and its version will be given out again.
+    pub fn forget_a_version(&mut self) {
+        (self.seen.version, self.changed) = (self.seen.version.saturating_sub(1), None);
+    }
+
+    /// The attributes as they will be once the backlog is committed.
+    pub fn with_own_writes(&self, attr: Attr) -> Attr {
+        let mut attr = self.newest(attr);
+        if let Committer::Sent(_, seen) = self.committer {
+            attr.core.size = attr.core.size.max(self.backlog.size_after_commit(seen.size));
+        }
+        attr.core.size = self.backlog.size_after_unsent(attr.core.size);
+        if !self.backlog.is_empty() {
+            attr.counts.note_write(self.written);
+        }
+        attr
+    }
+
+    /// Whether only the rank can tell the size, since `attr` may or may not include appends that are on their way.
+    pub fn is_size_unsure(&self, attr: Attr) -> bool {
+        let version = self.newest(attr).core.version;
+        matches!(&self.committer, Committer::Sent(commit, seen) if commit.appends() && version > seen.version)
+    }
+
+    /// `attr` may have been read before this client's last change.
+    fn newest(&self, attr: Attr) -> Attr {
+        self.changed.filter(|changed| changed.core.version > attr.core.version).unwrap_or(attr)
+    }
+}
+
+/// What a descriptor and all its copies stand for.
+pub struct Opening {
+    pub file: Handle,
+    pub caller: Caller,
+    /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it
+    /// is closed, and nothing says whose `close` is the one that matters.
+    pub failed: Option<Errno>,
+    /// Another opening's were, which its next `fsync` reports, as on Linux.
+    pub witnessed: Option<Errno>,
+    pub read_ahead: super::reads::ReadAhead,
+}

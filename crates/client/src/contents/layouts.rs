@@ -1,0 +1,82 @@
+//! The committed extents of the parts of open files that were read lately. They hold for one version of a file.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use lru::LruCache;
+use rankfs_proto::{
+    Core, Ino,
+    content::{CHUNK_BYTES, Extent, inline_bytes, within},
+};
+
+use crate::Extents;
+
+/// A file, and the offset where a window begins.
+type Key = (Ino, u64);
+
+pub struct Layouts {
+    most_bytes: usize,
+    windows: BTreeMap<Key, Window>,
+    by_age: LruCache<Key, usize>,
+    bytes: usize,
+}
+
+/// One answer of the rank.
+struct Window {
+    core: Core,
+    end: u64,
+    extents: Vec<Extent>,
+}
+
+impl Layouts {
+    pub fn new(most_bytes: usize) -> Layouts {
+        Layouts { most_bytes, windows: BTreeMap::new(), by_age: LruCache::unbounded(), bytes: 0 }
+    }
+
+    /// The file at `version` or later, and its extents in `range` then.
+    pub fn get(&mut self, file: Ino, version: u64, range: Range<u64>) -> Option<(Core, Vec<Extent>)> {
+        let (key, window) = self.windows.range((file, 0)..=(file, range.start)).next_back()?;
+        (window.core.version >= version && window.end >= range.end).then(|| {
+            self.by_age.promote(key);
+            (window.core, within(&window.extents, range).collect())
+        })
+    }
+
+    pub fn insert(&mut self, file: Ino, first_chunk: u64, Extents { core, extents, next_chunk }: Extents) {
+        let (key, end) = (
+            (file, first_chunk * CHUNK_BYTES),
+            next_chunk.map_or(u64::MAX, |next| next.saturating_mul(CHUNK_BYTES)),
+        );
+        // One that begins inside the new window would hide it.
+        self.remove_where(file, |start, old| {
+            old.core.version < core.version || (key.1..end).contains(&start)
+        });
+        let cost = size_of::<Window>() + size_of_val(&extents[..]) + inline_bytes(&extents);
+        self.windows.insert(key, Window { core, end, extents });
+        self.bytes += cost;
+        self.bytes -= self.by_age.put(key, cost).unwrap_or(0);
+        while self.bytes > self.most_bytes
+            && let Some((oldest, cost)) = self.by_age.pop_lru()
+        {
+            self.windows.remove(&oldest);
+            self.bytes -= cost;
+        }
+    }
+
+    pub fn forget(&mut self, file: Ino) {
+        self.remove_where(file, |_, _| true);
+    }
+
+    fn remove_where(&mut self, file: Ino, is_useless: impl Fn(u64, &Window) -> bool) {
+        let windows = self.windows.range((file, 0)..=(file, u64::MAX));
+        let useless: Vec<Key> =
+            windows.filter(|(key, window)| is_useless(key.1, window)).map(|(&key, _)| key).collect();
+        for key in useless {
+            self.windows.remove(&key);
+            self.bytes -= self.by_age.pop(&key).unwrap_or(0);
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.bytes
+    }
+}

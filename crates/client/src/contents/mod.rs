@@ -1,0 +1,324 @@
+//! File contents, as a state machine with no I/O, so that the simulator runs what ships.
+//!
+//! A write is acknowledged once it is in its file's backlog. From there it is uploaded as an immutable block, under
+//! an id that a rank has reserved, and becomes visible when a commit names that block. Whatever reaches a bound
+//! on the way waits: only an eviction, a lost lock or a full store loses bytes.
+//!
+//! | module | job |
+//! |---|---|
+//! | `ops`, `reads` | what callers ask for, each run again from its start whenever something that it waits for happens |
+//! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
+//! | `uploads`, `commits`, `compaction` | what happens to those in the background |
+//! | `reservations`, `shares` | block ids and memory, and who gets them |
+//! | `layouts`, `fetcher` | the extents and the bytes that have been read |
+//! | `outbox`, `transfer` | what the driver must do |
+
+mod backlog;
+mod buffer;
+mod commits;
+mod compaction;
+mod fetcher;
+mod file;
+mod layouts;
+mod op;
+mod ops;
+mod outbox;
+mod parts;
+mod reads;
+mod reservations;
+mod settings;
+mod shares;
+mod transfer;
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{SeedableRng, rngs::StdRng};
+use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, Instant, Now, RankId};
+
+use self::{
+    buffer::Writers,
+    fetcher::{Fetcher, Reader},
+    file::{File, Opening},
+    layouts::Layouts,
+    ops::Running,
+    outbox::{Outbox, Purpose},
+    reservations::Reservations,
+    shares::{Lines, Pool},
+    transfer::Finished,
+};
+pub use self::{
+    op::*,
+    parts::Parts,
+    settings::Settings,
+    transfer::{Transfer, Transferred},
+};
+use crate::{
+    Ticket, Value,
+    machine::{ClientMachine, Notice},
+};
+
+/// It works beside a client's machine, whose cache it reads directly. After any input, call
+/// [`poll`](Contents::poll), and then [`next_output`](Contents::next_output) until there is none.
+pub struct Contents {
+    settings: Settings,
+    now: Now,
+    /// The source of the blocks' keys.
+    keys: StdRng,
+    outbox: Outbox,
+
+    files: BTreeMap<Ino, File>,
+    openings: BTreeMap<OpeningId, Opening>,
+    last_opening: u64,
+    ops: BTreeMap<OpId, Running>,
+    /// What the next poll must look at.
+    woken_ops: BTreeSet<OpId>,
+    woken_files: BTreeSet<Ino>,
+    due: BTreeSet<(Instant, Ino)>,
+    /// The files that have a backlog.
+    written: BTreeSet<Ino>,
+
+    /// The memory of all backlogs, the part of it that is not yet sealed, and the writes that wait for some.
+    buffers: Pool,
+    gathering: Pool,
+    writers: Lines<OpId>,
+    uploads: Pool,
+    uploaders: Lines<Ino>,
+    reservations: Reservations,
+    /// By rank, the files that are being compacted, and after them those that wait for their turn.
+    compacting: BTreeMap<RankId, Vec<Ino>>,
+
+    /// Changes that were answered early, and who must hear if they are taken back.
+    unsettled: BTreeMap<Ticket, (Ino, Writers)>,
+    losses: u64,
+
+    layouts: Layouts,
+    fetcher: Fetcher,
+    /// How many openings read in order.
+    streams: usize,
+}
+
+impl Contents {
+    /// The seed must be random and secret.
+    pub fn new(settings: Settings, seed: [u8; 32]) -> Contents {
+        Contents {
+            settings,
+            now: Now::default(),
+            keys: StdRng::from_seed(seed),
+            outbox: Outbox::default(),
+            files: BTreeMap::new(),
+            openings: BTreeMap::new(),
+            last_opening: 0,
+            ops: BTreeMap::new(),
+            woken_ops: BTreeSet::new(),
+            woken_files: BTreeSet::new(),
+            due: BTreeSet::new(),
+            written: BTreeSet::new(),
+            buffers: Pool::new(settings.buffer_bytes),
+            gathering: Pool::new(settings.buffer_bytes),
+            writers: Lines::default(),
+            uploads: Pool::new(settings.upload_bytes),
+            uploaders: Lines::default(),
+            reservations: Reservations::new(settings),
+            compacting: BTreeMap::new(),
+            unsettled: BTreeMap::new(),
+            losses: 0,
+            layouts: Layouts::new(settings.layout_bytes),
+            fetcher: Fetcher::new(settings),
+            streams: 0,
+        }
+    }
+
+    /// Holds the inode. The caller then reads its attributes, and checks permissions.
+    pub fn open(&mut self, client: &mut ClientMachine, caller: Caller, handle: Handle) -> OpeningId {
+        self.last_opening += 1;
+        let id = OpeningId(self.last_opening);
+        let file = self.files.entry(handle.ino).or_insert_with(|| {
+            client.hold(handle.ino);
+            File::new(handle, caller.clone())
+        });
+        file.openings.insert(id);
+        let opening =
+            Opening { file: handle, caller, failed: None, witnessed: None, read_ahead: <_>::default() };
+        self.openings.insert(id, opening);
+        id
+    }
+
+    /// Writes that it has not flushed are still committed, as late ones.
+    pub fn close(&mut self, _client: &mut ClientMachine, id: OpeningId) {
+        let Some(opening) = self.openings.remove(&id) else { return };
+        self.streams -= usize::from(opening.read_ahead.is_streaming());
+        let ino = opening.file.ino;
+        let file = self.woken(ino);
+        file.openings.remove(&id);
+        if file.backlog.has_writes_of(id) {
+            self.make_late(ino);
+        }
+    }
+
+    pub fn submit(&mut self, now: Now, _client: &mut ClientMachine, op: Op, id: OpId) {
+        self.now = now;
+        match Running::new(id, op, &self.openings, self.losses) {
+            Some(running) => {
+                self.ops.insert(id, running);
+                self.woken_ops.insert(id);
+            }
+            None => self.outbox.push(Output::Done { op: id, result: Err(Errno::BadDescriptor) }),
+        }
+    }
+
+    /// The caller has gone, and its job may be run again elsewhere. What the operation has not sent yet, it never
+    /// will. If it was a flush, the file's writes so far go beneath whatever others commit from now on.
+    pub fn abandon(&mut self, id: OpId) {
+        let Some(running) = self.ops.remove(&id) else { return };
+        if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
+            self.woken(ino).waiting.remove(&id);
+            if running.flushes() {
+                self.make_late(ino);
+            }
+        }
+    }
+
+    pub fn on_notice(&mut self, client: &mut ClientMachine, notice: &Notice) {
+        match notice {
+            Notice::Done { ticket, result } => {
+                let Some(purpose) = self.outbox.answered(*ticket) else { return };
+                let early = matches!(result, Ok(Value::Changed { early: true, .. })).then_some(*ticket);
+                let answer = result.clone();
+                match purpose {
+                    Purpose::Op(id) => self.on_op_answer(id, answer, early),
+                    Purpose::Commit(ino) => self.on_commit_answer(client, ino, answer, early),
+                    Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
+                    Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
+                    Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
+                    Purpose::Release { session, count } => self.reservations.on_used(client, session, count),
+                }
+            }
+            Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),
+            Notice::SessionEnded(end) => {
+                for lost in end.changes.iter().filter(|change| change.answered_early && change.fate.is_err())
+                {
+                    let ino = lost.change.home().ino;
+                    self.files.get_mut(&ino).map(File::forget_a_version);
+                    self.layouts.forget(ino);
+                }
+            }
+        }
+    }
+
+    pub fn on_transferred(&mut self, Transferred(finished): Transferred) {
+        match finished {
+            Finished::Upload(upload, result) => self.on_uploaded(upload, result),
+            Finished::Fetch(fetch, result) => {
+                for (reader, gathered) in self.fetcher.on_fetched(&fetch, result) {
+                    match reader {
+                        Reader::Op(id) => self.on_read_gathered(id, gathered),
+                        Reader::Compaction(ino) => self.on_compaction_gathered(ino, gathered),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does all that can be done, and says when it must be called again at the latest.
+    pub fn poll(&mut self, now: Now, client: &mut ClientMachine) -> Instant {
+        self.now = now;
+        let rested = self.reservations.tick(now.instant);
+        while let Some(&(_, ino)) = self.due.first().filter(|(due, _)| *due <= now.instant) {
+            self.hurry(ino);
+        }
+        loop {
+            while let Some(id) = self.woken_ops.pop_first() {
+                self.run_op(client, id);
+            }
+            while let Some(ino) = self.woken_files.pop_first() {
+                self.advance_file(client, ino);
+            }
+            self.admit_writers(client);
+            self.advance_compactions(client);
+            self.start_uploads(client);
+            if self.woken_ops.is_empty() && self.woken_files.is_empty() {
+                break;
+            }
+        }
+        self.fetcher.start_fetches(&mut self.outbox);
+        self.due.first().map_or(rested, |&(due, _)| due.min(rested))
+    }
+
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    /// The attributes as they will be once this client's writes are committed. It never waits, so the size may
+    /// lack another client's appends: see [`is_size_unsure`](Contents::is_size_unsure).
+    pub fn with_own_writes(&self, attr: Attr) -> Attr {
+        self.files.get(&attr.handle.ino).map_or(attr, |file| file.with_own_writes(attr))
+    }
+
+    /// Whether only an [`Op::Commit`] can tell the size.
+    pub fn is_size_unsure(&self, attr: Attr) -> bool {
+        self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr))
+    }
+
+    /// Whether the file has writes that are not committed.
+    pub fn has_backlog(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| !file.backlog.is_empty())
+    }
+
+    pub fn has_any_backlog(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    /// How often writes have been lost.
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    /// The bytes that count against the bounds in [`Settings`].
+    pub fn memory(&self) -> usize {
+        self.buffers.used() + self.uploads.used() + self.fetcher.memory() + self.layouts.memory()
+    }
+
+    /// Whether nothing is waiting, buffered or on its way.
+    pub fn is_idle(&self) -> bool {
+        self.ops.is_empty()
+            && self.outbox.is_idle()
+            && self.fetcher.is_idle()
+            && self.uploads.used() == 0
+            && self.files.values().all(|file| file.backlog.is_empty() && file.compactor.is_idle())
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// A file that has work in hand, which the next poll will look at.
+    fn woken(&mut self, ino: Ino) -> &mut File {
+        self.woken_files.insert(ino);
+        self.files.get_mut(&ino).expect("a file lasts as long as its work")
+    }
+
+    fn advance_file(&mut self, client: &mut ClientMachine, ino: Ino) {
+        if !self.files.contains_key(&ino) {
+            return;
+        }
+        self.commit(client, ino);
+        self.queue_upload(ino);
+        self.queue_compaction(ino);
+        if !self.has_backlog(ino) {
+            self.clear_due(ino);
+            self.written.remove(&ino);
+        }
+        if self.files[&ino].is_unused() {
+            self.files.remove(&ino);
+            self.layouts.forget(ino);
+            client.let_go(ino);
+        }
+    }
+
+    /// Has the operations that wait for the file look again.
+    fn wake_waiters(&mut self, ino: Ino) {
+        let mut waiting = std::mem::take(&mut self.woken(ino).waiting);
+        self.woken_ops.append(&mut waiting);
+    }
+}

@@ -1,0 +1,66 @@
+//! What goes into the machine, and what comes out.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, ops::SetAttr};
+
+use super::{Parts, Transfer};
+use crate::{Ticket, machine::Call};
+
+/// One opening of a file: what a descriptor and all its copies stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OpeningId(pub(super) u64);
+
+/// Names an [`Op`]. The caller chooses it, and never uses one twice.
+pub type OpId = u64;
+
+/// Each gets exactly one [`Output::Done`], unless it is abandoned first.
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Without an offset it appends. It is acknowledged once the bytes are buffered, all of them or none.
+    /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
+    Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
+    /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
+    /// worth at most.
+    Read { opening: OpeningId, offset: u64, length: usize },
+    /// Commits the file's writes so far, as `close` does. It fails if any of this opening's were ever lost.
+    Flush { opening: OpeningId },
+    /// Like a flush, and then waits until the writes, and the changes that made and named the file, are safe.
+    Fsync { opening: OpeningId },
+    /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros.
+    Allocate { opening: OpeningId, min_size: u64, zero: Range<u64> },
+    /// Gives [`Done::Attr`]. It comes after the file's writes so far, which would otherwise undo a new size or time.
+    SetAttr { caller: Caller, file: Handle, set: SetAttr },
+    /// Commits the file's writes so far, if it has any. Their openings hear of a failure, and this does not.
+    Commit { file: Ino },
+    /// Waits until every write and every other change so far is safe.
+    Sync,
+}
+
+#[derive(Clone, Debug)]
+pub enum Done {
+    Nothing,
+    Bytes(Parts),
+    Attr(Attr),
+}
+
+/// What the driver must do.
+#[allow(clippy::large_enum_variant, reason = "each is taken as soon as it is made")]
+pub enum Output {
+    Done {
+        op: OpId,
+        result: Result<Done, Errno>,
+    },
+    /// Submit this to the client's machine, and pass the notices about it to
+    /// [`Contents::on_notice`](super::Contents::on_notice). Its ticket is [`FIRST_TICKET`] or higher.
+    Call {
+        ticket: Ticket,
+        call: Call,
+    },
+    /// Run this, and pass its result to [`Contents::on_transferred`](super::Contents::on_transferred).
+    Transfer(Transfer),
+}
+
+/// The driver's own tickets must stay below this.
+pub const FIRST_TICKET: Ticket = 1 << 63;

@@ -1,0 +1,403 @@
+//! What callers ask for. Each operation is a plain function that stops when it must wait, and is run again from
+//! its start when that is over. What it has learnt meanwhile is kept in its [`Running`].
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use rankfs_proto::{
+    Attr, Caller, Core, Errno, Handle, Ino,
+    attr::{SET_GID, SET_UID},
+    content::{CHUNK_BYTES, MAX_FILE_BYTES},
+    ops::{Change, SetAttr, SetTime, Write, WriteKind},
+    probe::Breach,
+};
+
+use super::{
+    Contents, Done, Op, OpId, OpeningId, Output,
+    file::Opening,
+    outbox::{Purpose, new_attr},
+    reads::Reading,
+};
+use crate::{
+    Error, Read, Ticket, Value,
+    machine::{Call, ClientMachine},
+};
+
+pub enum Stop {
+    Wait,
+    Fail(Errno),
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Stop {
+        Stop::Fail(errno)
+    }
+}
+
+pub type Step<T> = Result<T, Stop>;
+
+pub struct Running {
+    pub id: OpId,
+    op: Op,
+    /// None for a sync, and for a commit, which needs no more than the number.
+    target: Option<(Handle, Caller)>,
+    /// By file, the last pieces that it waits for.
+    barriers: Option<Vec<(Ino, u64)>>,
+    core: Option<Core>,
+    /// The answer to its last call, until it has used it.
+    answer: Option<Result<Value, Error>>,
+    /// It has a call open, or waits in a line, and nothing else may wake it.
+    pub parked: bool,
+    progress: Progress,
+    overtaken: u32,
+    losses_before: u64,
+    pub reading: Reading,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Begun,
+    /// A write has had its turn for room in the buffers.
+    Admitted,
+    Buffered,
+    /// A change has been sent.
+    Sent,
+    /// The sync that it asked for has ended, and covered this call and those before it.
+    Synced(Result<(), Errno>, Option<Ticket>),
+}
+
+impl Running {
+    /// None if its opening is closed.
+    pub fn new(
+        id: OpId,
+        op: Op,
+        openings: &BTreeMap<OpeningId, Opening>,
+        losses_before: u64,
+    ) -> Option<Running> {
+        let target = match &op {
+            Op::Write { opening, .. }
+            | Op::Read { opening, .. }
+            | Op::Flush { opening }
+            | Op::Fsync { opening }
+            | Op::Allocate { opening, .. } => {
+                openings.get(opening).map(|open| Some((open.file, open.caller.clone())))?
+            }
+            Op::SetAttr { caller, file, .. } => Some((*file, caller.clone())),
+            Op::Commit { .. } | Op::Sync => None,
+        };
+        Some(Running {
+            id,
+            op,
+            target,
+            barriers: None,
+            core: None,
+            answer: None,
+            parked: false,
+            progress: Progress::Begun,
+            overtaken: 0,
+            losses_before,
+            reading: Reading::default(),
+        })
+    }
+
+    pub fn ino(&self) -> Option<Ino> {
+        match self.op {
+            Op::Commit { file } => Some(file),
+            _ => self.target.as_ref().map(|(file, _)| file.ino),
+        }
+    }
+
+    pub fn flushes(&self) -> bool {
+        matches!(self.op, Op::Flush { .. } | Op::Fsync { .. }) || self.progress == Progress::Buffered
+    }
+
+    pub fn file(&self) -> Handle {
+        self.target.as_ref().expect("it is about a file").0
+    }
+
+    pub fn caller(&self) -> &Caller {
+        &self.target.as_ref().expect("it is about a file").1
+    }
+
+    pub fn begin_again(&mut self) {
+        (self.barriers, self.core) = (None, None);
+    }
+
+    pub fn has_answer(&self) -> bool {
+        self.answer.is_some()
+    }
+}
+
+impl Contents {
+    pub(super) fn run_op(&mut self, client: &mut ClientMachine, id: OpId) {
+        if self.ops.get(&id).is_none_or(|running| running.parked) {
+            return;
+        }
+        let mut running = self.ops.remove(&id).expect("it was just there");
+        let (run, nothing) = (&mut running, |()| Done::Nothing);
+        let result = match run.op.clone() {
+            Op::Write { opening, caller, offset, data } => {
+                self.write(client, run, (opening, &caller), offset, &data).map(nothing)
+            }
+            Op::Read { opening, offset, length } => {
+                self.read(client, run, opening, offset, length).map(Done::Bytes)
+            }
+            Op::Flush { opening } => self.flush(client, run, opening).map(nothing),
+            Op::Fsync { opening } => self.fsync(client, run, opening).map(nothing),
+            Op::Allocate { opening, min_size, zero } => {
+                self.allocate(client, run, opening, min_size, zero).map(nothing)
+            }
+            Op::SetAttr { set, .. } => self.setattr(client, run, set).map(Done::Attr),
+            Op::Commit { .. } => self.committed(run).map(nothing),
+            Op::Sync => self.sync(run).map(nothing),
+        };
+        match result {
+            Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
+            Err(Stop::Fail(errno)) => self.outbox.push(Output::Done { op: id, result: Err(errno) }),
+            Err(Stop::Wait) => _ = self.ops.insert(id, running),
+        }
+    }
+
+    /// For a write whose turn has come.
+    pub(super) fn run_admitted(&mut self, client: &mut ClientMachine, id: OpId) {
+        if let Some(running) = self.ops.get_mut(&id) {
+            (running.parked, running.progress) = (false, Progress::Admitted);
+            self.run_op(client, id);
+        }
+    }
+
+    pub(super) fn on_op_answer(&mut self, id: OpId, answer: Result<Value, Error>, early: Option<Ticket>) {
+        let Some(running) = self.ops.get_mut(&id) else { return };
+        (running.parked, running.answer) = (false, Some(answer.clone()));
+        self.woken_ops.insert(id);
+        let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
+        let Some(file) = self.files.get_mut(&ino) else { return };
+        file.on_changed(attr);
+        // It is not known through which opening a file is truncated.
+        let writers = match running.op {
+            Op::Allocate { opening, .. } => [opening].into_iter().collect(),
+            Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => {
+                file.openings.iter().copied().collect()
+            }
+            _ => <_>::default(),
+        };
+        self.watch(ino, early, writers);
+    }
+
+    fn write(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        (opening, caller): (OpeningId, &Caller),
+        offset: Option<u64>,
+        data: &Bytes,
+    ) -> Step<()> {
+        let ino = run.file().ino;
+        if run.progress != Progress::Buffered {
+            self.check_opening(client, opening)?;
+            // Knowing the version at every write is what tells a late commit which changes came after it.
+            let core = self.core(client, run)?;
+            if data.len() > self.settings.max_write() {
+                return Err(Errno::Invalid.into());
+            }
+            if offset.unwrap_or(core.size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
+                return Err(Errno::FileTooBig.into());
+            }
+            if data.is_empty() {
+                return Ok(());
+            }
+            self.room_to_write(run, caller)?;
+            self.buffer(ino, (opening, caller), offset, data);
+            // The rank clears set-id bits, which must be gone when the write returns.
+            if core.mode & (SET_UID | SET_GID) == 0 {
+                return Ok(());
+            }
+            (run.progress, run.barriers) = (Progress::Buffered, None);
+        }
+        self.flush(client, run, opening)
+    }
+
+    fn room_to_write(&mut self, run: &mut Running, caller: &Caller) -> Step<()> {
+        let ino = run.file().ino;
+        let is_admitted = std::mem::replace(&mut run.progress, Progress::Begun) == Progress::Admitted;
+        while self.files[&ino].backlog.is_full(&self.settings) {
+            self.committed(run)?;
+            run.barriers = None;
+        }
+        let share = self.share_for(ino, caller);
+        if self.buffers.admits(share) && (is_admitted || self.writers.front(share).is_none()) {
+            return Ok(());
+        }
+        self.writers.push(share, run.id);
+        run.parked = true;
+        Err(Stop::Wait)
+    }
+
+    fn flush(&mut self, client: &ClientMachine, run: &mut Running, opening: OpeningId) -> Step<()> {
+        self.committed(run)?;
+        let checked = self.check_opening(client, opening);
+        if let Some(opening) = self.openings.get_mut(&opening).filter(|_| Breach::ErrorOnce.planted()) {
+            opening.failed = None;
+        }
+        checked
+    }
+
+    fn fsync(&mut self, client: &mut ClientMachine, run: &mut Running, opening: OpeningId) -> Step<()> {
+        self.committed(run)?;
+        let ino = self.opening(opening)?.file.ino;
+        if run.progress == Progress::Begun {
+            let file = &self.files[&ino];
+            // One rank, so that a job does not wait for a takeover elsewhere.
+            let (call, newest) =
+                (Call::Sync { rank: Some(file.handle.rank) }, file.unsettled.last().copied());
+            let synced = self.ask(run, call)?.map(drop).map_err(Errno::from);
+            run.progress = Progress::Synced(synced, newest);
+        }
+        let Progress::Synced(synced, newest) = run.progress else { unreachable!("it has just synced") };
+        let file = self.files.get_mut(&ino).expect("it is open");
+        if file.unsettled.first().is_some_and(|&oldest| Some(oldest) <= newest) {
+            file.waiting.insert(run.id);
+            return Err(Stop::Wait);
+        }
+        // A sync reports a loss only once, and perhaps to a stranger. If that was the file's making, it is gone.
+        let exists = match self.core(client, run) {
+            Err(Stop::Wait) => return Err(Stop::Wait),
+            Err(Stop::Fail(Errno::Stale)) => Err(Errno::Io),
+            _ => Ok(()),
+        };
+        self.check_opening(client, opening)?;
+        let witnessed = self.opening(opening)?.witnessed.take();
+        Ok(witnessed.map_or(synced.and(exists), Err)?)
+    }
+
+    fn sync(&mut self, run: &mut Running) -> Step<()> {
+        self.committed(run)?;
+        self.ask(run, Call::Sync { rank: None })?.map_err(Errno::from)?;
+        if self.losses == run.losses_before { Ok(()) } else { Err(Errno::Io.into()) }
+    }
+
+    fn allocate(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        opening: OpeningId,
+        min_size: u64,
+        zero: Range<u64>,
+    ) -> Step<()> {
+        self.committed(run)?;
+        let ino = self.opening(opening)?.file.ino;
+        loop {
+            if run.progress != Progress::Sent {
+                self.check_opening(client, opening)?;
+                let file = self.files.get_mut(&ino).expect("it is open");
+                if file.compactor.is_needed() {
+                    file.waiting.insert(run.id);
+                    return Err(Stop::Wait);
+                }
+                if let Some(errno) = file.compactor.failure().filter(|_| run.overtaken > 0) {
+                    return Err(errno.into());
+                }
+            }
+            let (file, room, kind) = (run.file(), self.settings.room, WriteKind::Erase(zero.clone()));
+            let write = Write { kind, min_size, mtime: Some(SetTime::Now), room, ..Write::default() };
+            let change = |if_version| Change::Write { file, write: Write { if_version, ..write.clone() } };
+            match self.change_unless_overtaken(client, run, !zero.is_empty(), change) {
+                Err(Stop::Fail(Errno::Fragmented)) => {
+                    let now = self.now.wall;
+                    let file = self.woken(ino);
+                    file.written = now;
+                    file.compactor.need([zero.start / CHUNK_BYTES]);
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    fn setattr(&mut self, client: &mut ClientMachine, run: &mut Running, set: SetAttr) -> Step<Attr> {
+        self.committed(run)?;
+        let node = run.file();
+        if set.size.is_some() && run.progress != Progress::Sent && client.has_lost_locks(node.ino) {
+            return Err(Errno::Io.into());
+        }
+        let change = |if_version| Change::SetAttr { node, set: SetAttr { if_version, ..set } };
+        self.change_unless_overtaken(client, run, set.size.is_some(), change)
+    }
+
+    /// A change that `destroys` bytes names the version that it is meant for. So if its caller is killed while it is
+    /// on its way, it cannot land on what a rerun has written.
+    fn change_unless_overtaken(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        destroys: bool,
+        change: impl Fn(Option<u64>) -> Change,
+    ) -> Step<Attr> {
+        loop {
+            let is_conditional = destroys && run.overtaken < self.settings.max_overtaken;
+            let version = if is_conditional { Some(self.core(client, run)?.version) } else { None };
+            run.progress = Progress::Sent;
+            let call = Call::Change { caller: run.caller().clone(), change: change(version), session: None };
+            let outcome = new_attr(self.ask(run, call)?);
+            (run.progress, run.core, run.overtaken) =
+                (Progress::Begun, None, run.overtaken.saturating_add(1));
+            if outcome != Err(Errno::Again) {
+                return Ok(outcome?);
+            }
+        }
+    }
+
+    /// Waits until the writes that came before the operation are committed or lost.
+    pub(super) fn committed(&mut self, run: &mut Running) -> Step<()> {
+        let ino = run.ino();
+        let barriers = run.barriers.get_or_insert_with(|| {
+            let mut files = ino.map_or_else(|| self.written.iter().copied().collect(), |ino| vec![ino]);
+            files.retain(|&ino| self.has_backlog(ino));
+            files.into_iter().map(|ino| (ino, self.hurry(ino))).collect()
+        });
+        while let Some(&(ino, serial)) = barriers.last() {
+            if let Some(file) = self.files.get_mut(&ino).filter(|file| !file.backlog.has_passed(serial)) {
+                file.waiting.insert(run.id);
+                return Err(Stop::Wait);
+            }
+            barriers.pop();
+        }
+        Ok(())
+    }
+
+    /// The file as it was at some time during the operation.
+    pub(super) fn core(&mut self, client: &mut ClientMachine, run: &mut Running) -> Step<Core> {
+        if let Some(core) = run.core {
+            return Ok(core);
+        }
+        let (caller, read) = (run.caller().clone(), Read::Core { node: run.file() });
+        let answer =
+            match (!run.has_answer()).then(|| client.cached(self.now.instant, &caller, &read)).flatten() {
+                Some(hit) => hit?,
+                None => self.ask(run, Call::Read { caller, read })?.map_err(Errno::from)?,
+            };
+        let Value::Core(core) = answer else { return Err(Errno::Io.into()) };
+        if let Some(file) = self.files.get_mut(&run.file().ino) {
+            file.see(core);
+        }
+        Ok(*run.core.insert(core))
+    }
+
+    /// Makes the call, or gives its answer if this run is for that.
+    pub(super) fn ask(&mut self, run: &mut Running, call: Call) -> Step<Result<Value, Error>> {
+        run.answer.take().ok_or_else(|| {
+            run.parked = true;
+            self.outbox.call(Purpose::Op(run.id), call);
+            Stop::Wait
+        })
+    }
+
+    pub(super) fn opening(&mut self, id: OpeningId) -> Step<&mut Opening> {
+        Ok(self.openings.get_mut(&id).ok_or(Errno::BadDescriptor)?)
+    }
+
+    fn check_opening(&mut self, client: &ClientMachine, id: OpeningId) -> Step<()> {
+        let opening = self.opening(id)?;
+        let has_lost_locks = client.has_lost_locks(opening.file.ino);
+        Ok(opening.failed.or(has_lost_locks.then_some(Errno::Io)).map_or(Ok(()), Err)?)
+    }
+}

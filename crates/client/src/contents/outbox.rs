@@ -1,0 +1,74 @@
+//! What the machine has for its driver, and what each call that is open at the client's machine is for.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rankfs_proto::{
+    Attr, Caller, Errno, Ino, RankId,
+    ops::{Change, Outcome},
+};
+
+use super::{FIRST_TICKET, OpId, Output};
+use crate::{Error, Read, SessionId, Ticket, Value, machine::Call};
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Op(OpId),
+    Commit(Ino),
+    /// To learn the version that overtook a commit.
+    Overtaken(Ino),
+    Compaction(Ino),
+    Reserve(RankId),
+    Release {
+        session: SessionId,
+        count: usize,
+    },
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    outputs: VecDeque<Output>,
+    open: BTreeMap<Ticket, Purpose>,
+    calls: u64,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn call(&mut self, purpose: Purpose, call: Call) {
+        let ticket = FIRST_TICKET + self.calls;
+        self.calls += 1;
+        self.open.insert(ticket, purpose);
+        self.push(Output::Call { ticket, call });
+    }
+
+    pub fn read(&mut self, purpose: Purpose, caller: &Caller, read: Read) {
+        self.call(purpose, Call::Read { caller: caller.clone(), read });
+    }
+
+    pub fn change(&mut self, purpose: Purpose, caller: &Caller, change: Change, session: Option<SessionId>) {
+        self.call(purpose, Call::Change { caller: caller.clone(), change, session });
+    }
+
+    pub fn answered(&mut self, ticket: Ticket) -> Option<Purpose> {
+        self.open.remove(&ticket)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.outputs.is_empty()
+    }
+}
+
+/// What a change to a file made of it.
+pub fn new_attr(answer: Result<Value, Error>) -> Result<Attr, Errno> {
+    match answer? {
+        Value::Changed { outcome: Outcome::Node(attr), .. } => Ok(attr),
+        Value::Changed { outcome: Outcome::Error(errno), .. } => Err(errno),
+        _ => Err(Errno::Io),
+    }
+}

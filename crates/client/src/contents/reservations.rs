@@ -1,0 +1,177 @@
+//! Block ids. A rank journals them before they are used, so that it can delete what a dead client never committed.
+//!
+//! A session may hold only so many, and an id is held until its block is committed. So a writer that finds none
+//! waits, and blocks that take scarce ones are committed at once.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use rankfs_proto::{
+    BlockId, Caller, Errno, Instant, RankId,
+    block::BlockName,
+    ops::{Change, Outcome},
+    probe::Breach,
+};
+
+use super::{
+    Settings,
+    outbox::{Outbox, Purpose},
+};
+use crate::{Error, SessionId, Value, machine::ClientMachine};
+
+/// The rank deletes every unused id when a session ends, so a client that writes little asks for few.
+const FIRST_REFILL: usize = 8;
+const MAX_REFILL: usize = 256;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Ids of one session. Their blocks can be committed only through it.
+#[derive(Clone)]
+pub struct Reserved {
+    pub session: SessionId,
+    pub names: Vec<BlockName>,
+    /// So few are left that others may soon wait for these.
+    pub scarce: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Taker {
+    Writer,
+    /// It may take the last few, since the commits that would free the others may be waiting for it.
+    Compaction,
+}
+
+pub struct Reservations {
+    settings: Settings,
+    by_rank: BTreeMap<RankId, Supply>,
+}
+
+#[derive(Default)]
+struct Supply {
+    session: Option<SessionId>,
+    free: VecDeque<BlockName>,
+    /// Neither committed nor released yet. While there are any, the session stays with a rank that is draining.
+    taken: usize,
+    last_refill: usize,
+    refill: Refill,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Refill {
+    #[default]
+    Idle,
+    Asked,
+    Resting(Instant),
+    /// The next taker who finds too few is told.
+    Refused(Errno),
+}
+
+impl Reservations {
+    pub fn new(settings: Settings) -> Reservations {
+        Reservations { settings, by_rank: BTreeMap::new() }
+    }
+
+    /// Ids for a file on `rank`, or None if the taker must wait.
+    pub fn take(
+        &mut self,
+        (client, outbox): (&mut ClientMachine, &mut Outbox),
+        rank: RankId,
+        count: usize,
+        taker: Taker,
+    ) -> Result<Option<Reserved>, Errno> {
+        // New blocks keep away from a rank that is being drained, or it might wait for one commit after another.
+        let rank = client.map().resolve_ahead(rank);
+        let (supply, most) = (self.by_rank.entry(rank).or_default(), self.settings.reserved_blocks);
+        if supply.session.is_some_and(|session| !client.is_live(session)) {
+            *supply = Supply { refill: supply.refill, ..Supply::default() };
+        }
+        let for_writers = most - self.settings.compactions;
+        if supply.taken + count > if taker == Taker::Writer { for_writers } else { most } {
+            return if Breach::ReservationsFail.planted() { Err(Errno::TooBig) } else { Ok(None) };
+        }
+        let reserved = supply.session.filter(|_| supply.free.len() >= count).map(|session| {
+            if supply.taken == 0 {
+                client.stay(session);
+            }
+            supply.taken += count;
+            let scarce = supply.taken > (for_writers - self.settings.blocks_in_an_append()) / 2;
+            Reserved { session, names: supply.free.drain(..count).collect(), scarce }
+        });
+        let wanted = (2 * supply.last_refill).clamp(FIRST_REFILL, MAX_REFILL);
+        let wanted = wanted.min(most.saturating_sub(supply.taken + supply.free.len()));
+        let is_low = reserved.is_none() || supply.free.len() < supply.last_refill / 2;
+        match supply.refill {
+            Refill::Refused(errno) if reserved.is_none() => {
+                supply.refill = Refill::Idle;
+                return Err(errno);
+            }
+            Refill::Idle if is_low && wanted > 0 => {
+                supply.refill = Refill::Asked;
+                let change = Change::ReserveBlocks { rank, count: wanted as u32 };
+                outbox.change(Purpose::Reserve(rank), &Caller::root(), change, None);
+            }
+            _ => {}
+        }
+        Ok(reserved)
+    }
+
+    pub fn on_reserved(&mut self, now: Instant, asked: RankId, answer: Result<Value, Error>) {
+        let refill = match answer {
+            Ok(Value::Changed { outcome: Outcome::Blocks { first, count, place }, session, .. }) => {
+                let supply = self.by_rank.entry(session.rank).or_default();
+                if supply.session != Some(session) {
+                    *supply = Supply { session: Some(session), refill: supply.refill, ..Supply::default() };
+                }
+                supply.last_refill = count as usize;
+                let ids = (0..count.min(MAX_REFILL as u32)).map(|n| BlockId(first.0.wrapping_add(n.into())));
+                supply.free.extend(ids.map(|id| BlockName { place, id }));
+                Refill::Idle
+            }
+            // The rank's own bound, or a session that has just ended, is a reason to wait and no more.
+            Ok(Value::Changed { outcome: Outcome::Error(Errno::TooBig | Errno::Again), .. })
+            | Err(Error::Lost(_) | Error::SessionEnded) => Refill::Resting(now + RETRY_AFTER),
+            Ok(Value::Changed { outcome: Outcome::Error(errno), .. }) => Refill::Refused(errno),
+            Ok(_) => Refill::Refused(Errno::Io),
+            Err(error) => Refill::Refused(error.errno()),
+        };
+        self.by_rank.entry(asked).or_default().refill = refill;
+    }
+
+    /// For ids that no commit will name. The rank deletes their blocks, and does so anyway if the session has ended.
+    pub fn release(&mut self, outbox: &mut Outbox, Reserved { session, names, .. }: Reserved) {
+        let change =
+            Change::ReleaseBlocks { rank: session.rank, ids: names.iter().map(|name| name.id).collect() };
+        outbox.change(
+            Purpose::Release { session, count: names.len() },
+            &Caller::root(),
+            change,
+            Some(session),
+        );
+    }
+
+    /// The rank no longer counts these ids as the session's.
+    pub fn on_used(&mut self, client: &mut ClientMachine, session: SessionId, count: usize) {
+        if let Some(supply) =
+            self.by_rank.get_mut(&session.rank).filter(|supply| supply.session == Some(session))
+        {
+            supply.taken -= count;
+            if supply.taken == 0 {
+                client.end_stay(session);
+            }
+        }
+    }
+
+    /// Ends the rests that are over, and says when the next one is.
+    pub fn tick(&mut self, now: Instant) -> Instant {
+        let mut wake = Instant::NEVER;
+        for supply in self.by_rank.values_mut() {
+            match supply.refill {
+                Refill::Resting(until) if until <= now => supply.refill = Refill::Idle,
+                Refill::Resting(until) => wake = wake.min(until),
+                _ => {}
+            }
+        }
+        wake
+    }
+}

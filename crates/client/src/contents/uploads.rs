@@ -1,0 +1,178 @@
+//! From a caller's bytes to a block in the store: room in the buffers, sealing, block ids, and room to upload.
+
+use bytes::Bytes;
+use rand::Rng;
+use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent};
+
+use super::{
+    Contents, OpeningId, Output, Parts, Transfer,
+    backlog::Backlog,
+    reservations::{Reserved, Taker},
+    shares::Share,
+    transfer::{Job, NewBlock, Upload},
+};
+use crate::machine::ClientMachine;
+
+impl Contents {
+    /// Who would pay for this caller's write to the file.
+    pub(super) fn share_for(&self, ino: Ino, caller: &Caller) -> Share {
+        let file = &self.files[&ino];
+        if file.backlog.is_empty() { Share { rank: file.handle.rank, uid: caller.uid } } else { file.share }
+    }
+
+    /// Acknowledges a write.
+    pub(super) fn buffer(
+        &mut self,
+        ino: Ino,
+        (opening, caller): (OpeningId, &Caller),
+        offset: Option<u64>,
+        data: &Bytes,
+    ) {
+        let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
+        let file = self.woken(ino);
+        // Root's write keeps set-id bits, and must not keep them for somebody else's.
+        if file.backlog.is_empty() || file.writer.is_root() {
+            file.writer.clone_from(caller);
+        }
+        (file.share, file.written) = (share, now.wall);
+        if file.due.is_none() {
+            let due = *file.due.insert(now.instant + settings.commit_after);
+            self.due.insert((due, ino));
+        }
+        let cost = self.change_backlog(ino, |backlog| backlog.write(opening, offset, data, &settings));
+        self.buffers.take(share, cost);
+        self.written.insert(ino);
+    }
+
+    /// Has the file's writes so far committed soon. Returns what to ask [`Backlog::has_passed`].
+    pub(super) fn hurry(&mut self, ino: Ino) -> u64 {
+        let settings = self.settings;
+        self.clear_due(ino);
+        self.change_backlog(ino, |backlog| backlog.hurry(&settings))
+    }
+
+    pub(super) fn clear_due(&mut self, ino: Ino) {
+        if let Some(due) = self.files.get_mut(&ino).and_then(|file| file.due.take()) {
+            self.due.remove(&(due, ino));
+        }
+    }
+
+    /// For whatever may fill or seal a buffer.
+    pub(super) fn change_backlog<T>(&mut self, ino: Ino, change: impl FnOnce(&mut Backlog) -> T) -> T {
+        let file = self.woken(ino);
+        let before = file.backlog.gathering();
+        let outcome = change(&mut file.backlog);
+        let (share, after) = (file.share, file.backlog.gathering());
+        self.gathering.take(share, after);
+        self.gathering.give_back(share, before);
+        outcome
+    }
+
+    pub(super) fn admit_writers(&mut self, client: &mut ClientMachine) {
+        for share in self.writers.shares() {
+            while self.buffers.admits(share)
+                && let Some(id) = self.writers.pop(share)
+            {
+                self.run_admitted(client, id);
+            }
+            // A writer that is merely faster than the store needs only patience. Committing for it would drain
+            // the pipeline, and cut blocks short.
+            let gathering = self.gathering.used_by(share);
+            if self.writers.front(share).is_some()
+                && gathering > 0
+                && 2 * gathering >= self.buffers.used_by(share)
+            {
+                let files = self.due.iter().map(|&(_, ino)| ino).filter(|ino| self.files[ino].share == share);
+                files.collect::<Vec<_>>().into_iter().for_each(|ino| _ = self.hurry(ino));
+            }
+        }
+    }
+
+    pub(super) fn queue_upload(&mut self, ino: Ino) {
+        if let Some(file) =
+            self.files.get_mut(&ino).filter(|file| !file.in_line && file.backlog.next_upload().is_some())
+        {
+            file.in_line = true;
+            self.uploaders.push(file.share, ino);
+        }
+    }
+
+    /// Shares take turns, and so do the files of one share.
+    pub(super) fn start_uploads(&mut self, client: &mut ClientMachine) {
+        let mut shares = self.uploaders.shares();
+        while !shares.is_empty() {
+            shares.retain(|&share| self.start_next_upload(client, share));
+        }
+    }
+
+    /// False if the share must wait, or has nothing to upload.
+    fn start_next_upload(&mut self, client: &mut ClientMachine, share: Share) -> bool {
+        let Some(&ino) = self.uploaders.front(share).filter(|_| self.uploads.admits(share)) else {
+            return false;
+        };
+        if let Some(file) = self.files.get_mut(&ino) {
+            if let Some(count) = file.backlog.next_upload() {
+                let taken = self.reservations.take(
+                    (client, &mut self.outbox),
+                    file.handle.rank,
+                    count,
+                    Taker::Writer,
+                );
+                let Some(taken) = taken.transpose() else { return false };
+                let urgent = taken.as_ref().is_ok_and(|reserved| reserved.scarce);
+                let (serial, blocks) = file.backlog.begin_upload(urgent).expect("it has a next upload");
+                match taken {
+                    Ok(reserved) => self.upload(ino, Some(serial), share, reserved, blocks),
+                    Err(errno) => self.lose_piece(ino, serial, errno),
+                }
+            }
+            self.files.get_mut(&ino).expect("it was just there").in_line = false;
+        }
+        self.uploaders.pop(share);
+        self.queue_upload(ino);
+        true
+    }
+
+    pub(super) fn upload(
+        &mut self,
+        file: Ino,
+        piece: Option<u64>,
+        share: Share,
+        reserved: Reserved,
+        blocks: Vec<Vec<Parts>>,
+    ) {
+        let cost =
+            blocks.iter().flatten().map(Parts::length).sum::<usize>().max(self.settings.min_transfer_bytes);
+        self.uploads.take(share, cost);
+        let named = reserved.names.iter().zip(blocks);
+        let blocks =
+            named.map(|(&name, runs)| NewBlock { name, key: BlockKey(self.keys.random()), runs }).collect();
+        let upload = Upload { file, piece, reserved, share, cost };
+        self.outbox.push(Output::Transfer(Transfer(Job::Upload { upload, blocks })));
+    }
+
+    pub(super) fn on_uploaded(&mut self, upload: Upload, result: Result<Vec<Extent>, Errno>) {
+        let Upload { file: ino, piece, reserved, share, cost } = upload;
+        self.uploads.give_back(share, cost);
+        let Some(serial) = piece else { return self.on_compaction_uploaded(ino, reserved, result) };
+        // The piece may have been lost meanwhile, and its file forgotten.
+        match (self.files.get_mut(&ino), result) {
+            (Some(file), Ok(extents)) => {
+                if let Some((written, cost)) = file.backlog.on_stored(serial, &extents, &reserved) {
+                    self.buffers.give_back(file.share, cost);
+                    self.fetcher.keep_written(&extents, &written);
+                    self.woken_files.insert(ino);
+                    return;
+                }
+            }
+            (Some(_), Err(errno)) => self.lose_piece(ino, serial, errno),
+            (None, _) => {}
+        }
+        self.reservations.release(&mut self.outbox, reserved);
+    }
+
+    fn lose_piece(&mut self, ino: Ino, serial: u64, errno: Errno) {
+        let piece = self.woken(ino).backlog.remove(serial);
+        self.lose(ino, piece.into_iter().collect(), errno);
+    }
+}

@@ -1,0 +1,162 @@
+//! What is stored of a file's bytes, and of the order in which they changed.
+//!
+//! The order is kept so that a killed job's last commit can go beneath what its rerun has written. It is apart from
+//! the extents, so that compaction does not blur it. Both lists are bounded: when one overflows, its oldest
+//! neighbours are taken as one change at the later version, which hides more of a late write, and never less.
+
+use std::ops::Range;
+
+use rankfs_proto::{
+    BlockId,
+    content::{CHUNK_BYTES, Extent},
+    ops::Seen,
+};
+use serde::{Deserialize, Serialize};
+
+const MAX_CHUNK_CHANGES: usize = 128;
+const MAX_SWEPT_CUTS: usize = 8;
+/// Each was too large for one step, so only a flood of those gets here.
+const MAX_CUTS: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Sorted.
+    pub extents: Vec<Extent>,
+    /// The file's version when it was stored. A cut with a later one has killed it.
+    pub version: u64,
+    /// Its blocks that were appended across one of its ends, so that a neighbour may use them too.
+    pub shared: Vec<BlockId>,
+    /// Sorted: where in the chunk bytes were changed, and at which version last.
+    changes: Vec<(Range<u32>, u64)>,
+}
+
+impl Chunk {
+    pub fn is_empty(&self) -> bool {
+        self.extents.is_empty() && self.changes.is_empty()
+    }
+
+    /// `bytes` count from the start of the file.
+    pub fn note_change(&mut self, bytes: Range<u64>, version: u64) {
+        let start = (bytes.start % CHUNK_BYTES) as u32;
+        let end = start + (bytes.end - bytes.start) as u32;
+        let before = self.changes.iter().map(|(old, at)| (old.start..old.end.min(start), *at));
+        let after = self.changes.iter().map(|(old, at)| (old.start.max(end)..old.end, *at));
+        self.changes = before
+            .chain([(start..end, version)])
+            .chain(after)
+            .filter(|(range, _)| !range.is_empty())
+            .collect();
+        self.changes.dedup_by(|(next, next_at), (range, at)| {
+            let joins = (range.end, *at) == (next.start, *next_at);
+            range.end = if joins { next.end } else { range.end };
+            joins
+        });
+        while self.changes.len() > MAX_CHUNK_CHANGES {
+            let later = |at: usize| self.changes[at - 1].1.max(self.changes[at].1);
+            let oldest = (1..self.changes.len()).min_by_key(|&at| later(at)).expect("there are many");
+            self.changes[oldest - 1] =
+                (self.changes[oldest - 1].0.start..self.changes[oldest].0.end, later(oldest));
+            self.changes.remove(oldest);
+        }
+    }
+
+    /// The bytes of chunk `index` that were changed after what a writer has seen.
+    pub fn changed_since(&self, index: u64, seen: Seen) -> impl Iterator<Item = Range<u64>> {
+        let offset = move |at: u32| index * CHUNK_BYTES + u64::from(at);
+        let later = self.changes.iter().filter(move |(_, version)| seen.lacks(*version));
+        later.map(move |(range, _)| offset(range.start)..offset(range.end))
+    }
+}
+
+/// A file's truncations, and its holes of whole chunks, oldest first. One of any size is a single record, because
+/// the chunks that it covers are dead from then on, and are swept away later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts(Vec<Cut>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Cut {
+    start: u64,
+    /// None for a truncation.
+    end: Option<u64>,
+    version: u64,
+    /// The first chunk that may still have a dead row.
+    unswept: Option<u64>,
+}
+
+impl Cut {
+    fn bytes(&self) -> Range<u64> {
+        self.start..self.end.unwrap_or(u64::MAX)
+    }
+
+    fn unswept_chunks(&self) -> Option<Range<u64>> {
+        Some(self.unswept?..self.bytes().end / CHUNK_BYTES)
+    }
+}
+
+impl Cuts {
+    /// False if there are too many that are not yet swept.
+    pub fn add(&mut self, bytes: Range<u64>, version: u64) -> bool {
+        self.0.retain(|old| old.start < bytes.start || old.bytes().end > bytes.end);
+        let swept: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].unswept.is_none()).collect();
+        if swept.len() >= MAX_SWEPT_CUTS {
+            let oldest = self.0.remove(swept[0]);
+            let next = &mut self.0[swept[1] - 1];
+            next.start = next.start.min(oldest.start);
+            next.end = next.end.zip(oldest.end).map(|(one, other)| one.max(other));
+        }
+        let (end, unswept) =
+            ((bytes.end != u64::MAX).then_some(bytes.end), Some(bytes.start.div_ceil(CHUNK_BYTES)));
+        self.0.push(Cut { start: bytes.start, end, version, unswept });
+        self.0.len() <= MAX_CUTS
+    }
+
+    pub fn has_killed(&self, index: u64, chunk: &Chunk) -> bool {
+        let covers = |cut: &Cut| cut.unswept_chunks().is_some_and(|chunks| chunks.contains(&index));
+        self.0.iter().any(|cut| cut.version > chunk.version && covers(cut))
+    }
+
+    /// The chunks of the newest cut that may still have dead rows.
+    pub fn unswept(&self) -> Option<Range<u64>> {
+        self.0.iter().rev().find_map(Cut::unswept_chunks)
+    }
+
+    /// That cut has no dead rows before `next`, or none at all.
+    pub fn note_swept(&mut self, next: Option<u64>) {
+        if let Some(cut) = self.0.iter_mut().rfind(|cut| cut.unswept.is_some()) {
+            cut.unswept = next;
+        }
+    }
+
+    /// The bytes that were cut after what a writer has seen.
+    pub fn since(&self, seen: Seen) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().filter(move |cut| seen.lacks(cut.version)).map(Cut::bytes)
+    }
+
+    /// The least size that the file has been truncated to since then.
+    pub fn truncated_since(&self, seen: Seen) -> Option<u64> {
+        self.since(seen).filter(|bytes| bytes.end == u64::MAX).map(|bytes| bytes.start).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_that_overflow_still_cover_every_later_change() {
+        let (mut chunk, mut cuts) = (Chunk::default(), Cuts::default());
+        let bytes = |version: u64| version * 7919 % 1000 * 10..version * 7919 % 1000 * 10 + 5;
+        for version in 1..1000 {
+            chunk.note_change(bytes(version), version);
+            assert!(cuts.add(bytes(version), version));
+            cuts.note_swept(None);
+        }
+        assert!(chunk.changes.len() <= MAX_CHUNK_CHANGES && cuts.0.len() <= MAX_SWEPT_CUTS);
+        for version in 1..1000 {
+            let seen = Seen { version: version - 1, ..Seen::default() };
+            let covers =
+                |range: Range<u64>| range.start <= bytes(version).start && bytes(version).end <= range.end;
+            assert!(chunk.changed_since(0, seen).any(covers) && cuts.since(seen).any(covers), "{version}");
+        }
+    }
+}
