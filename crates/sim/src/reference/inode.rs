@@ -101,9 +101,10 @@ impl Node {
             extent.clone().lay_over(&mut self.extents);
         }
         // The time of a write never takes a file's own backwards, and these are decades old.
-        if !matches!(write.mtime, Some(SetTime::To(_))) {
-            self.touch(Some(SetTime::Now));
-        }
+        self.mtime = match write.mtime {
+            Some(SetTime::To(time)) => self.mtime.map(|old| old.max(time.seconds)),
+            _ => None,
+        };
     }
 
     fn touch(&mut self, mtime: Option<SetTime>) {
