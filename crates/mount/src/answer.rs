@@ -17,9 +17,9 @@ use rankfs_proto::{
 
 use crate::{
     convert::{self, LAST_OFFSET},
-    ops::{Found, Locked, OpenDirectory, OpenFile, Unlinked, Xattr},
+    kernel::Found,
+    ops::{Locked, OpenDirectory, OpenFile, Unlinked, Xattr},
     serve::Shared,
-    unlinks::with_spare_link,
 };
 
 /// The kernel asks again each time, and the client's cache answers.
@@ -54,12 +54,22 @@ impl Answer<()> for ReplyEmpty {
     }
 }
 
+/// For a request that has been answered before its work.
+pub struct Answered;
+
+impl Fail for Answered {
+    fn fail(self, _: fuser::Errno) {}
+}
+
+impl Answer<()> for Answered {
+    fn answer(self, _: &Shared, (): ()) {}
+}
+
 impl Answer<Unlinked> for ReplyEmpty {
     fn answer(self, _: &Shared, unlinked: Unlinked) {
-        let Unlinked::Yes { victim, pid } = unlinked else { return self.error(fuser::Errno::ESTALE) };
-        self.ok();
-        if let Some(victim) = victim {
-            victim.answered_to(pid);
+        match unlinked {
+            Unlinked::Yes => self.ok(),
+            Unlinked::NotYet => self.error(fuser::Errno::ESTALE),
         }
     }
 }
@@ -83,7 +93,7 @@ impl Answer<Attr> for ReplyAttr {
     fn answer(self, mount: &Shared, attr: Attr) {
         self.attr(
             &NO_CACHING,
-            &convert::file_attr(mount.inodes.id(attr.handle.ino), &attr.core, &attr.counts),
+            &convert::file_attr(mount.kernel.id(attr.handle.ino), &attr.core, &attr.counts),
         );
     }
 }
@@ -124,7 +134,7 @@ impl Answer<Listing> for ReplyDirectory {
     fn answer(mut self, mount: &Shared, listing: Listing) {
         listing.entries().any(|(next, name, entry)| {
             self.add(
-                mount.inodes.id(entry.handle.ino),
+                mount.kernel.id(entry.handle.ino),
                 next,
                 convert::file_type(entry.kind),
                 OsStr::from_bytes(name),
@@ -138,7 +148,7 @@ impl Answer<Listing> for ReplyDirectory {
 impl Answer<Listing> for ReplyDirectoryPlus {
     fn answer(mut self, mount: &Shared, listing: Listing) {
         listing.entries().any(|(next, name, entry)| {
-            let (id, file_type) = (mount.inodes.id(entry.handle.ino), convert::file_type(entry.kind));
+            let (id, file_type) = (mount.kernel.id(entry.handle.ino), convert::file_type(entry.kind));
             self.add_without_attr(id, next, file_type, OsStr::from_bytes(name))
         });
         self.ok();
@@ -173,6 +183,7 @@ impl Answer<StatFs> for ReplyStatfs {
 }
 
 fn remember(mount: &Shared, found: Found) -> FileAttr {
-    let (id, counts) = mount.inodes.remember(&found);
-    convert::file_attr(id, &found.core, &with_spare_link(counts))
+    let core = found.core;
+    let (id, counts) = mount.kernel.remember(found);
+    convert::file_attr(id, &core, &counts)
 }

@@ -11,10 +11,20 @@ use fuser::{
 };
 use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
 
-use crate::{convert, serve::Shared};
+use crate::{
+    answer::Answered,
+    convert,
+    groups::Groups::{self, IfNeededIn, OnceRefused},
+    serve::{IfKilled, Shared},
+};
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
+/// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,
+/// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](BACKGROUND_READS), and
+/// releases are answered at once. That leaves the writing back of mapped pages.
+const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
+/// Without these, read-ahead and direct I/O are calls of the reader's own. The client reads ahead by itself.
+const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time.
 const CAPABILITIES: [InitFlags; 9] = [
@@ -40,6 +50,13 @@ fn new_node(kind: Kind, mode: Mode, rdev: u32) -> NewNode {
     NewNode { kind, mode: mode.bits(), rdev, target: Bytes::new() }
 }
 
+impl Filesystem {
+    fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
+        let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
+        self.0.serve_checked(req, reply, groups, move |call| call.make(dir, name.clone(), node.clone()));
+    }
+}
+
 // One request to a line or two reads better here than one argument to a line.
 #[rustfmt::skip]
 impl fuser::Filesystem for Filesystem {
@@ -47,6 +64,7 @@ impl fuser::Filesystem for Filesystem {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
         }
+        config.remove_capabilities(BACKGROUND_READS);
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         Ok(())
@@ -58,12 +76,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
-        self.0.inodes.forget(id, lookups);
+        self.0.kernel.forget(id, lookups);
         self.0.pause();
     }
 
     fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.0.inodes.forget(node.ino(), node.nlookup()));
+        nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
         self.0.pause();
     }
 
@@ -75,41 +93,45 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.0.serve(req, reply, |call| call.lookup(dir, name_of(name)));
+        let name = name_of(name);
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.lookup(dir, name.clone()));
     }
 
     fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, rdev: u32,
              _: Owner, _: &[SecurityContext], reply: ReplyEntry) {
-        self.0.serve(req, reply, |call| call.make(dir, name_of(name), new_node(convert::kind(kind), mode, rdev)));
+        self.make(req, dir, name, new_node(convert::kind(kind), mode, rdev), reply);
     }
 
     fn mkdir(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
              _: &[SecurityContext], reply: ReplyEntry) {
-        self.0.serve(req, reply, |call| call.make(dir, name_of(name), new_node(Kind::Directory, mode, 0)));
+        self.make(req, dir, name, new_node(Kind::Directory, mode, 0), reply);
     }
 
     fn symlink(&self, req: &Request, dir: INodeNo, name: &OsStr, target: &Path, _: Owner,
                _: &[SecurityContext], reply: ReplyEntry) {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        let node = NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target };
-        self.0.serve(req, reply, |call| call.make(dir, name_of(name), node));
+        self.make(req, dir, name, NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target }, reply);
     }
 
     fn link(&self, req: &Request, id: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.0.serve(req, reply, |call| call.link(id, dir, name_of(name)));
+        let name = name_of(name);
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
     }
 
     fn unlink(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.unlink(dir, name_of(name)));
+        let name = name_of(name);
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
     }
 
     fn rmdir(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.rmdir(dir, name_of(name)));
+        let name = name_of(name);
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
     }
 
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
               flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.rename((dir, name_of(name)), (to_dir, name_of(to_name)), flags));
+        let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
+        self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
@@ -122,11 +144,12 @@ impl fuser::Filesystem for Filesystem {
 
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
                reply: ReplyAttr) {
-        self.0.serve(req, reply, |call| call.setattr(id, convert::set_attr(set, file.is_some())));
+        let set = convert::set_attr(set, file.is_some());
+        self.0.serve_checked(req, reply, Groups::to_set(&set), move |call| call.setattr(id, set));
     }
 
     fn access(&self, req: &Request, id: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.access(id, mask.bits() as u16));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.access(id, mask.bits() as u16));
     }
 
     fn statfs(&self, req: &Request, _: INodeNo, reply: ReplyStatfs) {
@@ -134,42 +157,48 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        self.0.serve(req, reply, |call| call.getxattr(id, name_of(name), room));
+        let name = name_of(name);
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.getxattr(id, name.clone(), room));
     }
 
     fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
-        self.0.serve(req, reply, |call| call.listxattrs(id, room));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.listxattrs(id, room));
     }
 
     fn setxattr(&self, req: &Request, id: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
                 _: bool, reply: ReplyEmpty) {
-        let value = Some(Bytes::copy_from_slice(value));
-        self.0.serve(req, reply, |call| call.setxattr(id, name_of(name), value, flags));
+        let (name, value) = (name_of(name), Some(Bytes::copy_from_slice(value)));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.setxattr(id, name_of(name), None, XattrFlags::XATTR_REPLACE));
+        let (name, flags) = (name_of(name), XattrFlags::XATTR_REPLACE);
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
     fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
               _: Owner, _: &[SecurityContext], reply: ReplyCreate) {
-        self.0.serve(req, reply, |call| call.create(dir, name_of(name), mode.bits(), flags.0));
+        let (name, groups) = (name_of(name), Groups::to_make(dir, mode.bits()));
+        self.0.serve_checked(req, reply, groups, move |call| call.create(dir, name.clone(), mode.bits(), flags.0));
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.0.serve(req, reply, |call| call.open(id, flags.0));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
     fn read(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             _: Option<LockOwner>, reply: ReplyData) {
-        self.0.serve_on(self.0.runtime_for(length), req, reply, |call| call.read(file, offset, length));
+        let runtime = self.0.runtime_for(length);
+        self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length));
     }
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
              flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
-        // A mapped page goes back where it came from, whatever the file was opened for.
-        let appends = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        self.0.serve(req, reply, |call| call.write(file, offset, appends, data.to_vec()));
+        // A mapped page goes back where it came from, whatever the file was opened for, and whoever sends it.
+        let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let appends = flags.0 & libc::O_APPEND != 0 && !is_mapped;
+        let if_killed = if is_mapped { IfKilled::Finish } else { IfKilled::Abandon };
+        self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, appends, data.to_vec()));
     }
 
     fn fallocate(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
@@ -187,7 +216,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn release(&self, req: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
                reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.release(file));
+        reply.ok();
+        self.0.serve_on(self.0.runtime_for(0), IfKilled::Finish, req, Answered, |call| call.release(file));
     }
 
     fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -213,7 +243,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.serve(req, reply, |call| call.opendir(id));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id));
     }
 
     fn readdir(&self, req: &Request, _: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectory) {

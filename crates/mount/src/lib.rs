@@ -3,25 +3,23 @@
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
 //! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads stay awake.
 //!
-//! The kernel keeps things of its own that other clients can make wrong. [`inodes`] tracks them: a file's [`pages`],
-//! its size ([`sizes`]), its link count ([`unlinks`], [`stand_ins`]), and a directory's one place ([`directories`]).
+//! A request does not say all about its caller, so [`groups`] and [`kills`] look at its [`process`].
+//!
+//! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
 
 mod answer;
 mod convert;
-mod directories;
 mod filesystem;
+mod groups;
 mod handles;
-mod inodes;
+mod kernel;
+mod kills;
 mod ops;
 mod options;
-mod pages;
 mod process;
 mod readers;
 mod serve;
-mod sizes;
-mod stand_ins;
 mod table;
-mod unlinks;
 
 use std::{
     io,
@@ -29,11 +27,11 @@ use std::{
     sync::Arc,
 };
 
+pub use kernel::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 use rankfs_client::Client;
 use rankfs_proto::{Caller, Errno, Kind};
 pub use readers::Readers;
-pub use sizes::{SEEK_COMMAND, seek_end};
 pub use table::{Mounted, is_mounted, mounted, unmount};
 
 use crate::{filesystem::Filesystem, serve::Shared};
@@ -50,10 +48,11 @@ pub enum Error {
     Lost(Errno),
 }
 
-/// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`SEEK_COMMAND`].
+/// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`].
 pub struct Mount {
     session: fuser::Session<Filesystem>,
     shared: Arc<Shared>,
+    entry: Mounted,
 }
 
 impl Mount {
@@ -64,19 +63,28 @@ impl Mount {
             Err(error) => Err(error),
         };
         let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
-        let shared = Arc::new(Shared::new(client, root, path.to_owned()));
+        let shared =
+            Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions()));
         let config = options.config();
+        // Before the mount is there, since nothing answers it yet.
+        let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
         let session = fuser::Session::new(Filesystem(shared.clone()), path, &config)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
-        shared.notifier.get_or_init(|| session.notifier());
+        shared.kernel.connect(session.notifier());
         let readers = Readers::new(&session, config.n_threads.unwrap_or(1)).map_err(Error::Session)?;
         shared.readers.get_or_init(|| readers);
-        Ok(Mount { session, shared })
+        let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
+        Ok(Mount { session, shared, entry })
+    }
+
+    /// Its line in the machine's table of mounts.
+    pub fn entry(&self) -> Mounted {
+        self.entry.clone()
     }
 
     /// Serves until it is unmounted, then makes all changes safe and closes the client.
     pub async fn serve(self) -> Result<(), Error> {
-        let Mount { session, shared } = self;
+        let Mount { session, shared, .. } = self;
         let served = tokio::task::spawn_blocking(move || session.run()).await;
         let closed = shared.close().await;
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;

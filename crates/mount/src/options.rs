@@ -44,11 +44,19 @@ impl Options {
         Ok(())
     }
 
+    /// The kernel opens devices without asking, so only its own checks can guard them.
+    pub(crate) fn kernel_checks_permissions(&self) -> bool {
+        self.flags.iter().any(|flag| matches!(flag, MountOption::DefaultPermissions | MountOption::Dev))
+    }
+
     pub(crate) fn config(&self) -> fuser::Config {
         let mut config = fuser::Config::default();
         config.mount_options =
             vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
         config.mount_options.extend(self.flags.iter().cloned());
+        if self.kernel_checks_permissions() && !self.flags.contains(&MountOption::DefaultPermissions) {
+            config.mount_options.push(MountOption::DefaultPermissions);
+        }
         config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
         config.n_threads =
             Some(std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS));

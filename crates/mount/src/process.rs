@@ -1,57 +1,31 @@
 //! What a request does not say about the thread that made it, read from `/proc`.
 //!
-//! Beware of `stat` there: some kernels hold it back during `execve`, which may be waiting for this mount.
+//! A caller controls much of its own state there, so only the groups, which the kernel guards, bear on its access.
+//! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
+//! so they are read on threads that serve no requests.
 
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::{fs::File, io::Read, time::Duration};
 
-use parking_lot::Mutex;
-use rankfs_proto::Caller;
-use rustc_hash::FxHashMap;
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
-/// Only root can change its groups, so a thread with the same user and group rarely has.
-const GROUPS_KEPT_FOR: Duration = Duration::from_secs(1);
-const MAX_REMEMBERED: usize = 4096;
-const LOOK_EVERY: Duration = Duration::from_millis(1);
-const STAT_PATIENCE: Duration = Duration::from_millis(100);
 /// The number of every thread that is in a namespace which the mount cannot see.
-const UNSEEN: u32 = 0;
+pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
-const USER_TICKS: usize = 11;
+const EXIT_CODE: usize = 49;
+/// How many times to look, a millisecond apart, for a thread to go to sleep.
+const LOOKS_FOR_SLEEP: u32 = 1000;
 
-#[derive(Default)]
-pub struct Callers(Mutex<FxHashMap<u32, (Instant, Caller)>>);
+/// The thread's supplementary groups. None unless it is the user that the request names: it may be acting with
+/// credentials that the kernel keeps for someone else, as under overlayfs, and `/proc` shows only its own.
+pub fn groups(pid: u32, uid: u32, gid: u32) -> Option<Vec<u32>> {
+    groups_in(&read(pid, "status"), uid, gid)
+}
 
-impl Callers {
-    /// Adds the supplementary groups, which never matter to root.
-    pub fn get(&self, pid: u32, uid: u32, gid: u32) -> Caller {
-        if uid == 0 {
-            return Caller { uid, gid, ..Caller::default() };
-        }
-        if let Some((read_at, caller)) = self.0.lock().get(&pid)
-            && (caller.uid, caller.gid) == (uid, gid)
-            && read_at.elapsed() < GROUPS_KEPT_FOR
-        {
-            return caller.clone();
-        }
-        let status = read(pid, "status");
-        let groups =
-            field(&status, "Groups:").split_whitespace().filter_map(|group| group.parse().ok()).collect();
-        let caller = Caller { uid, gid, groups, token: None };
-        let mut known = self.0.lock();
-        if known.len() >= MAX_REMEMBERED {
-            known.clear();
-        }
-        known.insert(pid, (Instant::now(), caller.clone()));
-        caller
-    }
+fn groups_in(status: &str, uid: u32, gid: u32) -> Option<Vec<u32>> {
+    let ids = |name| field(status, name).split_whitespace().filter_map(|id| id.parse::<u32>().ok());
+    let is_that_user = ids("Uid:").any(|id| id == uid) && ids("Gid:").any(|id| id == gid);
+    is_that_user.then(|| ids("Groups:").collect())
 }
 
 pub fn exists(pid: u32) -> bool {
@@ -60,18 +34,21 @@ pub fn exists(pid: u32) -> bool {
 
 /// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.
 pub fn runs_a_program(pid: u32) -> bool {
-    !field(&read(pid, "status"), "VmSize:").is_empty()
+    has_memory(&read(pid, "status"))
 }
 
-pub fn is_our_child(pid: u32) -> bool {
-    field(&read(pid, "status"), "PPid:").parse() == Ok(std::process::id())
+fn has_memory(status: &str) -> bool {
+    !field(status, "VmSize:").is_empty()
 }
 
 /// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
-pub fn is_dying(pid: u32) -> bool {
+/// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
+pub async fn is_dying(pid: u32, was_dying: bool) -> bool {
     let status = read(pid, "status");
-    // Only a thread that has given up its memory is exiting, and so is surely not in `execve`.
-    has_fatal_signal(&status) || (field(&status, "VmSize:").is_empty() && exits_by_signal(&read(pid, "stat")))
+    // A thread gives up its memory before it closes its files.
+    let may_be_exiting = !status.is_empty() && !has_memory(&status);
+    has_fatal_signal(&status)
+        || (may_be_exiting && (was_dying || exits_by_signal(&read_aside(pid, "stat").await)))
 }
 
 fn has_fatal_signal(status: &str) -> bool {
@@ -82,53 +59,31 @@ fn has_fatal_signal(status: &str) -> bool {
     (set("SigPnd:") | set("ShdPnd:")) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
 }
 
-/// A killed process closes its files after it has taken its signal.
+/// A killed process closes its files after it has taken its signal. One that caught the signal says so by the custom
+/// of shells, with a status of 128 more than the signal's number. Nothing else could end its wait, because Linux
+/// discards a SIGKILL for a process that is exiting.
 fn exits_by_signal(stat: &str) -> bool {
     const PF_SIGNALED: u64 = 0x400;
-    stat_field(stat, FLAGS).parse::<u64>().is_ok_and(|flags| flags & PF_SIGNALED != 0)
-}
-
-/// A thread that has been woken by an answer, and has a little left to do in the kernel.
-pub struct Woken {
-    pub pid: u32,
-}
-
-impl Woken {
-    /// Waits until it has surely done that: it is `asker`, or has gone, slept again, or run code of its own.
-    /// False at once if nothing could show it.
-    pub async fn has_run(&self, asker: u32) -> bool {
-        if self.pid == UNSEEN {
-            return false;
-        }
-        let mut first = None;
-        while self.pid != asker && field(&read(self.pid, "status"), "State:").starts_with('R') {
-            // The last moments in the kernel may be rounded up to one tick.
-            if self.user_ticks().await.is_some_and(|ticks| ticks > *first.get_or_insert(ticks) + 1) {
-                break;
-            }
-            sleep(LOOK_EVERY).await;
-        }
-        true
-    }
-
-    async fn user_ticks(&self) -> Option<u64> {
-        let pid = self.pid;
-        let stat = timeout(STAT_PATIENCE, spawn_blocking(move || read(pid, "stat"))).await.ok()?.ok()?;
-        stat_field(&stat, USER_TICKS).parse().ok()
-    }
-}
-
-fn stat_field(stat: &str, index: usize) -> &str {
-    stat.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(index)).unwrap_or_default()
+    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let mut number = |skip| fields.nth(skip).and_then(|field| field.parse::<u64>().ok()).unwrap_or(0);
+    let (flags, status) = (number(FLAGS), number(EXIT_CODE - FLAGS - 1) >> 8);
+    flags & PF_SIGNALED != 0 || (129..=128 + libc::SIGSYS as u64).contains(&status)
 }
 
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.
-pub fn open_flags(pid: u32) -> Option<i32> {
-    // It says "running" until the thread has gone to sleep for the answer.
-    let call = (0..1000).map(|_| read(pid, "syscall")).find(|call| {
-        std::thread::yield_now();
-        !call.starts_with("running")
-    })?;
+/// The thread can hide or forge them.
+pub async fn open_flags(pid: u32) -> Option<i32> {
+    for _ in 0..LOOKS_FOR_SLEEP {
+        // It says "running" until the thread has gone to sleep for the answer.
+        match read_aside(pid, "syscall").await {
+            call if call.starts_with("running") => sleep(Duration::from_millis(1)).await,
+            call => return flags_of_open(&call),
+        }
+    }
+    None
+}
+
+fn flags_of_open(call: &str) -> Option<i32> {
     let mut words = call.split_whitespace();
     let before_flags = match words.next()?.parse().ok()? {
         libc::SYS_openat => 2,
@@ -141,19 +96,44 @@ pub fn open_flags(pid: u32) -> Option<i32> {
 
 /// Empty if the thread is gone, or is in a namespace that the mount cannot see.
 fn read(pid: u32, file: &str) -> String {
-    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default()).into_owned()
+    let mut bytes = Vec::with_capacity(4096);
+    // Through `take`, because a file's own `read_to_end` first asks for its size and position.
+    let read = File::open(format!("/proc/{pid}/{file}"))
+        .and_then(|file| file.take(u64::MAX).read_to_end(&mut bytes));
+    read.map_or(String::new(), |_| String::from_utf8_lossy(&bytes).into_owned())
+}
+
+async fn read_aside(pid: u32, file: &'static str) -> String {
+    spawn_blocking(move || read(pid, file)).await.unwrap_or_default()
 }
 
 fn field<'a>(status: &'a str, name: &str) -> &'a str {
     status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim()
 }
 
-#[test]
-fn only_a_signal_that_will_kill_counts() {
-    let fatal = |pending: i32, caught: i32| {
-        has_fatal_signal(&format!("ShdPnd:\t{:x}\nSigCgt:\t{:x}\n", 1 << (pending - 1), 1 << (caught - 1)))
-    };
-    assert!(fatal(libc::SIGTERM, libc::SIGINT));
-    assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
-    assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_signal_that_will_kill_counts() {
+        let fatal = |pending: i32, caught: i32| {
+            has_fatal_signal(&format!(
+                "ShdPnd:\t{:x}\nSigCgt:\t{:x}\n",
+                1 << (pending - 1),
+                1 << (caught - 1)
+            ))
+        };
+        assert!(fatal(libc::SIGTERM, libc::SIGINT));
+        assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
+        assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+    }
+
+    #[test]
+    fn only_the_groups_of_the_user_who_asks_count() {
+        let status = "Name:\tGroups: 0\nUid:\t7\t7\t7\t8\nGid:\t9\t9\t9\t9\nGroups:\t20 21 \n";
+        assert_eq!(groups_in(status, 8, 9), Some(vec![20, 21]));
+        assert_eq!(groups_in(status, 6, 9), None);
+        assert_eq!(groups_in("", 8, 9), None);
+    }
 }

@@ -5,61 +5,67 @@
 use std::{
     path::PathBuf,
     pin::Pin,
-    sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use fuser::{INodeNo, Notifier, Request};
+use fuser::{INodeNo, Request};
 use futures::FutureExt;
-use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
 use rankfs_proto::{Caller, Errno, Handle};
-use rustc_hash::FxHashMap;
 
 use crate::{
     answer::Answer,
-    convert,
+    groups::Groups,
     handles::Handles,
-    inodes::Inodes,
-    ops::{LockWaits, OpenDirectory, OpenFile},
-    process::{self, Callers},
+    kernel::Kernel,
+    kills::Kills,
+    ops::{ListingShares, LockWaits, OpenDirectory, OpenFile},
     readers::Readers,
-    stand_ins::StandIns,
-    unlinks::LastLookups,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
 
-/// How often a waiting call looks whether its process has been killed.
-const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// The kernel repeats a path walk after ESTALE well within this.
-const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 const BULK_BYTES: u32 = 128 << 10;
 const BULK_THREADS: usize = 4;
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
+/// What becomes of a waiting operation once its caller has been killed and let go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfKilled {
+    /// It runs to its end, because it is not that process's own.
+    Finish,
+    /// It is dropped, which tells the client to let nothing of it land on top of what others write later.
+    /// A change of names that was already sent still happens, once.
+    Abandon,
+}
+
 /// All that a mount knows.
 pub struct Shared {
-    pub mount_point: PathBuf,
     pub client: Client,
     pub files: Files,
-    pub inodes: Inodes,
+    pub kernel: Kernel,
+    /// The mount has `default_permissions`.
+    pub kernel_checks_permissions: bool,
     pub open_files: Handles<OpenFile>,
     pub open_directories: Handles<OpenDirectory>,
+    pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
-    pub last_lookups: LastLookups,
-    pub stand_ins: StandIns,
-    pub notifier: OnceLock<Notifier>,
     pub readers: OnceLock<Readers>,
-    callers: Callers,
-    /// The threads that were just told ESTALE.
-    told_stale: Mutex<FxHashMap<u32, Instant>>,
+    /// How many requests the kernel has made, and how often a caller's groups were read.
+    pub trips: AtomicU64,
+    pub group_reads: AtomicU64,
+    kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: OnceLock<Threads>,
 }
 
 /// One request.
+#[derive(Clone)]
 pub struct Call {
     pub mount: Arc<Shared>,
     pub caller: Caller,
@@ -68,26 +74,30 @@ pub struct Call {
 
 impl Call {
     pub fn handle(&self, id: INodeNo) -> Result<Handle> {
-        self.mount.inodes.handle(id)
+        self.mount.kernel.handle(id)
     }
 }
 
 impl Shared {
-    pub fn new(client: Client, root: Handle, mount_point: PathBuf) -> Shared {
+    pub fn new(
+        client: Client,
+        root: Handle,
+        mount_point: PathBuf,
+        kernel_checks_permissions: bool,
+    ) -> Shared {
         Shared {
-            mount_point,
             files: Files::new(client.clone()),
             client,
-            inodes: Inodes::new(root),
+            kernel: Kernel::new(root, mount_point),
+            kernel_checks_permissions,
             open_files: Handles::new(),
             open_directories: Handles::new(),
+            listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
-            last_lookups: LastLookups::new(),
-            stand_ins: StandIns::default(),
-            notifier: OnceLock::new(),
             readers: OnceLock::new(),
-            callers: Callers::default(),
-            told_stale: Mutex::default(),
+            trips: AtomicU64::new(0),
+            group_reads: AtomicU64::new(0),
+            kills: Kills::new(),
             runtime: tokio::runtime::Handle::current(),
             bulk: OnceLock::new(),
         }
@@ -98,13 +108,29 @@ impl Shared {
         synced.and(self.client.close().await.map_err(Errno::from))
     }
 
+    /// For an operation that checks no permission.
     pub fn serve<R, T, F>(self: &Arc<Self>, request: &Request, reply: R, operation: impl FnOnce(Call) -> F)
     where
         R: Answer<T>,
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.serve_on(&self.runtime, request, reply, operation);
+        self.serve_on(&self.runtime, IfKilled::Abandon, request, reply, operation);
+    }
+
+    /// For one that does, and so may be run again with the caller's [groups](crate::groups).
+    pub fn serve_checked<R, T, F>(
+        self: &Arc<Self>,
+        request: &Request,
+        reply: R,
+        groups: Groups,
+        operation: impl Fn(Call) -> F + Send + 'static,
+    ) where
+        R: Answer<T>,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.serve(request, reply, |call| call.with_groups(groups, operation));
     }
 
     /// Where to wait for an answer of this size. Copying a large one would hold up the sockets.
@@ -119,6 +145,7 @@ impl Shared {
     pub fn serve_on<R, T, F>(
         self: &Arc<Self>,
         runtime: &tokio::runtime::Handle,
+        if_killed: IfKilled,
         request: &Request,
         reply: R,
         operation: impl FnOnce(Call) -> F,
@@ -129,36 +156,48 @@ impl Shared {
     {
         let _runtime = runtime.enter();
         let pid = request.pid();
-        let caller =
-            self.callers.get(pid, request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX));
+        let caller = match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
+            // Groups never matter to root.
+            (0, gid) => Caller { gid, ..Caller::root() },
+            (uid, gid) => Caller::with_unknown_groups(uid, gid),
+        };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(result) => self.finish(pid, reply, result),
-            None => drop(tokio::spawn(self.clone().wait(pid, reply, work))),
+            None => drop(tokio::spawn(self.clone().wait(pid, if_killed, reply, work))),
         }
         self.pause();
     }
 
     /// Ends every request's time on the thread that read it.
     pub fn pause(&self) {
+        self.trips.fetch_add(1, Relaxed);
         self.readers.get().inspect(|readers| readers.pause());
     }
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make
-    /// the change again. A killed process is let go, and its change still happens once.
+    /// the change again. A killed process is let go.
     async fn wait<T>(
         self: Arc<Self>,
         pid: u32,
+        if_killed: IfKilled,
         reply: impl Answer<T>,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
-        loop {
-            if let Ok(result) = tokio::time::timeout(WATCH_EVERY, &mut work).await {
-                return self.finish(pid, reply, result);
-            }
-            if process::is_dying(pid) {
+        tokio::select! {
+            biased;
+            result = &mut work => return self.finish(pid, reply, result),
+            () = self.kills.until_dying(pid) => {}
+        }
+        match if_killed {
+            IfKilled::Abandon => {
+                // First, because the job may be run again as soon as it has gone.
+                drop(work);
                 reply.fail(fuser::Errno::EINTR);
-                return drop(work.await);
+            }
+            IfKilled::Finish => {
+                reply.fail(fuser::Errno::EINTR);
+                drop(work.await);
             }
         }
     }
@@ -166,32 +205,7 @@ impl Shared {
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {
         match result {
             Ok(value) => reply.answer(self, value),
-            Err(errno) => {
-                self.stand_ins.note_error(pid);
-                reply.fail(if errno == Errno::Stale {
-                    self.stale_or_gone(pid)
-                } else {
-                    convert::errno(errno)
-                });
-            }
+            Err(errno) => reply.fail(self.kernel.answer_error(pid, errno)),
         }
-    }
-
-    /// Whether the kernel would walk this thread's path again after ESTALE, and we would know it when it came.
-    pub fn can_repeat(&self, pid: u32) -> bool {
-        process::runs_a_program(pid)
-            && self.told_stale.lock().get(&pid).is_none_or(|at| at.elapsed() >= REPEAT_WITHIN)
-    }
-
-    /// An inode was purged between a lookup and its use. ESTALE makes the kernel walk the path again,
-    /// which finds whatever has the name now, but it does so only once.
-    fn stale_or_gone(&self, pid: u32) -> fuser::Errno {
-        let mut told = self.told_stale.lock();
-        told.retain(|_, at| at.elapsed() < REPEAT_WITHIN);
-        if told.remove(&pid).is_some() {
-            return fuser::Errno::ENOENT;
-        }
-        told.insert(pid, Instant::now());
-        fuser::Errno::ESTALE
     }
 }

@@ -8,15 +8,33 @@ use std::{
     process::Command,
 };
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mounted {
     pub source: PathBuf,
     pub path: PathBuf,
+    /// Its device's numbers, which no other file system has for as long as this one is in use.
+    device: Vec<u8>,
+}
+
+impl Mounted {
+    /// Detaches it, unless it has left its path: another may have been mounted there since.
+    pub fn unmount(&self) -> io::Result<()> {
+        if top_at(&self.path).is_ok_and(|top| top.device == self.device) {
+            unmount(&self.path)
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// It asks nothing of the mounts themselves, so it works while they hang.
 pub fn mounted() -> io::Result<Vec<Mounted>> {
-    Ok(parse(&fs::read("/proc/self/mounts")?))
+    Ok(parse(&fs::read("/proc/self/mountinfo")?))
+}
+
+/// The latest mount of rankfs at this canonical path.
+pub(crate) fn top_at(path: &Path) -> io::Result<Mounted> {
+    mounted()?.into_iter().rfind(|mount| mount.path == path).ok_or(io::ErrorKind::NotFound.into())
 }
 
 /// Whether rankfs is mounted there, even if it hangs or its process has died.
@@ -37,8 +55,8 @@ pub fn unmount(path: &Path) -> io::Result<()> {
 
 fn parse(table: &[u8]) -> Vec<Mounted> {
     let line = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [source, path, b"fuse.rankfs", ..] => {
-            Some(Mounted { source: unescape(source), path: unescape(path) })
+        [_, _, device, _, path, .., b"-", b"fuse.rankfs", source, _] => {
+            Some(Mounted { source: unescape(source), path: unescape(path), device: device.to_vec() })
         }
         _ => None,
     };
@@ -59,6 +77,8 @@ fn unescape(field: &[u8]) -> PathBuf {
 
 #[test]
 fn finds_rankfs_among_other_mounts() {
-    let table = b"proc /proc proc rw 0 0\n/etc/rankfs /mnt/my\\040data fuse.rankfs rw 0 0\n";
-    assert_eq!(parse(table), [Mounted { source: "/etc/rankfs".into(), path: "/mnt/my data".into() }]);
+    let table = b"22 1 0:5 / /proc rw - proc proc rw\n\
+        41 1 0:52 / /mnt/my\\040data rw shared:7 - fuse.rankfs /etc/rankfs rw,user_id=0\n";
+    let ours = Mounted { source: "/etc/rankfs".into(), path: "/mnt/my data".into(), device: "0:52".into() };
+    assert_eq!(parse(table), [ours]);
 }

@@ -10,6 +10,8 @@ pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
 
 const NOBODY: u32 = 65534;
+/// Stands for any groups at all. It is -1, which no real group can be.
+const UNKNOWN_GROUPS: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -78,6 +80,15 @@ impl Caller {
         Caller::default()
     }
 
+    /// A user whose supplementary groups are not known. It may do only what it could with any of them, or none.
+    pub fn with_unknown_groups(uid: u32, gid: u32) -> Caller {
+        Caller { uid, gid, groups: [UNKNOWN_GROUPS][..].into(), ..Caller::default() }
+    }
+
+    pub fn has_unknown_groups(&self) -> bool {
+        self.groups.first() == Some(&UNKNOWN_GROUPS)
+    }
+
     pub fn is_root(&self) -> bool {
         self.uid == 0
     }
@@ -116,6 +127,8 @@ impl Caller {
             core.mode >> 6
         } else if self.in_group(core.gid) {
             core.mode >> 3
+        } else if self.has_unknown_groups() {
+            core.mode & core.mode >> 3
         } else {
             core.mode
         };

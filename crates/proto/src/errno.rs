@@ -19,6 +19,8 @@ pub enum Errno {
     /// A file lock is taken, or somebody has changed the file since the version that a change names.
     #[error("resource temporarily unavailable")]
     Again = 11,
+    #[error("this user's open directories take too much memory")]
+    NoMemory = 12,
     #[error("permission denied")]
     Denied = 13,
     #[error("busy")]

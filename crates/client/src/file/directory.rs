@@ -1,6 +1,12 @@
 //! An open directory, with offsets that `seekdir` can return to.
 
-use std::sync::Arc;
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use rankfs_proto::{Caller, Entry, Errno, Handle, Kind, Name, access::READ, ops::MAX_PAGE_ENTRIES};
 
@@ -11,6 +17,14 @@ use crate::{Client, Held};
 const PLACE_BITS: u32 = 16;
 /// Offsets in older pages shift if names before them in the same page come or go.
 const PAGES_KEPT: usize = 16;
+/// Once a share has used this many bytes, its directories keep only the pages that reading on needs.
+const FEW_PAGES_AT: usize = 16 << 20;
+const FEW_PAGES: usize = 2;
+/// From here on they also fetch short pages.
+const SHORT_PAGES_AT: usize = 32 << 20;
+const SHORT_PAGE_ENTRIES: u32 = 32;
+/// Beyond this, reading fails. Waiting would not help, since only the same user's `closedir` frees anything.
+const SHARE_BYTES: usize = 128 << 20;
 
 type Entries = Arc<[(Name, Entry)]>;
 
@@ -20,7 +34,26 @@ pub struct Directory {
     handle: Handle,
     /// Those that have been read and, unless the end was reached, the next.
     pages: Vec<Page>,
+    /// The numbers of those that have their entries, oldest first.
+    kept: VecDeque<usize>,
+    share: ListingShare,
+    /// What this directory has added to its share.
+    charged_bytes: usize,
     _held: Held,
+}
+
+/// The memory that several open directories use together.
+#[derive(Clone, Default)]
+pub struct ListingShare(Arc<AtomicUsize>);
+
+impl ListingShare {
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
 }
 
 struct Page {
@@ -52,12 +85,29 @@ impl Directory {
             return Err(Errno::NotDirectory);
         }
         client.may(caller, READ, &core)?;
-        Ok(Directory { client: client.clone(), caller: caller.clone(), handle, pages: Vec::new(), _held })
+        Ok(Directory {
+            client: client.clone(),
+            caller: caller.clone(),
+            handle,
+            pages: Vec::new(),
+            kept: VecDeque::new(),
+            share: ListingShare::default(),
+            charged_bytes: 0,
+            _held,
+        })
+    }
+
+    /// Makes a directory that has not been read yet count against this share, instead of one of its own.
+    pub fn sharing(mut self, share: ListingShare) -> Directory {
+        self.share = share;
+        self
     }
 
     /// Offset 0 starts afresh. With `attrs`, the entries' attributes are fetched into the cache.
     pub async fn read(&mut self, offset: u64, attrs: bool) -> Result<Listing> {
         if offset == 0 || self.pages.is_empty() {
+            self.refund(self.charged_bytes);
+            self.kept.clear();
             self.pages = vec![Page::after(Name::default()), Page::after(Name::default())];
             // Now, because the kernel says only on its first request whether attributes are wanted.
             self.page(1, attrs).await?;
@@ -66,6 +116,8 @@ impl Directory {
         // An offset may come from before a rewind, or from an earlier opening.
         while page >= self.pages.len() && self.pages.last().is_some_and(|last| last.entries.is_none()) {
             self.page(self.pages.len() - 1, attrs).await?;
+            // The pages may all be cached, and other callers need this thread.
+            tokio::task::yield_now().await;
         }
         while page < self.pages.len() {
             let entries = self.page(page, attrs).await?;
@@ -81,11 +133,40 @@ impl Directory {
         if let Some(entries) = &self.pages[number].entries {
             return Ok(entries.clone());
         }
-        let entries = if number == 0 { self.dots().await? } else { self.fetch(number, attrs).await? };
-        if let Some(old) = number.checked_sub(PAGES_KEPT) {
-            self.pages[old].entries = None;
+        let most_kept = if self.share.used_bytes() < FEW_PAGES_AT { PAGES_KEPT } else { FEW_PAGES };
+        while self.kept.len() >= most_kept
+            && let Some(old) = self.kept.pop_front().and_then(|old| self.pages[old].entries.take())
+        {
+            self.refund(bytes_of(&old));
         }
+        let entries = if number == 0 { self.dots().await? } else { self.fetch(number, attrs).await? };
+        self.charge(bytes_of(&entries))?;
+        self.kept.push_back(number);
         Ok(self.pages[number].entries.insert(entries).clone())
+    }
+
+    fn charge(&mut self, bytes: usize) -> Result<()> {
+        let add = |used: usize| Some(used + bytes).filter(|&used| used <= SHARE_BYTES);
+        self.share.0.fetch_update(Relaxed, Relaxed, add).map_err(|_| Errno::NoMemory)?;
+        self.charged_bytes += bytes;
+        Ok(())
+    }
+
+    fn refund(&mut self, bytes: usize) {
+        self.share.0.fetch_sub(bytes, Relaxed);
+        self.charged_bytes -= bytes;
+    }
+
+    /// Permission was checked when the directory was opened, so a later `chmod` must not end its listing.
+    async fn list(&self, after: &Name, attrs: bool) -> Result<crate::Page> {
+        let limit =
+            if self.share.used_bytes() < SHORT_PAGES_AT { MAX_PAGE_ENTRIES } else { SHORT_PAGE_ENTRIES };
+        match self.client.list(&self.caller, self.handle, after, limit, attrs).await.map_err(Errno::from) {
+            Err(Errno::Denied) => {
+                Ok(self.client.list(&Caller::root(), self.handle, after, limit, false).await?)
+            }
+            listed => listed,
+        }
     }
 
     async fn dots(&self) -> Result<Entries> {
@@ -100,7 +181,7 @@ impl Directory {
         // A page that is read again must end where the next begins.
         let end = self.pages.get(number + 1).map(|next| next.after.clone());
         loop {
-            let page = self.client.list(&self.caller, self.handle, &after, MAX_PAGE_ENTRIES, attrs).await?;
+            let page = self.list(&after, attrs).await?;
             let ours =
                 page.entries.into_iter().filter(|listed| end.as_ref().is_none_or(|end| listed.name <= *end));
             entries.extend(ours.map(|listed| (listed.name, listed.entry)));
@@ -108,12 +189,25 @@ impl Directory {
                 (Some(next), Some(end)) if next < *end && entries.len() < 1 << (PLACE_BITS - 1) => {
                     after = next
                 }
-                (Some(next), None) => break self.pages.push(Page::after(next)),
+                (Some(next), None) => {
+                    self.charge(size_of::<Page>() + next.len())?;
+                    break self.pages.push(Page::after(next));
+                }
                 _ => break,
             }
         }
         Ok(entries.into())
     }
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        self.refund(self.charged_bytes);
+    }
+}
+
+fn bytes_of(entries: &Entries) -> usize {
+    entries.iter().map(|entry| size_of_val(entry) + entry.0.len()).sum()
 }
 
 impl Page {

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use self::inode::Inode;
 pub use self::{
-    directory::{Directory, Listing},
+    directory::{Directory, Listing, ListingShare},
     opening::File,
 };
 use crate::{

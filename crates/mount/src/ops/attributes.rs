@@ -1,6 +1,6 @@
 //! Attributes, plain and extended.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
@@ -9,13 +9,11 @@ use rankfs_proto::{
     Attr, Errno, Name,
     ops::{SetAttr, XattrMode},
 };
-use tokio::time::sleep;
 
-use crate::{
-    serve::{Call, Result},
-    sizes::Size,
-    unlinks::{Links, with_spare_link},
-};
+use crate::serve::{Call, Result};
+
+/// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
+const COUNTERS: &[u8] = b"system.rankfs.counters";
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -27,49 +25,21 @@ impl Call {
     /// The kernel names an opening only when it wants the size for itself. It shows those attributes to
     /// nobody, and must keep them.
     pub async fn getattr(self, id: INodeNo, for_opening: bool) -> Result<Attr> {
-        let attr = match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
-            // A rank forgets a directory at once. Its name may have a new one, so ENOENT would be wrong.
-            Err(Errno::Stale) => return self.mount.inodes.remains(id).ok_or(Errno::Stale),
-            attr => self.mount.inodes.update(id, attr?),
-        };
-        self.mount.inodes.size(id, |size| size.offer(attr.core.size));
-        if for_opening {
-            return Ok(Attr { counts: with_spare_link(attr.counts), ..attr });
-        }
-        let lower = |links: &mut Links| {
-            links.note_lowering(self.pid);
-            links.unlink.clone()
-        };
-        if attr.counts.links == 1
-            && let Some(unlink) = self.mount.inodes.links(id, lower)
-            && !unlink.counted(self.pid).await
-        {
-            self.have_answer_dropped(id).await;
-        }
-        Ok(attr)
-    }
-
-    /// The kernel keeps no attributes that it asked for before the latest invalidation, so a seeker goes first.
-    async fn have_answer_dropped(&self, id: INodeNo) {
-        let must_wait = |size: &mut Size| {
-            if !size.has_seeker()
-                && let Some(notifier) = self.mount.notifier.get()
-            {
-                // A negative offset leaves the pages alone, and so waits for nothing.
-                _ = notifier.inval_inode(id, -1, 0);
-            }
-            size.has_seeker()
-        };
-        while self.mount.inodes.size(id, must_wait) {
-            sleep(Duration::from_millis(1)).await;
+        let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
+        match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
+            Ok(attr) if for_opening => Ok(kernel.answer_size(id, attr)),
+            Ok(attr) => Ok(kernel.answer_stat(id, self.pid, attr)),
+            Err(Errno::Stale) if !for_opening => kernel.remains(id, asked_at).ok_or(Errno::Stale),
+            Err(errno) => Err(errno),
         }
     }
 
     pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
-        let attr = self.mount.files.setattr(&self.caller, self.handle(id)?, set).await?;
-        self.mount.inodes.size(id, |size| size.set(attr.core.size));
-        self.mount.inodes.update(id, attr);
-        Ok(Attr { counts: with_spare_link(attr.counts), ..attr })
+        let (kernel, handle) = (&self.mount.kernel, self.handle(id)?);
+        if kernel.is_touch(&set) {
+            return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
+        }
+        Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
     }
 
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
@@ -82,6 +52,12 @@ impl Call {
     }
 
     pub async fn getxattr(self, id: INodeNo, name: Name, room: u32) -> Result<Xattr> {
+        if (id, &*name) == (INodeNo::ROOT, COUNTERS) {
+            let (trips, group_reads) = (self.mount.trips.load(Relaxed), self.mount.group_reads.load(Relaxed));
+            let requests = self.mount.client.stats().requests_sent;
+            let counters = format!("trips={trips} requests={requests} group_reads={group_reads}");
+            return Ok(Xattr { bytes: counters.into(), room });
+        }
         let bytes = self.mount.client.getxattr(&self.caller, self.handle(id)?, supported(&name)?).await?;
         Ok(Xattr { bytes, room })
     }

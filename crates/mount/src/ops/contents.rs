@@ -7,9 +7,8 @@ use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
-use super::Found;
 use crate::{
-    pages::Version,
+    kernel::{Found, Version},
     serve::{Call, Result, Shared},
 };
 
@@ -25,18 +24,18 @@ pub struct OpenFile {
 
 impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
-        let id = mount.inodes.id(file.handle().ino);
+        let id = mount.kernel.id(file.handle().ino);
         OpenFile { id, file, version }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
-        let unchanged = mount.inodes.pages(self.id, |pages| pages.are_of(self.version));
+        let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
         if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
     }
 
     /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
     fn note_in_use(&self, mount: &Shared) {
-        mount.inodes.pages(self.id, |pages| pages.note_none_before(self.version));
+        mount.kernel.note_no_pages_before(self.id, self.version);
     }
 }
 
@@ -56,19 +55,13 @@ impl Call {
     }
 
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
-        let access = if self.mount.inodes.size(id, |size| size.is_seeker(self.pid)) {
-            // It reads nothing, and its user may not be allowed to.
-            Access::default()
-        } else {
-            Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) }
-        };
+        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
         let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version });
         if access.truncate {
-            self.mount.inodes.size(id, |size| size.set(0));
-        } else if access.read && !self.kernel_has_size(&open, core) {
-            let _turn = self.mount.inodes.turn_to_refresh(id).await;
+            self.mount.kernel.note_emptied(id);
+        } else if access.read {
             self.refresh_size(&open, core).await;
         }
         Ok(open)
@@ -79,7 +72,7 @@ impl Call {
         open.note_in_use(&self.mount);
         let bytes = open.file.read(offset, length as usize).await?;
         if bytes.len() < length as usize {
-            self.mount.inodes.size(open.id, |size| size.offer(offset + bytes.len() as u64));
+            self.mount.kernel.note_short_read(open.id, offset + bytes.len() as u64);
         }
         Ok(bytes)
     }
@@ -92,8 +85,7 @@ impl Call {
         } else {
             open.file.write(offset, &data).await?;
         }
-        self.mount.inodes.size(open.id, |size| size.note_write(offset + data.len() as u64));
-        self.mount.inodes.links(open.id, |links| links.note_write(self.pid));
+        self.mount.kernel.note_write(open.id, self.pid, offset + data.len() as u64);
         Ok(data.len() as u32)
     }
 

@@ -1,16 +1,32 @@
 //! Reading directories.
 
 use fuser::{FileHandle, INodeNo};
-use rankfs_client::file::{Directory, Listing};
+use parking_lot::Mutex;
+use rankfs_client::file::{Directory, Listing, ListingShare};
+use rustc_hash::FxHashMap;
 
 use crate::serve::{Call, Result};
 
 pub type OpenDirectory = tokio::sync::Mutex<Directory>;
 
+/// Each user's share of the memory for open directories.
+#[derive(Default)]
+pub struct ListingShares(Mutex<FxHashMap<u32, ListingShare>>);
+
+impl ListingShares {
+    fn of(&self, uid: u32) -> ListingShare {
+        let mut shares = self.0.lock();
+        if !shares.contains_key(&uid) {
+            shares.retain(|_, share| share.is_in_use());
+        }
+        shares.entry(uid).or_default().clone()
+    }
+}
+
 impl Call {
     pub async fn opendir(self, id: INodeNo) -> Result<OpenDirectory> {
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await?;
-        Ok(OpenDirectory::new(directory))
+        Ok(OpenDirectory::new(directory.sharing(self.mount.listing_shares.of(self.caller.uid))))
     }
 
     pub async fn readdir(self, dir: FileHandle, offset: u64, attrs: bool) -> Result<Listing> {

@@ -10,7 +10,6 @@ mod removals;
 
 pub use attributes::Xattr;
 pub use contents::OpenFile;
-pub use directories::OpenDirectory;
+pub use directories::{ListingShares, OpenDirectory};
 pub use locks::{LockWaits, Locked};
-pub use names::Found;
 pub use removals::Unlinked;

@@ -5,15 +5,14 @@ use rankfs_client::Reply;
 use rankfs_proto::{Errno, Name, access::WRITE, ops::RenameMode};
 
 use crate::{
+    kernel::Place,
     serve::{Call, Result},
-    stand_ins,
-    unlinks::{Unanswered, Unlink, Victim},
 };
 
+#[derive(PartialEq, Eq)]
 pub enum Unlinked {
-    /// The kernel will take a link from `victim` once the thread `pid` runs.
-    Yes { victim: Option<Unanswered>, pid: u32 },
-    /// Nothing was done. The kernel is to come again, with a [stand-in](crate::stand_ins).
+    Yes,
+    /// Nothing was done. The kernel is to come again, with a stand-in for the file.
     NotYet,
 }
 
@@ -44,10 +43,10 @@ impl Call {
         let rename = self.mount.client.rename(&self.caller, source, target, mode);
         let unlinked = match mode {
             RenameMode::Replace => self.unlinking((to.0, &to.1), rename).await?,
-            _ => rename.await.map(|_| Unlinked::Yes { victim: None, pid: self.pid })?,
+            _ => rename.await.map(|_| Unlinked::Yes)?,
         };
-        if let Unlinked::Yes { .. } = unlinked {
-            self.mount.inodes.renamed(from, to, mode == RenameMode::Exchange);
+        if unlinked == Unlinked::Yes {
+            self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
         }
         Ok(unlinked)
     }
@@ -55,37 +54,20 @@ impl Call {
     /// Runs a change that takes this name from the file that has it, if any.
     async fn unlinking(
         &self,
-        place: (INodeNo, &[u8]),
+        place: Place<'_>,
         change: impl Future<Output = rankfs_client::Result<Reply<()>>>,
     ) -> Result<Unlinked> {
-        let is_second_walk = self.mount.stand_ins.end(self.pid);
-        let mut victim = None;
-        if let Some(Victim { id, asked_at }) = self.victim(place).await {
-            let (unlink, unanswered) = Unlink::begin();
-            let in_doubt = self.mount.inodes.links(id, |links| {
-                links.unlink = Some(unlink);
-                !is_second_walk && links.may_be_one(self.pid, asked_at)
-            });
-            if in_doubt && self.mount.can_repeat(self.pid) && self.check_remove(place.0, id).await.is_ok() {
-                self.mount.stand_ins.expect(self.pid, place);
-                return Ok(Unlinked::NotYet);
-            }
-            victim = Some((id, unanswered));
+        let look_up = async {
+            Some(self.mount.client.step(&self.caller, self.handle(place.0).ok()?, place.1).await.ok()?.entry)
+        };
+        let removal = self.mount.kernel.begin_removal(self.pid, place, look_up).await;
+        if let Some(victim) = removal.victim_in_doubt()
+            && self.check_remove(place.0, victim).await.is_ok()
+        {
+            removal.repeat_with_stand_in();
+            return Ok(Unlinked::NotYet);
         }
-        change.await.map_err(|error| stand_ins::errno(error, is_second_walk))?;
-        let victim = victim.map(|(id, unanswered)| {
-            self.mount.inodes.links(id, |links| links.note_lowering(self.pid));
-            unanswered
-        });
-        Ok(Unlinked::Yes { victim, pid: self.pid })
-    }
-
-    async fn victim(&self, (dir, name): (INodeNo, &[u8])) -> Option<Victim> {
-        if let Some(found) = self.mount.last_lookups.get(self.pid, (dir, name)) {
-            return found;
-        }
-        let step = self.mount.client.step(&self.caller, self.handle(dir).ok()?, name).await.ok()?;
-        Some(Victim { id: self.mount.inodes.id(step.entry.handle.ino), asked_at: None })
+        removal.run(async { Ok(change.await?) }).await.map(|_| Unlinked::Yes)
     }
 
     /// A stand-in makes the kernel drop the file's own entry, and whatever is mounted on it. Not everyone may do that.

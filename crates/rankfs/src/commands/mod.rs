@@ -61,9 +61,9 @@ enum Command {
     Blocked(Format),
     /// Mount the file system as a new client; `fusermount3 -u PATH` ends it
     Mount(mount::Args),
-    /// What a mount runs to make the kernel take a file's size
-    #[command(hide = true, name = rankfs_mount::SEEK_COMMAND)]
-    SeekEnd { path: PathBuf },
+    /// What a mount runs to make the kernel take a file's attributes
+    #[command(hide = true, name = rankfs_mount::HELPER_COMMAND)]
+    MountHelper { path: PathBuf },
     /// Work on the namespace without a mount; a change returns once it is safe
     Fs(fs::Args),
     /// Move a directory and all below it to a rank, and keep it there
@@ -121,7 +121,7 @@ impl Cli {
             Command::Down => block_on(down::run(dir)),
             Command::Status(args) => block_on(status::run(dir, args)),
             Command::Mount(args) => mount::run(dir, args),
-            Command::SeekEnd { path } => Ok(rankfs_mount::seek_end(&path)?),
+            Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_client::Client;
-use rankfs_mount::{Mount, Options};
+use rankfs_mount::{Mount, Mounted, Options};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
@@ -20,6 +20,8 @@ use crate::{output::say, runtime::StopRequests};
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";
+/// A caller may need a thread that waits in the kernel for its own file. They must not run out for the others.
+const MAX_WAITING_THREADS: usize = 1 << 16;
 const CREDENTIAL: &str = "credential=";
 
 #[derive(clap::Args)]
@@ -149,12 +151,13 @@ fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
     args.daemon.prepare_process();
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime =
+        Builder::new_current_thread().max_blocking_threads(MAX_WAITING_THREADS).enable_all().build()?;
     let served = runtime.block_on(async {
         rankfs_net::keep_vigil();
         let stop = StopRequests::new()?;
         let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;
-        tokio::spawn(unmount_when_asked(stop, path.to_owned()));
+        tokio::spawn(unmount_when_asked(stop, mount.entry()));
         if args.detached {
             _ = writeln!(io::stdout(), "{MOUNTED}");
         }
@@ -164,9 +167,9 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     served
 }
 
-async fn unmount_when_asked(mut stop: StopRequests, path: PathBuf) {
+async fn unmount_when_asked(mut stop: StopRequests, mount: Mounted) {
     stop.next().await;
-    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || rankfs_mount::unmount(&path)).await {
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mount.unmount()).await {
         tracing::warn!("cannot unmount: {error}");
     }
     tracing::warn!("unmounting: this ends when the last file is closed, or on a second signal");

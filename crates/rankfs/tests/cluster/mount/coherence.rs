@@ -145,3 +145,12 @@ fn a_file_that_has_just_lost_a_name_is_read_to_its_new_end() {
     let script = "echo one > a/f; exec 3< a/f; ln a/f a/g; rm a/g; echo two >> b/f; flock 3; read x <&3; read y <&3; echo $x $y";
     assert_eq!(Mounts::start().sh(script), "one two\n");
 }
+
+#[test]
+fn a_file_that_takes_the_name_of_a_moved_directory_is_not_taken_for_it() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir a/archive a/run");
+    let _sitter = File::open(mounts.a.join("run")).unwrap();
+    mounts.sh("mv b/run b/archive/run; touch a/run; mv a/run a/archive/note; mkdir b/run");
+    fs::rename(mounts.a.join("archive/run"), mounts.a.join("run/old")).unwrap();
+}

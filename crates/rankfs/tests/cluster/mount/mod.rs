@@ -7,6 +7,7 @@ mod contents;
 mod jobs;
 mod links;
 mod locks;
+mod neighbours;
 mod sizes;
 mod upgrade;
 mod users;
@@ -54,6 +55,12 @@ impl Mounts {
     #[track_caller]
     fn sh(&self, script: &str) -> String {
         sh(&self.cluster, script)
+    }
+
+    /// Compiles a C program into the folder that has `a` and `b`.
+    fn compile(&self, name: &str, source: &str) {
+        fs::write(self.cluster.scratch().join(format!("{name}.c")), source).unwrap();
+        self.sh(&format!("cc -D_GNU_SOURCE {name}.c -o {name}"));
     }
 
     fn holder(&self, rank: u16) -> String {

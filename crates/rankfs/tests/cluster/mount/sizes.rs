@@ -9,7 +9,6 @@ use std::{
     thread,
 };
 
-use rankfs_mount::SEEK_COMMAND;
 use rustix::fs::{FlockOperation, flock, inotify};
 
 use super::{Mounts, eventually};
@@ -68,7 +67,7 @@ fn under_lock(file: &File, measure: impl FnOnce(&File) -> u64) -> u64 {
 
 #[test]
 fn after_an_open_beside_a_writer() {
-    // To create, the kernel takes the lock of the directory, which the mount's remedy needs too.
+    // To create, the kernel takes the lock of the directory, which the mount's remedy must not need.
     let open = |path: &Path| File::options().read(true).append(true).create(true).open(path).unwrap();
     resize_and_measure(60, &[write], |path, _| read_through(&open(path)));
 }
@@ -95,41 +94,69 @@ fn after_a_lock_while_the_rank_of_the_top_directory_is_down() {
     mounts.start_missing();
 }
 
-/// The kernel may keep that answer and drop both of the seeker's, so the next lock must seek again.
+/// While the `mkdir` waits for its rank it has the top directory's lock, which the remedy must not need.
 #[test]
-fn a_seek_proves_nothing_if_another_size_was_told_before_its_look_up() {
+fn after_a_lock_while_a_change_waits_in_the_top_directory() {
+    let mounts = Mounts::start();
+    let there = File::create(mounts.b.join("one/file")).unwrap();
+    let here = File::open(mounts.a.join("one/file")).unwrap();
+    there.set_len(3).unwrap();
+    assert_eq!(under_lock(&here, read_through), 3);
+    mounts.take_down(0);
+    let mut mkdir = mounts.shell("exec mkdir a/new").spawn().unwrap();
+    let state = format!("/proc/{}/stat", mkdir.id());
+    eventually("mkdir waits", || fs::read_to_string(&state).unwrap().contains("(mkdir) S"));
+    there.set_len(5).unwrap();
+    let reader = thread::spawn(move || under_lock(&here, read_through));
+    eventually("the file is locked and read", || reader.is_finished());
+    assert_eq!(reader.join().unwrap(), 5);
+    mounts.start_missing();
+    assert!(mkdir.wait().unwrap().success());
+}
+
+/// The kernel may have kept the other size and dropped the later answer, so the next lock must renew it, once.
+#[test]
+fn a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it() {
     let mounts = Mounts::start();
     let (path, there) = (mounts.a.join("one/file"), File::create(mounts.b.join("one/file")).unwrap());
     let here = File::open(&path).unwrap();
-    mounts.take_down(0);
-    thread::scope(|scope| {
-        // While this waits for its rank it has the top directory's lock, which the seeker's look-up needs.
-        let mut mkdir = mounts.shell("exec mkdir a/new").spawn().unwrap();
-        let state = format!("/proc/{}/stat", mkdir.id());
-        eventually("mkdir waits", || fs::read_to_string(&state).unwrap().contains("(mkdir) S"));
-        there.set_len(5).unwrap();
-        scope.spawn(|| under_lock(&here, |_| 0));
-        eventually("a seeker has started", || has_seeker(&mounts.a));
-        for length in [7, 5] {
-            there.set_len(length).unwrap();
-            assert_eq!(here.metadata().unwrap().len(), length);
-        }
-        mounts.start_missing();
-        assert!(mkdir.wait().unwrap().success());
-    });
-    assert_eq!([(); 2].map(|()| lock_runs_a_seeker(&path, &here)), [true, false]);
+    there.set_len(5).unwrap();
+    assert_eq!([(); 2].map(|()| lock_renews_the_size(&path, &here)), [true, false]);
+    for length in [7, 5] {
+        there.set_len(length).unwrap();
+        assert_eq!(here.metadata().unwrap().len(), length);
+    }
+    let before = there.metadata().unwrap();
+    assert_eq!([(); 2].map(|()| lock_renews_the_size(&path, &here)), [true, false]);
+    assert_eq!(there.metadata().unwrap().accessed().unwrap(), before.accessed().unwrap());
 }
 
-fn has_seeker(mount: &Path) -> bool {
-    let words = format!("{SEEK_COMMAND}\0{}/", mount.display());
-    let command = |process: fs::DirEntry| fs::read_to_string(process.path().join("cmdline")).ok();
-    fs::read_dir("/proc").unwrap().flatten().filter_map(command).any(|command| command.contains(&words))
-}
-
-/// Nobody else opens the file.
-fn lock_runs_a_seeker(path: &Path, file: &File) -> bool {
-    let openings = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
-    inotify::add_watch(&openings, path, inotify::WatchFlags::OPEN).unwrap();
+/// A renewal looks like an access, and nobody else reads the file.
+fn lock_renews_the_size(path: &Path, file: &File) -> bool {
+    let accesses = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&accesses, path, inotify::WatchFlags::ACCESS).unwrap();
     under_lock(file, |_| 0);
-    File::from(openings).read(&mut [0; 256]).is_ok()
+    File::from(accesses).read(&mut [0; 256]).is_ok()
+}
+
+#[test]
+fn on_a_read_only_mount_a_lock_renews_the_size_that_a_mapping_ends_at() {
+    let mounts = Mounts::start();
+    // Touching a mapped page asks for no size, and is fatal beyond the one that the kernel has.
+    let source = "#include <fcntl.h>\n#include <sys/file.h>\n#include <sys/mman.h>\n#include <unistd.h>
+        int main(void) { int here = open(\"c/f\", O_RDONLY); truncate(\"b/f\", 9000); flock(here, LOCK_SH);
+        return ((volatile char *) mmap(0, 9000, PROT_READ, MAP_SHARED, here, 0))[8999]; }";
+    mounts.compile("map", source);
+    mounts.sh("mkdir c; touch b/f; $RANKFS mount c -o ro; trap 'fusermount3 -uz c' EXIT; ./map");
+}
+
+/// Opening the file would wait for the lease's holder, and tell it to give the lease up.
+#[test]
+fn a_renewal_breaks_no_lease() {
+    let mounts = Mounts::start();
+    let source = "#include <fcntl.h>\n#include <sys/file.h>\n#include <unistd.h>
+        int main(void) { int here = open(\"a/f\", O_CREAT | O_RDWR, 0644); if (fcntl(here, F_SETLEASE, F_WRLCK)) return 2;
+        truncate(\"b/f\", 5); flock(here, LOCK_SH); return fcntl(here, F_GETLEASE) != F_WRLCK; }";
+    mounts.compile("lease", source);
+    mounts.sh("./lease");
 }

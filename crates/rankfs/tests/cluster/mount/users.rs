@@ -1,6 +1,25 @@
 //! Many users on one mount, and other ways to mount. These need root.
 
-use super::Mounts;
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Read, Write},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            fs::MetadataExt,
+            net::{UnixListener, UnixStream},
+        },
+    },
+    path::Path,
+    thread,
+};
+
+use rustix::{
+    fs::{Dir, Gid, Mode, OFlags, Uid, getxattr, open},
+    thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid},
+};
+
+use super::{Mounts, eventually};
 
 fn as_root() -> Option<Mounts> {
     let is_root = rustix::process::geteuid().is_root();
@@ -8,6 +27,111 @@ fn as_root() -> Option<Mounts> {
         eprintln!("skipped: only root can act as other users");
     }
     is_root.then(Mounts::start)
+}
+
+/// Makes this thread that user, in a way that it can undo.
+fn become_user(id: u32, groups: &[u32]) {
+    set_thread_res_uid(None, Uid::ROOT, None).unwrap();
+    set_thread_groups(&groups.iter().map(|&group| Gid::from_raw(group)).collect::<Vec<_>>()).unwrap();
+    set_thread_res_gid(None, Gid::from_raw(id), None).unwrap();
+    set_thread_res_uid(None, Uid::from_raw(id), None).unwrap();
+}
+
+fn as_user<T: Send>(id: u32, groups: &[u32], work: impl FnOnce() -> T + Send) -> T {
+    let as_user = || {
+        become_user(id, groups);
+        work()
+    };
+    thread::scope(|scope| scope.spawn(as_user).join().unwrap())
+}
+
+fn group_reads(mount: &Path) -> u64 {
+    let mut counters = [0; 256];
+    let length = getxattr(mount, "system.rankfs.counters", &mut counters).unwrap();
+    str::from_utf8(&counters[..length]).unwrap().rsplit("group_reads=").next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn groups_count_from_the_moment_that_they_change_and_are_read_only_if_they_matter() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh("cd a; install -m 640 -g 2000 /dev/null members; install -m 604 -g 2000 /dev/null others
+        install -m 644 /dev/null public; install -d -o 1001 home; install -d -m 2777 -g 2000 project");
+    as_user(1001, &[2000], || {
+        fs::read(mounts.a.join("public")).unwrap();
+        fs::create_dir(mounts.a.join("home/d")).unwrap();
+        fs::write(mounts.a.join("home/d/f"), "x").unwrap();
+        fs::rename(mounts.a.join("home/d/f"), mounts.a.join("home/f")).unwrap();
+        assert_eq!(group_reads(&mounts.a), 0);
+
+        for (round, groups) in [&[2000][..], &[], &[2000]].into_iter().enumerate() {
+            become_user(1001, groups);
+            let is_member = !groups.is_empty();
+            let opens = ["members", "others"].map(|name| File::open(mounts.a.join(name)).is_ok());
+            assert_eq!(opens, [is_member, !is_member]);
+            let path = mounts.a.join(format!("project/{round}"));
+            let made = File::from(open(path, OFlags::CREATE, Mode::from(0o2710)).unwrap());
+            assert_eq!(made.metadata().unwrap().mode() & 0o2000 != 0, is_member);
+        }
+    });
+}
+
+#[test]
+fn a_stranger_links_only_to_what_it_may_read_and_write() {
+    let Some(mounts) = as_root() else { return };
+    let is_protected = fs::read("/proc/sys/fs/protected_hardlinks").unwrap().starts_with(b"1");
+    mounts
+        .sh("cd a; chmod 777 one; install -m 644 /dev/null closed; install -m 660 -g 2000 /dev/null shared");
+    let link = |name| fs::hard_link(mounts.a.join(name), mounts.a.join("one").join(name)).is_ok();
+    assert_eq!(as_user(1001, &[2000], || ["closed", "shared"].map(link)), [!is_protected, true]);
+}
+
+#[test]
+fn a_stranger_reaches_no_closed_pipe_or_socket() {
+    let Some(mounts) = as_root() else { return };
+    let (pipe, socket) = (mounts.a.join("pipe"), mounts.a.join("socket"));
+    let _listener = UnixListener::bind(&socket).unwrap();
+    mounts.sh("mkfifo -m 600 a/pipe; chmod 660 a/socket; chgrp 2000 a/socket");
+    let both_ends =
+        |path: &Path| File::from(open(path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap());
+    let mut ours = both_ends(&pipe);
+    as_user(1002, &[], || {
+        let unopened = open(&pipe, OFlags::PATH, Mode::empty()).unwrap();
+        both_ends(format!("/proc/thread-self/fd/{}", unopened.as_raw_fd()).as_ref())
+            .write_all(b"forged")
+            .unwrap();
+        assert!(UnixStream::connect(&socket).is_err());
+    });
+    assert_eq!(ours.read(&mut [0; 8]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    as_user(1001, &[2000], || UnixStream::connect(&socket).unwrap());
+    both_ends(&pipe).write_all(b"x").unwrap();
+    assert_eq!(ours.read(&mut [0; 8]).unwrap(), 1);
+}
+
+#[test]
+fn an_open_directory_can_be_read_after_a_chmod() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh("install -d -o 1001 a/d; touch a/d/f");
+    let directory = as_user(1001, &[], || File::open(mounts.a.join("d")).unwrap());
+    mounts.sh("chmod 300 b/d");
+    as_user(1001, &[], || {
+        assert_eq!(Dir::new(directory).unwrap().map(Result::unwrap).count(), 3);
+        assert!(File::open(mounts.a.join("d")).is_err());
+    });
+}
+
+#[test]
+fn a_detached_mount_that_is_stopped_leaves_its_successor_mounted() {
+    let Some(mounts) = as_root() else { return };
+    mounts.sh("mkdir c");
+    let mut old = mounts.shell("exec $RANKFS mount --foreground c 2>old.log").spawn().unwrap();
+    let path = mounts.a.with_file_name("c");
+    eventually("it is mounted", || path.join("one").exists());
+    let log = File::create(path.join("log")).unwrap();
+    mounts.sh(&format!("umount -l c; $RANKFS mount c; kill {}", old.id()));
+    eventually("it has tried", || mounts.sh("cat old.log").contains("unmounting"));
+    drop(log);
+    old.wait().unwrap();
+    mounts.sh("fusermount3 -u c");
 }
 
 #[test]

@@ -52,8 +52,8 @@ fn a_waiting_process_can_be_killed_and_a_caught_signal_repeats_nothing() {
     let source = "#include <signal.h>\n#include <sys/stat.h>\n#include <stdio.h>\nvoid ignore(int s) {}
         int main(int c, char **v) { sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0);
         fclose(fopen(v[2], \"w\")); return mkdir(v[1], 0755) != 0; }";
-    fs::write(mounts.cluster.scratch().join("mkdir.c"), source).unwrap();
-    mounts.sh("cc mkdir.c -o mkdir; mkdir a/one/{killed,caught}; sync a/one; ls a/one/{killed,caught}");
+    mounts.compile("mkdir", source);
+    mounts.sh("mkdir a/one/{killed,caught}; sync a/one; ls a/one/{killed,caught}");
     mounts.take_down(1);
     let [mut killed, mut caught] = ["killed", "caught"].map(|name| {
         let (program, started) =
@@ -82,8 +82,7 @@ fn an_exec_that_closes_a_written_file_waits_for_its_rank_and_no_longer() {
     let source = "#include <fcntl.h>\n#include <unistd.h>
         int main(void) { char go; write(open(\"a/one/f\", O_CREAT | O_WRONLY | O_CLOEXEC, 0644), \"x\", 1);
         creat(\"written\", 0644); read(0, &go, 1); return execlp(\"true\", \"true\", NULL); }";
-    fs::write(mounts.cluster.scratch().join("exec.c"), source).unwrap();
-    mounts.sh("cc exec.c -o exec");
+    mounts.compile("exec", source);
     let mut child = mounts.shell("exec ./exec").stdin(Stdio::piped()).spawn().unwrap();
     eventually("it has written", || mounts.cluster.scratch().join("written").exists());
     mounts.take_down(1);

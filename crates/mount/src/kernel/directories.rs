@@ -11,14 +11,14 @@ use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Directories {
-    places: FxHashMap<INodeNo, Place>,
+    positions: FxHashMap<INodeNo, Position>,
     by_inode: FxHashMap<(INodeNo, Ino), INodeNo>,
     by_name: FxHashMap<(INodeNo, Name), INodeNo>,
     spare_ids_used: u64,
 }
 
 /// Where the kernel has a directory.
-pub struct Place {
+pub struct Position {
     pub parent: INodeNo,
     pub name: Name,
     pub ino: Ino,
@@ -26,13 +26,13 @@ pub struct Place {
 
 impl Directories {
     /// The id for a directory that was found here: `usual`, unless the kernel has that under another parent.
-    pub fn enter(&mut self, place: Place, usual: INodeNo) -> INodeNo {
-        let id = match self.by_inode.get(&(place.parent, place.ino)) {
+    pub fn enter(&mut self, position: Position, usual: INodeNo) -> INodeNo {
+        let id = match self.by_inode.get(&(position.parent, position.ino)) {
             Some(&id) => id,
-            None if !self.places.contains_key(&usual) => usual,
+            None if !self.positions.contains_key(&usual) => usual,
             None => self.spare_id(),
         };
-        self.put(id, place);
+        self.put(id, position);
         id
     }
 
@@ -42,18 +42,23 @@ impl Directories {
         INodeNo(u64::MAX - self.spare_ids_used)
     }
 
+    /// The kernel now has something else under this name, so a rename of it moves no directory.
+    pub fn note_no_directory(&mut self, place: (INodeNo, Name)) {
+        self.by_name.remove(&place);
+    }
+
     /// Follows a rename that the kernel made, in which its entries keep their ids.
     pub fn rename(&mut self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
         let back = self.by_name.get(&to).filter(|_| exchange).map(|&id| (id, from.clone()));
         let forth = self.by_name.get(&from).map(|&id| (id, to));
         for (id, (parent, name)) in forth.into_iter().chain(back) {
-            let ino = self.places[&id].ino;
-            self.put(id, Place { parent, name, ino });
+            let ino = self.positions[&id].ino;
+            self.put(id, Position { parent, name, ino });
         }
     }
 
     pub fn forget(&mut self, id: INodeNo) {
-        let Some(Place { parent, name, ino }) = self.places.remove(&id) else { return };
+        let Some(Position { parent, name, ino }) = self.positions.remove(&id) else { return };
         if self.by_inode.get(&(parent, ino)) == Some(&id) {
             self.by_inode.remove(&(parent, ino));
         }
@@ -63,10 +68,10 @@ impl Directories {
         }
     }
 
-    fn put(&mut self, id: INodeNo, place: Place) {
+    fn put(&mut self, id: INodeNo, position: Position) {
         self.forget(id);
-        self.by_inode.insert((place.parent, place.ino), id);
-        self.by_name.insert((place.parent, place.name.clone()), id);
-        self.places.insert(id, place);
+        self.by_inode.insert((position.parent, position.ino), id);
+        self.by_name.insert((position.parent, position.name.clone()), id);
+        self.positions.insert(id, position);
     }
 }

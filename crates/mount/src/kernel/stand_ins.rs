@@ -1,6 +1,6 @@
 //! Lets the kernel remove a name without counting that against its file.
 //!
-//! No notice sets the kernel's link count, so one that [may be too low](crate::unlinks) cannot be raised. Instead
+//! No notice sets the kernel's link count, so one that [may be too low](super::links) cannot be raised. Instead
 //! the removal is refused with ESTALE, at which the kernel walks the path again. This time it is given a *stand-in*
 //! for the file: a node id that is good for nothing else, and whose count does not matter.
 
@@ -9,17 +9,28 @@ use parking_lot::Mutex;
 use rankfs_proto::{Errno, Name};
 use rustc_hash::FxHashMap;
 
+use super::Place;
 use crate::process;
 
 /// Beyond this many, those of threads that have gone are dropped.
 const MAX_DUE: usize = 4096;
 
+/// How far a thread is with the paths of its call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Walk {
+    First,
+    /// It may be walking again, after its removal was refused.
+    Second,
+    /// It surely is, and has come to the name that it means to remove.
+    AtTheName,
+}
+
 /// For each thread that may be walking again, the name that it means to remove, if it surely is.
 #[derive(Default)]
-pub struct StandIns(Mutex<FxHashMap<u32, Option<(INodeNo, Name)>>>);
+pub(super) struct StandIns(Mutex<FxHashMap<u32, Option<(INodeNo, Name)>>>);
 
 impl StandIns {
-    pub fn expect(&self, pid: u32, (dir, name): (INodeNo, &[u8])) {
+    pub fn expect(&self, pid: u32, (dir, name): Place) {
         let mut due = self.0.lock();
         if due.len() >= MAX_DUE {
             due.retain(|&pid, _| process::exists(pid));
@@ -27,9 +38,12 @@ impl StandIns {
         due.insert(pid, Some((dir, Name::new(name))));
     }
 
-    /// None unless the thread may be on its second walk.
-    pub fn is_due(&self, pid: u32, place: (INodeNo, &[u8])) -> Option<bool> {
-        self.0.lock().get(&pid).map(|due| due.as_ref().is_some_and(|(dir, name)| (*dir, &**name) == place))
+    pub fn walk(&self, pid: u32, place: Place) -> Walk {
+        match self.0.lock().get(&pid) {
+            None => Walk::First,
+            Some(Some((dir, name))) if (*dir, &**name) == place => Walk::AtTheName,
+            Some(_) => Walk::Second,
+        }
     }
 
     /// An error may end the thread's call, so it gets no stand-in. But the kernel goes on after some, such as
@@ -45,9 +59,6 @@ impl StandIns {
 }
 
 /// The kernel walks no third time, so on a second walk a directory that has been purged is simply gone.
-pub fn errno(error: rankfs_client::Error, is_second_walk: bool) -> Errno {
-    match error.errno() {
-        Errno::Stale if is_second_walk => Errno::NotFound,
-        errno => errno,
-    }
+pub(super) fn errno(errno: Errno, is_second_walk: bool) -> Errno {
+    if errno == Errno::Stale && is_second_walk { Errno::NotFound } else { errno }
 }

@@ -1,0 +1,185 @@
+//! A child process that makes the kernel take a file's attributes.
+//!
+//! The kernel drops the attributes in most answers if anything else has touched the inode since it asked, and no
+//! notice can set them. But it always keeps those that answer a `setattr`, and it holds the inode's lock meanwhile.
+//! So the helper *touches* the file: it sets the access time to a secret value, which the mount knows to ignore.
+//!
+//! It finds the file by its node id, in a directory whose name is the same secret. It opens nothing, so no lease
+//! holds it up, and nothing that it may do would give access to anyone else who learned the secret.
+//!
+//! It is a process and not a thread, because a mount that is killed while it waits for itself can never end.
+
+use std::{
+    io::{self, BufRead, BufReader, Write},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, ChildStdin, Command, Stdio},
+    sync::Arc,
+    thread,
+};
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_proto::{
+    Attr, Core, Timestamp,
+    ops::{SetAttr, SetTime},
+};
+use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
+use tokio::sync::oneshot;
+
+use super::{Kernel, Place, links::with_spare_link};
+
+/// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
+pub const HELPER_COMMAND: &str = "mount-helper";
+pub(super) const DIRECTORY: INodeNo = INodeNo(u64::MAX);
+
+pub(super) struct Helper {
+    mount_point: PathBuf,
+    uid: u32,
+    secret: i64,
+    directory_name: String,
+    /// It is started when it is first needed, and again if it has died.
+    running: Mutex<Option<Running>>,
+}
+
+/// After the secret, the helper reads lines of `SERIAL NODE_ID`, and answers each with `SERIAL ERRNO`.
+struct Running {
+    requests: ChildStdin,
+    next_serial: u64,
+    unanswered: Arc<Unanswered>,
+}
+
+/// By serial number. None once the helper has ended.
+type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<i32>>>>;
+
+/// What the helper is looking up.
+pub enum HelperLookup {
+    Directory,
+    File(INodeNo),
+}
+
+impl Kernel {
+    /// None for any look-up but the helper's.
+    pub fn helper_lookup(&self, uid: u32, (dir, name): Place) -> Option<HelperLookup> {
+        match dir {
+            _ if uid != self.helper.uid => None,
+            INodeNo::ROOT if name == self.helper.directory_name.as_bytes() => Some(HelperLookup::Directory),
+            DIRECTORY => Some(HelperLookup::File(INodeNo(str::from_utf8(name).ok()?.parse().ok()?))),
+            _ => None,
+        }
+    }
+
+    /// Whether this `setattr` is the helper's touch, which changes nothing.
+    pub fn is_touch(&self, set: &SetAttr) -> bool {
+        set.atime == Some(SetTime::To(Timestamp { seconds: self.helper.secret, nanos: 0 }))
+    }
+
+    /// The attributes with which to answer a touch.
+    pub fn answer_touch(&self, id: INodeNo, core: Core) -> Option<Attr> {
+        self.inodes.with(id, |known| {
+            known.size.note_touch(core.size);
+            known.links.note_all_counted();
+            Some(Attr { core, counts: with_spare_link(known.attr.counts), ..known.attr })
+        })
+    }
+}
+
+impl Helper {
+    pub fn new(mount_point: PathBuf) -> Helper {
+        let secret = rand::random_range(1 << 61..1 << 62);
+        let (uid, directory_name) = (rustix::process::geteuid().as_raw(), directory_name(secret));
+        Helper { mount_point, uid, secret, directory_name, running: Mutex::default() }
+    }
+
+    /// Starts a touch at once. The future gives its outcome, and may be dropped.
+    pub fn touch(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        let mut running = self.running.lock();
+        let sent = match running.as_mut().map(|running| running.send(id)) {
+            Some(Ok(answer)) => Ok(answer),
+            _ => self.start().and_then(|started| running.insert(started).send(id)),
+        };
+        async move {
+            match sent?.await.map_err(|_| io::Error::other("the helper process has ended"))? {
+                0 => Ok(()),
+                errno => Err(io::Error::from_raw_os_error(errno)),
+            }
+        }
+    }
+
+    fn start(&self) -> io::Result<Running> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("rankfs").arg(HELPER_COMMAND).arg(&self.mount_point);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut requests = child.stdin.take().expect("it is piped");
+        let unanswered = Arc::new(Mutex::new(Some(FxHashMap::default())));
+        let shared = unanswered.clone();
+        thread::Builder::new().name("helper".into()).spawn(move || deliver_answers(child, &shared))?;
+        // Not among the arguments, which every user can read.
+        writeln!(requests, "{}", self.secret)?;
+        Ok(Running { requests, next_serial: 0, unanswered })
+    }
+}
+
+impl Running {
+    fn send(&mut self, id: INodeNo) -> io::Result<oneshot::Receiver<i32>> {
+        let (sender, answer) = oneshot::channel();
+        self.next_serial += 1;
+        self.unanswered.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.insert(self.next_serial, sender);
+        self.requests.write_all(format!("{} {}\n", self.next_serial, id.0).as_bytes())?;
+        Ok(answer)
+    }
+}
+
+fn deliver_answers(mut child: Child, unanswered: &Unanswered) {
+    for line in BufReader::new(child.stdout.take().expect("it is piped")).lines().map_while(Result::ok) {
+        if let Some((serial, errno)) = line.split_once(' ')
+            && let (Ok(serial), Ok(errno)) = (serial.parse(), errno.parse())
+            && let Some(sender) = unanswered.lock().as_mut().and_then(|senders| senders.remove(&serial))
+        {
+            _ = sender.send(errno);
+        }
+    }
+    *unanswered.lock() = None;
+    _ = child.wait();
+}
+
+fn directory_name(secret: i64) -> String {
+    format!(".rankfs-{secret:x}")
+}
+
+/// All that the helper process does. It returns when the mount has ended.
+pub fn run_helper(mount_point: &Path) -> io::Result<()> {
+    let mut lines = io::stdin().lines();
+    let secret: i64 = lines.next().transpose()?.unwrap_or_default().parse().map_err(io::Error::other)?;
+    let directory = mount_point.join(directory_name(secret));
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: secret, tv_nsec: 0 },
+        last_modification: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+    };
+    let answer = |serial: &str, errno: i32| _ = writeln!(io::stdout(), "{serial} {errno}");
+    for line in lines {
+        let line = line?;
+        let (serial, id) = line.split_once(' ').ok_or(io::ErrorKind::InvalidData)?;
+        let (own_serial, path, times) = (serial.to_owned(), directory.join(id), times.clone());
+        // Each touch has a thread, so that one which waits for its file's rank or lock holds up no other.
+        let touch = move || {
+            let touched = utimensat(CWD, &path, &times, AtFlags::SYMLINK_NOFOLLOW);
+            answer(&own_serial, touched.err().map_or(0, |errno| errno.raw_os_error()));
+        };
+        if thread::Builder::new().spawn(touch).is_err() {
+            answer(serial, libc::EAGAIN);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn only_the_mounts_own_user_can_find_files_by_number_and_only_with_the_secret() {
+    let kernel = Kernel::new(rankfs_proto::Handle { ino: rankfs_proto::Ino::ROOT, rank: 0 }, "/".into());
+    let Helper { uid, secret, .. } = kernel.helper;
+    let finds = |uid, dir, name: &str| kernel.helper_lookup(uid, (dir, name.as_bytes())).is_some();
+    assert!(finds(uid, INodeNo::ROOT, &directory_name(secret)) && finds(uid, DIRECTORY, "7"));
+    assert!(!finds(uid + 1, INodeNo::ROOT, &directory_name(secret)) && !finds(uid + 1, DIRECTORY, "7"));
+    assert!(!finds(uid, INodeNo::ROOT, &directory_name(secret + 1)) && !finds(uid, INodeNo::ROOT, "7"));
+}

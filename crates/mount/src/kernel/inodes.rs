@@ -1,0 +1,158 @@
+//! The inodes that the kernel knows. Its node ids are inode numbers, except that its root is always 1,
+//! and that an inode can have more than one (see [`Node`] and [`directories`](super::directories)).
+
+use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Found, Kernel, Node,
+    directories::{Directories, Position},
+    helper,
+    links::{Links, with_spare_link},
+    pages::Pages,
+    sizes::Size,
+};
+
+const SHARDS: usize = 64;
+
+pub(super) struct Inodes {
+    root: Ino,
+    shards: [Mutex<FxHashMap<INodeNo, Known>>; SHARDS],
+    /// Locked before a shard.
+    directories: Mutex<Directories>,
+}
+
+pub(super) struct Known {
+    /// As last seen. The kernel wants counts with each name, but asks again before it shows them.
+    pub attr: Attr,
+    /// When a look-up last led here.
+    pub found_at: Instant,
+    pub pages: Pages,
+    pub size: Size,
+    pub links: Links,
+    lookups: u64,
+    renewing: Option<Arc<tokio::sync::Mutex<()>>>,
+}
+
+impl Kernel {
+    pub fn id(&self, ino: Ino) -> INodeNo {
+        if ino == self.inodes.root { INodeNo::ROOT } else { INodeNo(ino.0) }
+    }
+
+    pub fn handle(&self, id: INodeNo) -> Result<Handle, Errno> {
+        self.inodes.with(id, |known| Some(known.attr.handle)).ok_or(Errno::Stale)
+    }
+
+    /// Counts a lookup that is about to be answered, and returns the node id and the counts to answer it with.
+    pub fn remember(&self, found: Found) -> (INodeNo, Counts) {
+        let Found { dir, name, handle, core, counts, node } = found;
+        let mut directories = self.inodes.directories.lock();
+        let id = match node {
+            Node::HelperDirectory => helper::DIRECTORY,
+            Node::Shared if core.kind == Kind::Directory => {
+                directories.enter(Position { parent: dir, name, ino: handle.ino }, self.id(handle.ino))
+            }
+            Node::Shared | Node::Private | Node::StandIn => {
+                directories.note_no_directory((dir, name));
+                if node == Node::Shared { self.id(handle.ino) } else { directories.spare_id() }
+            }
+        };
+        let counts = if node == Node::StandIn {
+            Counts::default()
+        } else {
+            self.inodes.count(id, handle, core, counts)
+        };
+        (id, with_spare_link(counts))
+    }
+
+    pub fn note_rename(&self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
+        self.inodes.directories.lock().rename(from, to, exchange);
+    }
+
+    pub fn forget(&self, id: INodeNo, lookups: u64) {
+        let mut directories = self.inodes.directories.lock();
+        if let Entry::Occupied(mut known) = self.inodes.shard(id).lock().entry(id) {
+            known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
+            if known.get().lookups == 0 && id != INodeNo::ROOT {
+                known.remove();
+                directories.forget(id);
+            }
+        }
+    }
+
+    /// Notes the attributes that the kernel has asked for on behalf of the thread `pid`, which may be shown them.
+    pub fn answer_stat(&self, id: INodeNo, pid: u32, attr: Attr) -> Attr {
+        self.inodes.with(id, |known| known.offer(attr));
+        if attr.counts.links == 1 {
+            self.note_one_link(id, pid);
+        }
+        attr
+    }
+
+    /// Notes attributes that the kernel has asked for only to learn the size, and returns what to tell it.
+    pub fn answer_size(&self, id: INodeNo, attr: Attr) -> Attr {
+        self.inodes.with(id, |known| known.offer(attr));
+        Attr { counts: with_spare_link(attr.counts), ..attr }
+    }
+
+    /// Notes the outcome of a `setattr`, which the kernel always keeps and shows to nobody.
+    pub fn answer_setattr(&self, id: INodeNo, attr: Attr) -> Attr {
+        self.inodes.with(id, |known| {
+            known.attr = attr;
+            known.size.set(attr.core.size);
+        });
+        Attr { counts: with_spare_link(attr.counts), ..attr }
+    }
+
+    /// For one request at a time to renew what the kernel has of a file. A second, needless renewal
+    /// would make it drop the size that the first one's reader has asked for.
+    pub async fn turn_to_renew(&self, id: INodeNo) -> impl Drop + use<> {
+        self.inodes.with(id, |known| known.renewing.get_or_insert_default().clone()).lock_owned().await
+    }
+}
+
+impl Known {
+    fn offer(&mut self, attr: Attr) {
+        self.attr = attr;
+        self.size.offer(attr.core.size);
+    }
+}
+
+impl Inodes {
+    pub fn new(root: Handle) -> Inodes {
+        let shards = std::array::from_fn(|_| Mutex::default());
+        let inodes = Inodes { root: root.ino, shards, directories: Mutex::default() };
+        inodes.count(INodeNo::ROOT, root, Core::new(Kind::Directory, 0), None);
+        inodes
+    }
+
+    /// Gives the default if the kernel has forgotten the inode. It forgets none that is open, or that it is asking about.
+    pub fn with<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> T {
+        self.shard(id).lock().get_mut(&id).map(act).unwrap_or_default()
+    }
+
+    fn count(&self, id: INodeNo, handle: Handle, core: Core, counts: Option<Counts>) -> Counts {
+        let (mut shard, now) = (self.shard(id).lock(), Instant::now());
+        let known = shard.entry(id).or_insert_with(|| Known {
+            attr: Attr { handle, core, counts: Counts::default() },
+            found_at: now,
+            pages: Pages::default(),
+            size: Size::new(core.size),
+            links: Links::default(),
+            lookups: 0,
+            renewing: None,
+        });
+        known.lookups += 1;
+        known.found_at = now;
+        known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
+        known.attr.counts
+    }
+
+    fn shard(&self, id: INodeNo) -> &Mutex<FxHashMap<INodeNo, Known>> {
+        &self.shards[id.0 as usize % SHARDS]
+    }
+}

@@ -1,0 +1,259 @@
+//! Keeps the kernel's link count of a file above zero while the file has a name. At zero it refuses to link to it.
+//!
+//! The kernel takes one from its count at each unlink, just after it has looked the name up. So every answer but a
+//! `stat`'s has a [spare link](with_spare_link). That leaves two ways for the count to be 1 when there are two names.
+//!
+//! - A `stat` shows the new count before the thread that unlinked has run again, and so it is taken twice. Until we
+//!   know that the thread has run, the kernel is made to pass such an answer on without keeping it.
+//! - The count was 1, and then another client linked the file. The look-up would mend that, but the kernel drops
+//!   its answer if another thread is busy with the file. Then the unlink gets a [stand-in](super::stand_ins).
+
+use std::{
+    hash::BuildHasher,
+    time::{Duration, Instant},
+};
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_proto::{Counts, Entry, Errno, Kind};
+use rustc_hash::FxBuildHasher;
+
+use super::{
+    Kernel, Node, Place,
+    stand_ins::{self, Walk},
+};
+use crate::process::{self, UNSEEN};
+
+const SLOTS: usize = 4096;
+/// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
+const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
+
+/// What each thread last looked up. An unlink names no inode, but comes right after the lookup of its victim.
+pub(super) struct LastLookups(Box<[Mutex<Option<LastLookup>>]>);
+
+#[derive(Clone, Copy)]
+struct LastLookup {
+    pid: u32,
+    /// A hash of the directory and the name.
+    place: u64,
+    /// The file whose count an unlink of that name would lower.
+    victim: Option<INodeNo>,
+    asked_at: Instant,
+    /// The thread has since asked to remove the name.
+    is_removed: bool,
+}
+
+impl LastLookups {
+    pub fn new() -> LastLookups {
+        LastLookups((0..SLOTS).map(|_| Mutex::default()).collect())
+    }
+
+    /// Returns the file that the thread unlinked after its previous look-up, if it did.
+    fn set(&self, pid: u32, place: Place, victim: Option<INodeNo>, asked_at: Instant) -> Option<INodeNo> {
+        let lookup =
+            LastLookup { pid, place: FxBuildHasher.hash_one(place), victim, asked_at, is_removed: false };
+        let previous = self.0[pid as usize % SLOTS].lock().replace(lookup)?;
+        previous.victim.filter(|_| previous.pid == pid && previous.is_removed)
+    }
+
+    /// The look-up that came before a removal. None if another thread has taken the slot since.
+    fn before_removal(&self, pid: u32, place: Place) -> Option<LastLookup> {
+        let mut slot = self.0[pid as usize % SLOTS].lock();
+        let last =
+            slot.as_mut().filter(|last| (last.pid, last.place) == (pid, FxBuildHasher.hash_one(place)))?;
+        last.is_removed = true;
+        Some(*last)
+    }
+}
+
+/// One unlink, or a rename that may replace a file, from the kernel's request to our answer.
+pub struct Removal<'a> {
+    kernel: &'a Kernel,
+    pid: u32,
+    place: Place<'a>,
+    victim: Option<INodeNo>,
+    /// When the victim's look-up came, if that is known.
+    asked_at: Option<Instant>,
+    is_second_walk: bool,
+}
+
+impl Kernel {
+    /// Notes the outcome of a look-up that came at `asked_at`, and says which inode the name is to lead to.
+    pub fn answer_lookup(
+        &self,
+        pid: u32,
+        place: Place,
+        asked_at: Instant,
+        found: Result<Entry, Errno>,
+    ) -> Result<Node, Errno> {
+        let walk = self.stand_ins.walk(pid, place);
+        let file = found.ok().filter(|entry| entry.kind != Kind::Directory);
+        let node = if file.is_some() && walk == Walk::AtTheName { Node::StandIn } else { Node::Shared };
+        let victim = file.filter(|_| node == Node::Shared).map(|entry| self.id(entry.handle.ino));
+        if let Some(unlinked) = self.last_lookups.set(pid, place, victim, asked_at) {
+            self.inodes.with(unlinked, |known| known.links.note_request(pid));
+        }
+        found.map(|_| node).map_err(|errno| stand_ins::errno(errno, walk != Walk::First))
+    }
+
+    /// `look_up` finds what has the name. It is run only if the kernel's own look-up has been forgotten.
+    pub async fn begin_removal<'a>(
+        &'a self,
+        pid: u32,
+        place: Place<'a>,
+        look_up: impl Future<Output = Option<Entry>>,
+    ) -> Removal<'a> {
+        let is_second_walk = self.stand_ins.end(pid);
+        let (victim, asked_at) = match self.last_lookups.before_removal(pid, place) {
+            Some(last) => (last.victim, Some(last.asked_at)),
+            None => (look_up.await.map(|entry| self.id(entry.handle.ino)), None),
+        };
+        Removal { kernel: self, pid, place, victim, asked_at, is_second_walk }
+    }
+
+    /// For a `stat` that is about to show one link.
+    pub(super) fn note_one_link(&self, id: INodeNo, pid: u32) {
+        let uncounted = self.inodes.with(id, |known| {
+            known.links.note_request(pid);
+            known.links.note_lowering(pid);
+            known.links.uncounted.as_mut().map(|unlink| std::mem::replace(&mut unlink.is_touched, true))
+        });
+        let Some(is_touched) = uncounted else { return };
+        self.drop_pending_answers(id);
+        if !is_touched {
+            // The kernel holds the file's lock until it has counted the unlink, so the touch's arrival will tell.
+            drop(self.helper.touch(id));
+        }
+    }
+}
+
+impl Removal<'_> {
+    /// The victim, if its count may fall to zero wrongly and the kernel would come again for a stand-in.
+    pub fn victim_in_doubt(&self) -> Option<INodeNo> {
+        self.victim.filter(|&id| {
+            !self.is_second_walk
+                && self.kernel.inodes.with(id, |known| known.links.may_be_one(self.pid, self.asked_at))
+                && !self.kernel.told_stale.has(self.pid)
+                && process::runs_a_program(self.pid)
+        })
+    }
+
+    /// The request must now be refused with ESTALE.
+    pub fn repeat_with_stand_in(self) {
+        self.kernel.stand_ins.expect(self.pid, self.place);
+    }
+
+    pub async fn run<T>(self, change: impl Future<Output = Result<T, Errno>>) -> Result<T, Errno> {
+        self.with_links(|links| links.uncounted = Some(Uncounted { pid: self.pid, is_touched: false }));
+        let outcome = change.await;
+        self.with_links(|links| match outcome {
+            Ok(_) => links.note_lowering(self.pid),
+            Err(_) => links.note_request(self.pid),
+        });
+        outcome.map_err(|errno| stand_ins::errno(errno, self.is_second_walk))
+    }
+
+    fn with_links(&self, act: impl FnOnce(&mut Links)) {
+        if let Some(id) = self.victim {
+            self.kernel.inodes.with(id, |known| act(&mut known.links));
+        }
+    }
+}
+
+/// What is known of the link count that the kernel has for one file.
+#[derive(Default)]
+pub(super) struct Links {
+    /// The kernel holds the file's lock until it has counted an unlink, so only the latest can matter.
+    uncounted: Option<Uncounted>,
+    /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
+    latest: Option<(u32, Instant)>,
+    latest_of_the_others: Option<Instant>,
+}
+
+/// An unlink that the kernel may have yet to count.
+struct Uncounted {
+    pid: u32,
+    /// The helper has been asked to touch the file.
+    is_touched: bool,
+}
+
+impl Links {
+    /// A thread that asks anything else has finished its unlink.
+    fn note_request(&mut self, pid: u32) {
+        self.uncounted.take_if(|unlink| unlink.pid == pid && pid != UNSEEN);
+    }
+
+    /// For a request that the kernel makes under the file's lock.
+    pub fn note_all_counted(&mut self) {
+        self.uncounted = None;
+    }
+
+    /// For a `stat` that shows one link, and for an unlink.
+    fn note_lowering(&mut self, pid: u32) {
+        if let Some((other, at)) = self.latest.replace((pid, Instant::now()))
+            && other != pid
+        {
+            self.latest_of_the_others = Some(at);
+        }
+    }
+
+    /// For what makes the kernel drop the answers that it is waiting for, and leaves the count as it is.
+    pub fn note_write(&mut self, pid: u32) {
+        if self.latest.is_some() {
+            self.note_lowering(pid);
+        }
+    }
+
+    /// Whether the count may be 1 in spite of this thread's look-up.
+    fn may_be_one(&self, pid: u32, asked_at: Option<Instant>) -> bool {
+        let by_another = match self.latest {
+            Some((other, at)) if other != pid => Some(at),
+            _ => self.latest_of_the_others,
+        };
+        by_another.is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
+    }
+}
+
+/// For counts that the kernel keeps and does not show.
+pub(super) fn with_spare_link(counts: Counts) -> Counts {
+    Counts { links: counts.links.max(2), ..counts }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unlink_is_known_to_be_counted_only_when_its_own_thread_asks_again() {
+        let is_counted = |unlinker, asker| {
+            let uncounted = Some(Uncounted { pid: unlinker, is_touched: false });
+            let mut links = Links { uncounted, ..Links::default() };
+            links.note_request(asker);
+            links.uncounted.is_none()
+        };
+        assert!(is_counted(7, 7) && !is_counted(7, 8));
+        // The kernel gives every thread of another namespace the same number.
+        assert!(!is_counted(UNSEEN, UNSEEN));
+    }
+
+    #[test]
+    fn only_another_threads_recent_answer_puts_a_lookup_in_doubt() {
+        let (mut links, before) = (Links::default(), Some(Instant::now()));
+        links.note_write(1);
+        links.note_lowering(2);
+        assert!(!links.may_be_one(2, before) && links.may_be_one(1, before));
+        links.note_write(1);
+        links.note_lowering(2);
+        assert!(links.may_be_one(2, before) && links.may_be_one(2, None));
+        assert!(!links.may_be_one(2, Some(Instant::now() + 2 * TAKEN_IN_WITHIN)));
+    }
+
+    #[test]
+    fn a_lookup_is_not_taken_for_that_of_another_thread() {
+        let (lookups, place, victim) = (LastLookups::new(), (INodeNo(1), &b"name"[..]), Some(INodeNo(8)));
+        lookups.set(5, place, victim, Instant::now());
+        assert_eq!(lookups.before_removal(5, place).unwrap().victim, victim);
+        assert_eq!(lookups.set(5 + SLOTS as u32, place, None, Instant::now()), None);
+        assert!(lookups.before_removal(5, place).is_none());
+    }
+}

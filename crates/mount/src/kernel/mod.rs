@@ -1,0 +1,101 @@
+//! What the kernel keeps of its own, and the workarounds that stop it from giving wrong answers with that.
+//!
+//! The kernel assumes that every change passes through it, and stock FUSE has few ways to tell it of another
+//! client's. The rest of the mount sees only [`Kernel`], which it tells what it is about to answer.
+//!
+//! | The kernel keeps | Which goes wrong as | Remedy |
+//! |---|---|---|
+//! | A file's pages | Old contents after an `open` or a lock | [`pages`] |
+//! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
+//! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
+//! | One place for each directory | ESTALE from `rename` | [`directories`] |
+//! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
+//!
+//! No workaround grants access, and none makes a caller wait for what another process does in its own time.
+
+mod directories;
+mod helper;
+mod inodes;
+mod links;
+mod pages;
+mod sizes;
+mod stale;
+mod stand_ins;
+
+use std::{path::PathBuf, sync::OnceLock};
+
+use fuser::{INodeNo, Notifier};
+use rankfs_proto::{Attr, Core, Counts, Handle, Name};
+
+use self::{helper::Helper, inodes::Inodes, links::LastLookups, stale::ToldStale, stand_ins::StandIns};
+pub use self::{
+    helper::{HELPER_COMMAND, HelperLookup, run_helper},
+    pages::Version,
+};
+
+pub struct Kernel {
+    inodes: Inodes,
+    last_lookups: LastLookups,
+    stand_ins: StandIns,
+    told_stale: ToldStale,
+    helper: Helper,
+    notifier: OnceLock<Notifier>,
+}
+
+/// A directory and a name in it.
+pub type Place<'a> = (INodeNo, &'a [u8]);
+
+/// An inode that the kernel is about to learn of.
+pub struct Found {
+    pub dir: INodeNo,
+    pub name: Name,
+    pub handle: Handle,
+    pub core: Core,
+    pub counts: Option<Counts>,
+    pub node: Node,
+}
+
+/// Which of the kernel's inodes a name is to lead to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Node {
+    /// The one that every caller shares.
+    Shared,
+    /// A new one with the same attributes. The kernel connects pipes and sockets by inode, so this reaches nobody.
+    Private,
+    /// One that is good only for removing the name. See [`stand_ins`].
+    StandIn,
+    /// The directory in which the [`helper`] finds files by number.
+    HelperDirectory,
+}
+
+impl Found {
+    pub fn new(dir: INodeNo, name: Name, attr: Attr) -> Found {
+        let Attr { handle, core, counts } = attr;
+        Found { dir, name, handle, core, counts: Some(counts), node: Node::Shared }
+    }
+}
+
+impl Kernel {
+    pub fn new(root: Handle, mount_point: PathBuf) -> Kernel {
+        Kernel {
+            inodes: Inodes::new(root),
+            last_lookups: LastLookups::new(),
+            stand_ins: StandIns::default(),
+            told_stale: ToldStale::default(),
+            helper: Helper::new(mount_point),
+            notifier: OnceLock::new(),
+        }
+    }
+
+    /// Must be called before the first request is served.
+    pub fn connect(&self, notifier: Notifier) {
+        self.notifier.get_or_init(|| notifier);
+    }
+
+    /// Makes the kernel drop every answer about this inode's attributes that it has asked for and not yet taken
+    /// in. The caller that asked is still shown its answer.
+    fn drop_pending_answers(&self, id: INodeNo) {
+        // A negative offset leaves the pages alone, and so waits for nothing.
+        _ = self.notifier.get().map(|notifier| notifier.inval_inode(id, -1, 0));
+    }
+}

@@ -1,0 +1,138 @@
+//! Makes the kernel take a size that another client has given a file.
+//!
+//! A read ends at the size that the kernel has. The kernel asks us first, but drops the answer if a write, an
+//! unlink or another answer overlaps the question. So we track whether it surely has the right size, and if an `open`
+//! or a lock finds that it may not, the [helper](super::helper) touches the file.
+
+use std::io;
+
+use fuser::INodeNo;
+
+use super::Kernel;
+
+/// What is known of the size that the kernel has for one file.
+pub(super) struct Size {
+    /// Every answer that the kernel may have kept has had this size.
+    sure: Option<u64>,
+    renewal: Renewal,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Renewal {
+    Idle,
+    Begun,
+    /// A touch has been answered, and the kernel may not have taken that in yet.
+    Answered,
+}
+
+impl Kernel {
+    pub fn has_size(&self, id: INodeNo, size: u64) -> bool {
+        self.inodes.with(id, |known| known.size.is(size))
+    }
+
+    /// The caller has the file's [turn](Kernel::turn_to_renew). `size` may be out of date by now: that costs another
+    /// renewal at worst.
+    pub async fn renew_size(&self, id: INodeNo, size: u64) {
+        if self.has_size(id, size) {
+            return;
+        }
+        self.inodes.with(id, |known| known.size.begin_renewal(size));
+        let renewed = match self.helper.touch(id).await {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.renew_read_only(id).await,
+            touched => touched,
+        };
+        self.inodes.with(id, |known| known.size.end_renewal(renewed.is_ok()));
+        if let Err(error) = renewed {
+            tracing::warn!(
+                "the kernel may keep a file's old size while it is written here. Has the mount been moved? {error}"
+            );
+        }
+    }
+
+    /// On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another, so
+    /// once the older ones are dropped, the kernel keeps either that look-up's or a later one.
+    async fn renew_read_only(&self, id: INodeNo) -> io::Result<()> {
+        self.drop_pending_answers(id);
+        let touched = self.helper.touch(id).await;
+        touched.or_else(
+            |error| if error.kind() == io::ErrorKind::ReadOnlyFilesystem { Ok(()) } else { Err(error) },
+        )
+    }
+
+    /// For an `open` with `O_TRUNC`.
+    pub fn note_emptied(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.size.set(0));
+    }
+
+    /// The kernel may take the end of a short read for the end of the file.
+    pub fn note_short_read(&self, id: INodeNo, end: u64) {
+        self.inodes.with(id, |known| known.size.offer(end));
+    }
+
+    /// `end` is where the kernel believes that the write ended.
+    pub fn note_write(&self, id: INodeNo, pid: u32, end: u64) {
+        self.inodes.with(id, |known| {
+            known.size.sure = known.size.sure.map(|sure| sure.max(end));
+            known.links.note_write(pid);
+        });
+    }
+}
+
+impl Size {
+    /// The kernel keeps what it first hears of an inode.
+    pub fn new(size: u64) -> Size {
+        Size { sure: Some(size), renewal: Renewal::Idle }
+    }
+
+    fn is(&self, size: u64) -> bool {
+        self.sure == Some(size) && self.renewal == Renewal::Idle
+    }
+
+    /// For an answer that the kernel cannot drop.
+    pub fn set(&mut self, size: u64) {
+        self.sure = Some(size);
+    }
+
+    /// For one that it may.
+    pub fn offer(&mut self, size: u64) {
+        self.sure = self.sure.filter(|&sure| sure == size);
+    }
+
+    /// Until a touch is answered, the renewal proves this size only if every answer agrees with it.
+    fn begin_renewal(&mut self, size: u64) {
+        *self = Size { sure: Some(size), renewal: Renewal::Begun };
+    }
+
+    /// Only the first touch of a renewal is sure to have been taken in when the renewal ends.
+    pub fn note_touch(&mut self, size: u64) {
+        if self.renewal == Renewal::Begun {
+            *self = Size { sure: Some(size), renewal: Renewal::Answered };
+        } else {
+            self.offer(size);
+        }
+    }
+
+    fn end_renewal(&mut self, succeeded: bool) {
+        *self = Size { sure: self.sure.filter(|_| succeeded), renewal: Renewal::Idle };
+    }
+}
+
+#[test]
+fn a_renewal_proves_a_size_only_once_it_has_ended_and_if_the_kernel_can_have_kept_no_other() {
+    let after = |before_touch: &[u64], touch: Option<u64>, after_touch: &[u64], succeeded| {
+        let mut size = Size::new(1);
+        size.begin_renewal(before_touch[0]);
+        before_touch.iter().for_each(|&answer| size.offer(answer));
+        touch.inspect(|&answer| size.note_touch(answer));
+        after_touch.iter().for_each(|&answer| size.offer(answer));
+        assert!(!size.is(3));
+        size.end_renewal(succeeded);
+        size.is(3)
+    };
+    assert!(after(&[3, 3], None, &[], true));
+    assert!(!after(&[3, 3], None, &[], false));
+    assert!(!after(&[2, 2, 3], None, &[], true));
+    assert!(!after(&[3, 2, 3], None, &[], true));
+    assert!(after(&[2, 4], Some(3), &[3], true));
+    assert!(!after(&[3], Some(3), &[2, 3], true));
+}
