@@ -14,6 +14,7 @@ mod pools;
 mod ports;
 mod rados;
 mod settings;
+mod watch;
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,6 +28,7 @@ pub use pools::Pools;
 pub use ports::free_port;
 pub use rados::{Login, RadosStore};
 pub use settings::replace_file;
+pub use watch::{Unanswered, Watch};
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.

@@ -20,6 +20,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long to hope for the leader's status, once another monitor has given its own.
 const LEADER_PATIENCE: Duration = Duration::from_millis(100);
 const ACTION_PATIENCE: Duration = Duration::from_secs(30);
+const CHECK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Admin {
@@ -71,7 +72,7 @@ impl Admin {
             let status = self.status().await?;
             let leader = status.monitors.iter().find(|monitor| monitor.leader);
             let answer = match leader {
-                Some(leader) => self.ask(&leader.address, AdminRequest::Act(action.clone())).await,
+                Some(leader) => self.order(&leader.address, action.clone()).await,
                 None => None,
             };
             let obstacle = match answer {
@@ -109,6 +110,20 @@ impl Admin {
         }
     }
 
+    /// An action takes as long as the store does. Asking for the status meanwhile finds out if the monitor is gone.
+    async fn order(&self, address: &str, action: Action) -> Option<AdminResponse> {
+        let is_there = async {
+            loop {
+                sleep(CHECK_EVERY).await;
+                self.ask(address, AdminRequest::Status).await?;
+            }
+        };
+        tokio::select! {
+            answer = self.ask(address, AdminRequest::Act(action)) => answer,
+            gone = is_there => gone,
+        }
+    }
+
     async fn ask(&self, address: &str, request: AdminRequest) -> Option<AdminResponse> {
         self.driver.with(|asker, now, out| asker.ask(now, address, request, out)).await.ok()
     }
@@ -125,7 +140,7 @@ impl Admin {
 #[derive(Default)]
 struct Asker {
     conns: BTreeMap<String, Conn>,
-    /// By id, and so by age.
+    /// By id.
     questions: BTreeMap<u64, Question>,
     last_id: u64,
 }
@@ -154,9 +169,10 @@ impl Asker {
             });
             Conn::Dialed(id)
         });
+        let patience = if request == AdminRequest::Status { ANSWER_PATIENCE } else { ACTION_PATIENCE };
         out.push(Effect::Send { conn, message: Control::AdminRequest { id, request }.into() });
         let (answer, answered) = oneshot::channel();
-        self.questions.insert(id, Question { conn, deadline: now.instant + ANSWER_PATIENCE, answer });
+        self.questions.insert(id, Question { conn, deadline: now.instant + patience, answer });
         answered
     }
 
@@ -184,7 +200,9 @@ impl Machine for Asker {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
-        while let Some(&Question { conn, deadline, .. }) = self.questions.values().next() {
+        while let Some(&Question { conn, deadline, .. }) =
+            self.questions.values().min_by_key(|it| it.deadline)
+        {
             if deadline > now.instant {
                 return deadline;
             }

@@ -150,7 +150,11 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        // SAFETY: nothing is in flight, since a cluster that has an open `Pool` is never dropped.
-        unsafe { (self.api.shutdown)(self.handle) }
+        if let Ok(_staying) = exit::stay() {
+            exit::forget(self);
+            // SAFETY: the handle is live, and no call is using it. What librados still has in flight writes only
+            // to memory that `Pool` keeps until this has returned.
+            unsafe { (self.api.shutdown)(self.handle) }
+        }
     }
 }

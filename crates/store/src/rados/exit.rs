@@ -7,20 +7,37 @@ use std::{io, process, time::Duration};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
-use super::cluster::Cluster;
+use super::{
+    cluster::Cluster,
+    ffi::{Api, Handle},
+};
 
 /// A call to silent monitors blocks for longer. Then the process ends with librados still running.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether the process is exiting. Each use of a pool's connection holds it for reading.
 static EXITING: RwLock<bool> = RwLock::new(false);
-/// With the process that made each, for a forked child has none of the threads.
-static CONNECTED: Mutex<Vec<(u32, &'static Cluster)>> = Mutex::new(Vec::new());
+static CONNECTED: Mutex<Vec<Connected>> = Mutex::new(Vec::new());
 
-pub fn shut_down_at_exit(cluster: &'static Cluster) {
-    CONNECTED.lock().push((process::id(), cluster));
+struct Connected {
+    /// The process that made it, for a forked child has none of the threads.
+    maker: u32,
+    api: &'static Api,
+    handle: Handle,
+}
+
+// SAFETY: a connected handle may be used from any thread.
+unsafe impl Send for Connected {}
+
+pub fn shut_down_at_exit(cluster: &Cluster) {
+    CONNECTED.lock().push(Connected { maker: process::id(), api: cluster.api, handle: cluster.handle });
     // SAFETY: the handler is a function of this library, and runs before it is unloaded.
     unsafe { libc::atexit(shut_down) };
+}
+
+/// For a connection that is shut down before then.
+pub fn forget(cluster: &Cluster) {
+    CONNECTED.lock().retain(|it| it.handle != cluster.handle);
 }
 
 /// Keeps the connections up for as long as it is held.
@@ -31,14 +48,13 @@ pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
 }
 
 extern "C" fn shut_down() {
-    let Some(mut connected) = CONNECTED.try_lock_for(PATIENCE) else { return };
-    connected.retain(|(maker, _)| *maker == process::id());
-    if !connected.is_empty()
+    let ours = |it: &Connected| it.maker == process::id();
+    if CONNECTED.try_lock_for(PATIENCE).is_some_and(|connected| connected.iter().any(ours))
         && let Some(mut exiting) = EXITING.try_write_for(PATIENCE)
     {
         *exiting = true;
         drop(exiting);
         // SAFETY: nobody is using them, and `stay` now lets nobody begin.
-        connected.drain(..).for_each(|(_, cluster)| unsafe { (cluster.api.shutdown)(cluster.handle) });
+        CONNECTED.lock().drain(..).filter(ours).for_each(|it| unsafe { (it.api.shutdown)(it.handle) });
     }
 }

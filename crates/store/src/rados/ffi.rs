@@ -48,7 +48,9 @@ api! {
     fn mon_command(Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;
     fn mgr_command(Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;
     fn buffer_free(*mut c_char);
+    fn cluster_fsid(Handle, *mut u8, usize) -> c_int;
     fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
+    fn ioctx_get_id(Handle) -> i64;
 
     fn nobjects_list_open(Handle, *mut Handle) -> c_int;
     fn nobjects_list_next(Handle, *mut Text, *mut Text, *mut Text) -> c_int;

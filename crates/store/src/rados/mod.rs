@@ -3,6 +3,7 @@
 
 #[allow(unsafe_code, reason = "calls librados")]
 mod cluster;
+mod connection;
 #[allow(unsafe_code, reason = "calls librados")]
 mod exit;
 #[allow(unsafe_code, reason = "loads librados")]
@@ -19,7 +20,10 @@ use serde_json::json;
 
 pub use self::cluster::Login;
 pub(crate) use self::cluster::{Cluster, Service};
-use self::pool::{Pool, Snapshot, Step};
+use self::{
+    connection::Connection,
+    pool::{Snapshot, Step},
+};
 use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
 
 const EPOCH: &CStr = c"rankfs.epoch";
@@ -30,7 +34,7 @@ const FIRST_BUFFER_BYTES: usize = 16 << 20;
 
 /// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
 #[derive(Clone, Copy)]
-pub struct RadosStore(&'static Pool);
+pub struct RadosStore(&'static Connection);
 
 impl RadosStore {
     /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
@@ -49,25 +53,14 @@ impl RadosStore {
         if let Some(store) = open.get(&key) {
             return Ok(*store);
         }
-        let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
-        let store = Pool::open(Cluster::connect(login)?, pool).map(Self).map_err(|error| {
-            let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
-            match error.kind() {
-                io::ErrorKind::NotFound => SetupError::Wrong(format!(
-                    "the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`"
-                )),
-                io::ErrorKind::TimedOut => SetupError::Silent(failure),
-                _ => SetupError::Wrong(failure),
-            }
-        })?;
-        exit::shut_down_at_exit(&store.0.cluster);
+        let store = Self(Connection::open(login, pool)?);
         open.insert(key, store);
         Ok(store)
     }
 
     fn write(&self, name: &str, steps: Vec<Step>) -> Pending<()> {
-        let (pool, name) = (self.0, name.to_owned());
-        Box::pin(async move { pool.write(&name, &steps).await.map_err(translate) })
+        let object = name.to_owned();
+        self.0.run(Some(name), |pool| async move { pool.write(&object, &steps).await.map_err(translate) })
     }
 
     /// Does `change` and moves to `position`, if the guard is `expected`.
@@ -83,11 +76,11 @@ impl RadosStore {
     }
 
     fn snapshot(&self, name: &str, offset: u64, length: usize) -> Pending<Snapshot> {
-        let (pool, name) = (self.0, name.to_owned());
-        Box::pin(async move {
+        let object = name.to_owned();
+        self.0.run(Some(name), move |pool| async move {
             let mut buffer_bytes = length.min(FIRST_BUFFER_BYTES);
             loop {
-                let snapshot = pool.read(&name, offset, buffer_bytes).await.map_err(translate)?;
+                let snapshot = pool.read(&object, offset, buffer_bytes).await.map_err(translate)?;
                 let wanted = snapshot.size.saturating_sub(offset).min(length as u64) as usize;
                 if wanted <= buffer_bytes {
                     return Ok(snapshot);
@@ -148,30 +141,33 @@ impl Store for RadosStore {
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {
-        let (pool, prefix) = (self.0, prefix.to_owned());
-        off_thread(move || {
-            let mut names = pool.list(&prefix).map_err(translate)?;
-            names.sort_unstable();
-            Ok(names)
+        let prefix = prefix.to_owned();
+        self.0.run(None, |pool| {
+            off_thread(move || {
+                let mut names = pool.list(&prefix).map_err(translate)?;
+                names.sort_unstable();
+                Ok(names)
+            })
         })
     }
 
     fn space(&self) -> Pending<Space> {
-        let pool = self.0;
-        off_thread(move || {
-            let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
-            let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
-            let mut pools = usage["pools"].as_array().into_iter().flatten();
-            let ours = pools.find(|entry| entry["name"] == pool.name).cloned().unwrap_or_default();
-            let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
-            let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
-            let total_bytes = quota.min(figure("stored") + figure("max_avail"));
-            if total_bytes == 0 {
-                return Err(StoreError::Unknown(
-                    "Ceph has yet to measure the pool: is ceph-mgr running?".into(),
-                ));
-            }
-            Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")) })
+        self.0.run(None, |pool| {
+            off_thread(move || {
+                let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
+                let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
+                let mut pools = usage["pools"].as_array().into_iter().flatten();
+                let ours = pools.find(|entry| entry["name"] == pool.name).cloned().unwrap_or_default();
+                let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
+                let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
+                let total_bytes = quota.min(figure("stored") + figure("max_avail"));
+                if total_bytes == 0 {
+                    return Err(StoreError::Unknown(
+                        "Ceph has yet to measure the pool: is ceph-mgr running?".into(),
+                    ));
+                }
+                Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")) })
+            })
         })
     }
 

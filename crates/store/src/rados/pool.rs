@@ -1,14 +1,22 @@
 //! Asynchronous compound operations on one pool. Each is atomic, and takes one round trip.
 
 use std::{
+    collections::BTreeMap,
     ffi::{CStr, CString, c_int, c_void},
     io,
+    mem::ManuallyDrop,
     ptr::{null, null_mut},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
 };
 
-use async_lock::{Semaphore, SemaphoreGuard};
+use async_lock::{OnceCell, Semaphore};
 use bytes::Bytes;
 use futures::channel::oneshot;
+use parking_lot::Mutex;
 
 use super::{
     cluster::Cluster,
@@ -20,10 +28,14 @@ use super::{
 const MAX_IN_FLIGHT: usize = 2048;
 
 pub struct Pool {
-    pub cluster: Cluster,
+    pub cluster: ManuallyDrop<Cluster>,
     pub name: String,
+    /// The Ceph cluster's id and the pool's.
+    pub identity: ([u8; 40], i64),
+    /// Set when another connection has taken this one's place.
+    pub retired: OnceCell<()>,
     io: Handle,
-    slots: Semaphore,
+    slots: Arc<Semaphore>,
 }
 
 // SAFETY: an I/O context may be used from many threads, as long as none changes its settings.
@@ -56,29 +68,39 @@ pub struct Snapshot {
 // SAFETY: the iterator of attributes is plain memory, which only the owner touches.
 unsafe impl Send for Snapshot {}
 
-/// Belongs to librados's callback, so that it outlives a future that is dropped.
-struct InFlight<T> {
-    api: &'static Api,
-    output: Box<T>,
-    done: oneshot::Sender<(c_int, Box<T>)>,
-    _slot: SemaphoreGuard<'static>,
+/// The operations that librados has, by the number that their callback gets. What they write to is kept here, and
+/// not by their futures, which may be dropped. A connection that is shut down makes no more callbacks, so its entries
+/// are then removed.
+static IN_FLIGHT: Mutex<BTreeMap<usize, InFlight>> = Mutex::new(BTreeMap::new());
+static NEXT_NUMBER: AtomicUsize = AtomicUsize::new(0);
+
+struct InFlight {
+    /// Its pool's, and so tells which that is.
+    slots: Arc<Semaphore>,
+    finish: Box<dyn FnOnce(c_int) + Send>,
 }
 
 impl Pool {
-    /// The pool stays open for the life of the process, so no operation can outlive it.
-    pub fn open(cluster: Cluster, name: &str) -> io::Result<&'static Self> {
-        let (c_name, mut io) = (CString::new(name)?, null_mut());
-        // SAFETY: the cluster is connected, and the name outlives the call.
-        check(unsafe { (cluster.api.ioctx_create)(cluster.handle, c_name.as_ptr(), &mut io) })?;
-        Ok(Box::leak(Box::new(Self {
-            cluster,
+    pub fn open(cluster: Cluster, name: &str) -> io::Result<Arc<Self>> {
+        let (api, c_name, mut io, mut fsid) = (cluster.api, CString::new(name)?, null_mut(), [0; 40]);
+        // SAFETY: the cluster is connected, and the name and the buffer outlive the calls.
+        let pool_id = unsafe {
+            check((api.cluster_fsid)(cluster.handle, fsid.as_mut_ptr(), fsid.len()))?;
+            check((api.ioctx_create)(cluster.handle, c_name.as_ptr(), &mut io))?;
+            (api.ioctx_get_id)(io)
+        };
+        exit::shut_down_at_exit(&cluster);
+        Ok(Arc::new(Self {
+            cluster: ManuallyDrop::new(cluster),
             name: name.to_owned(),
+            identity: (fsid, pool_id),
+            retired: OnceCell::new(),
             io,
-            slots: Semaphore::new(MAX_IN_FLIGHT),
-        })))
+            slots: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
+        }))
     }
 
-    pub async fn write(&'static self, object: &str, steps: &[Step]) -> io::Result<()> {
+    pub async fn write(&self, object: &str, steps: &[Step]) -> io::Result<()> {
         let (api, object) = (self.cluster.api, CString::new(object)?);
         // SAFETY: librados copies what each step is given, and needs the operation only until it is sent.
         let start = move |completion, _| unsafe {
@@ -99,7 +121,7 @@ impl Pool {
     }
 
     /// The object's size and attributes, with up to `length` bytes from `offset`.
-    pub async fn read(&'static self, object: &str, offset: u64, length: usize) -> io::Result<Snapshot> {
+    pub async fn read(&self, object: &str, offset: u64, length: usize) -> io::Result<Snapshot> {
         let (api, object) = (self.cluster.api, CString::new(object)?);
         let blank =
             Snapshot { api, size: 0, data: Vec::with_capacity(length), filled: 0, attributes: null_mut() };
@@ -130,29 +152,34 @@ impl Pool {
     }
 
     /// `start` sends an operation with the completion that it is given, and may point it at `output`.
-    async fn submit<T: Send>(
-        &'static self,
+    async fn submit<T: Send + 'static>(
+        &self,
         output: T,
         start: impl FnOnce(Handle, *mut T) -> c_int,
     ) -> io::Result<T> {
-        let (api, slot) = (self.cluster.api, self.slots.acquire().await);
+        let (api, slot) = (self.cluster.api, self.slots.acquire_arc().await);
         let (done, finished) = oneshot::channel();
-        // SAFETY: `flight` is freed once: by the callback, or here if there will be none. A sent operation
-        // holds its own reference to the completion.
+        // SAFETY: the output stays where it is until `finish` is called or dropped, and neither happens while librados
+        // may write to it. A sent operation holds its own reference to the completion.
         unsafe {
             let _staying = exit::stay()?;
-            let flight =
-                Box::into_raw(Box::new(InFlight { api, output: Box::new(output), done, _slot: slot }));
+            let (number, mut output) = (NEXT_NUMBER.fetch_add(1, Ordering::Relaxed), vec![output]);
+            let place = output.as_mut_ptr();
+            let finish = Box::new(move |code| {
+                drop(slot);
+                _ = done.send((code, output));
+            });
+            IN_FLIGHT.lock().insert(number, InFlight { slots: self.slots.clone(), finish });
             let mut completion = null_mut();
-            let mut code = (api.aio_create_completion2)(flight.cast(), complete::<T>, &mut completion);
+            let mut code = (api.aio_create_completion2)(number as *mut c_void, complete, &mut completion);
             if code >= 0 {
-                code = start(completion, &raw mut *(*flight).output);
+                code = start(completion, place);
                 (api.aio_release)(completion);
             }
-            check(code).inspect_err(|_| drop(Box::from_raw(flight)))?;
+            check(code).inspect_err(|_| drop(IN_FLIGHT.lock().remove(&number)))?;
         }
-        let (code, output) = finished.await.map_err(io::Error::other)?;
-        check(code).map(|()| *output)
+        let (code, mut output) = finished.await.map_err(io::Error::other)?;
+        check(code).map(|()| output.swap_remove(0))
     }
 
     /// Blocks while it walks the whole pool.
@@ -179,12 +206,26 @@ impl Pool {
     }
 }
 
+impl Drop for Pool {
+    fn drop(&mut self) {
+        // SAFETY: the field is not used again.
+        let (cluster, slots) = (unsafe { ManuallyDrop::take(&mut self.cluster) }, self.slots.clone());
+        // The small I/O context is never destroyed: reads in flight use it, and afterwards librados forbids that.
+        // Shutting down waits for librados's threads, and the last user may be on a thread that must not wait.
+        thread::spawn(move || {
+            let Ok(_staying) = exit::stay() else { return };
+            drop(cluster);
+            IN_FLIGHT.lock().retain(|_, operation| !Arc::ptr_eq(&operation.slots, &slots));
+        });
+    }
+}
+
 /// Runs on a thread of librados's, and must not block.
-unsafe extern "C" fn complete<T>(completion: Handle, flight: *mut c_void) {
-    // SAFETY: `submit` made `flight` for this call, which comes once.
-    unsafe {
-        let InFlight { api, output, done, .. } = *Box::from_raw(flight.cast::<InFlight<T>>());
-        let _ = done.send(((api.aio_get_return_value)(completion), output));
+unsafe extern "C" fn complete(completion: Handle, number: *mut c_void) {
+    let operation = IN_FLIGHT.lock().remove(&(number as usize));
+    if let (Some(operation), Ok(api)) = (operation, ffi::api()) {
+        // SAFETY: the completion is live during its callback.
+        (operation.finish)(unsafe { (api.aio_get_return_value)(completion) });
     }
 }
 

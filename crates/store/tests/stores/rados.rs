@@ -1,6 +1,6 @@
 //! These need Ceph's programs, and fail without them. `scripts/test` installs them.
 
-use std::{fs, time::Duration};
+use std::{fs, process::Command, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
@@ -34,6 +34,7 @@ fn conforms_and_survives_faults() {
     race_seals(&ceph.store_config(), 5);
     the_data_key_cannot_reach_the_metadata(ceph);
     a_missing_pool_is_named(ceph);
+    a_blocklisted_connection_is_replaced(ceph, store);
     operations_wait_through_a_pause(ceph, store);
     a_full_pool_refuses_only_what_needs_space(ceph, store);
     nothing_is_lost_with_a_wiped_osd_and_a_restart(ceph, store);
@@ -77,6 +78,31 @@ fn the_data_key_cannot_reach_the_metadata(ceph: &LocalCeph) {
 
 fn a_missing_pool_is_named(ceph: &LocalCeph) {
     assert!(refusal(StoreConfig::rados(ceph.conf_path(), "absent")).contains("has no pool \"absent\""));
+}
+
+/// The steps after this one run on the new connection.
+fn a_blocklisted_connection_is_replaced(ceph: &LocalCeph, store: &dyn Store) {
+    let run = |words: &str| {
+        let output = Command::new("ceph").arg("--conf").arg(ceph.conf_path()).args(words.split(' ')).output();
+        let output = output.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output.stdout
+    };
+    finish(store.create("blocklisted", 1, Bytes::new())).unwrap();
+    let sessions: Vec<serde_json::Value> = serde_json::from_slice(&run("tell mon.a sessions")).unwrap();
+    for session in sessions.iter().filter(|it| it["entity_name"] == "client.rankfs-server") {
+        let address = &session["addrs"]["addrvec"][0];
+        run(&format!("osd blocklist add {}/{}", address["addr"].as_str().unwrap(), address["nonce"]));
+    }
+    let guard = Guard { epoch: 1, position: 0 };
+    finish(async {
+        while store.guard("blocklisted").await.is_ok() {}
+        while let Err(error) = store.append("blocklisted", guard, "once".into()).await {
+            assert!(matches!(error, StoreError::Unknown(_)), "{error}");
+            store.pause(Duration::from_millis(100)).await;
+        }
+    });
+    assert_eq!(finish(store.load("blocklisted")).unwrap().0, "once");
 }
 
 /// More are sent than librados would take without blocking this thread, and most are then dropped.

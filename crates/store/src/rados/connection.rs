@@ -1,0 +1,148 @@
+//! A connection to a pool that is replaced when it has stopped working.
+//!
+//! librados never gives a connection up. One whose tickets have expired, whose key was changed or that Ceph has
+//! blocklisted waits, or fails, for ever. From the inside that looks just like an outage, in which replacing it would
+//! only burden Ceph's monitors and leave every write in doubt. So the two are told apart by experiment: the old
+//! connection and a new one are asked the same question, and the new one takes over only if it alone gets an answer.
+//!
+//! What was open on the old connection then ends as [`StoreError::Unknown`], and may still land. That cannot get past
+//! a fence, because the OSD checks a write's guard when it applies it, whichever connection it came by.
+
+use std::{
+    io,
+    pin::pin,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use futures::{
+    FutureExt,
+    executor::block_on,
+    future::{Either, select},
+};
+use parking_lot::RwLock;
+use rand::{Rng, seq::IndexedRandom};
+use serde_json::json;
+
+use super::{
+    cluster::{Cluster, Login, Service},
+    exit,
+    pool::Pool,
+    translate,
+};
+use crate::{Pending, SetupError, StoreError, Watch, layer::Layer, sleep};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// An operation that has been open for this long puts the connection under suspicion.
+const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// How long each connection gets to answer. A store that is merely slow answers within 5 s.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// When an outage ends, the old connection may hear of that a little later than the new.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// The pause between experiments doubles up to this, so that an outage does not bring a storm of connections.
+const LONGEST_REST: Duration = Duration::from_secs(60);
+
+pub struct Connection {
+    login: Login,
+    current: RwLock<Arc<Pool>>,
+    watch: Watch,
+}
+
+impl Connection {
+    /// It lasts, with a thread that looks after it, for as long as the process.
+    pub fn open(login: &Login, pool: &str) -> Result<&'static Self, SetupError> {
+        let current = RwLock::new(connect(login, pool)?);
+        let connection =
+            &*Box::leak(Box::new(Self { login: login.clone(), current, watch: Watch::default() }));
+        let keeper = thread::Builder::new().name("rados-watch".into()).spawn(|| connection.keep_working());
+        keeper.map_err(|error| SetupError::Wrong(format!("cannot start a thread: {error}")))?;
+        Ok(connection)
+    }
+
+    /// Does `operation` on the connection that is current when the future is first polled.
+    pub fn run<T: Send + 'static, F: Future<Output = Result<T, StoreError>> + Send>(
+        &'static self,
+        object: Option<&str>,
+        operation: impl FnOnce(Arc<Pool>) -> F + Send + 'static,
+    ) -> Pending<T> {
+        let sent = async move {
+            let pool = self.current.read().clone();
+            match select(pin!(operation(pool.clone())), pin!(pool.retired.wait())).await {
+                Either::Left((result, _)) => result,
+                Either::Right(_) => Err(StoreError::Unknown("the connection to Ceph was replaced".into())),
+            }
+        };
+        self.watch.around(object, Box::pin(sent))
+    }
+
+    fn keep_working(&self) {
+        let (began, mut rest) = (Instant::now(), LOOK_EVERY);
+        loop {
+            thread::sleep(rest.mul_f64(rand::rng().random_range(0.5..1.0)));
+            // Any of them: the oldest may be in a part of the store that nobody can reach.
+            let unanswered = self.watch.look(began.elapsed(), SUSPECT_AFTER);
+            let suspect = unanswered.choose(&mut rand::rng());
+            let explained = suspect.is_none_or(|it| block_on(self.examine(it.object.as_deref())));
+            rest = if explained { LOOK_EVERY } else { LONGEST_REST.min(rest * 4) };
+        }
+    }
+
+    /// Says whether a connection that answers for this object is now in use.
+    async fn examine(&self, object: Option<&str>) -> bool {
+        let old = self.current.read().clone();
+        let mut old_answers = pin!(answers(old.clone(), object).fuse());
+        if within(PATIENCE, &mut old_answers).await {
+            return true;
+        }
+        let new = match connect(&self.login, &old.name) {
+            // Another pool of the same name would be another cluster's.
+            Ok(new) if new.identity == old.identity => new,
+            Ok(_) => return false,
+            Err(error) => {
+                tracing::warn!("the connection to Ceph does not work, and a new one cannot be made: {error}");
+                return false;
+            }
+        };
+        if !within(PATIENCE, pin!(answers(new.clone(), object))).await {
+            return false;
+        }
+        if !within(HEAD_START, old_answers).await {
+            tracing::warn!(pool = old.name, "replacing a connection to Ceph that has stopped working");
+            *self.current.write() = new;
+            _ = old.retired.set(()).await;
+        }
+        true
+    }
+}
+
+/// Whether the store gives a verdict on the object or, if there is none, Ceph's monitors answer.
+async fn answers(pool: Arc<Pool>, object: Option<&str>) -> bool {
+    match object {
+        Some(name) => !matches!(pool.read(name, 0, 0).await.map_err(translate), Err(StoreError::Unknown(_))),
+        None => {
+            let ask = move || pool.cluster.command(Service::Monitor, &json!({"prefix": "fsid"})).is_ok();
+            blocking::unblock(ask).await
+        }
+    }
+}
+
+async fn within(patience: Duration, answered: impl Future<Output = bool> + Unpin) -> bool {
+    matches!(select(answered, sleep(patience)).await, Either::Left((true, _)))
+}
+
+/// It reads the configuration and the keyring afresh.
+fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
+    let conf = login.ceph_conf.display();
+    let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
+    Pool::open(Cluster::connect(login)?, pool).map_err(|error| {
+        let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
+        match error.kind() {
+            io::ErrorKind::NotFound => SetupError::Wrong(format!(
+                "the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`"
+            )),
+            io::ErrorKind::TimedOut => SetupError::Silent(failure),
+            _ => SetupError::Wrong(failure),
+        }
+    })
+}
