@@ -141,3 +141,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `thirty_seeds_of_long_outages_pass` runs thirty more seeds if the first thirty had too few evictions | It demands more than 15 evictions, to show that the seeds are not tame. At `6c1af07` thirty seeds average 16 (130 in 240), so any change to the protocol's timing tossed a coin, and a change to file locks got 15. The same seeds must still pass, and the same totals be reached | |
 | `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | |
 | The setting of two regression tests of a link that waits for a vote takes a client's capability back before it cuts the client off | They need a directory that is half moved, and got it only if three look-ups were all answered before their read grant was durable. One more operation on the store changed that, and the move ran to its end. The faults and all that they assert are unchanged | |
+| `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | |

@@ -9,7 +9,7 @@ use rankfs_proto::{
     mark,
 };
 
-use crate::{Monitor, Out, send};
+use crate::{Monitor, Out, record::Record, send};
 
 impl Monitor {
     pub(crate) fn accept(&mut self, conn: Conn, peer: Identity, out: &mut Out) {
@@ -42,7 +42,10 @@ impl Monitor {
         match (role, control) {
             (_, Control::Subscribe) => self.subscribers.add(now, conn, out),
             (_, Control::AdminRequest { id, request }) => self.ask(now, conn, id, request, out),
-            (Role::Server, Control::Beacon(beacon)) => {
+            (Role::Server, Control::Beacon(mut beacon)) => {
+                if !beacon.fit() {
+                    return false;
+                }
                 let Some(news) = self.watch.hear(now, conn, Arc::from(beacon)) else { return false };
                 if news {
                     self.next_round = now;
@@ -51,6 +54,8 @@ impl Monitor {
                     self.watch.answer(now, conn, record, out);
                 }
             }
+            (Role::Server, Control::Orders(newer)) => self.keeper.hear_of(now, Record::from_orders(newer)),
+            (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
             (Role::Monitor, Control::Gossip(bytes)) => {
                 let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
                 record.into_iter().for_each(|record| self.keeper.adopt(record));
@@ -107,6 +112,7 @@ impl Monitor {
     pub(crate) fn forget(&mut self, now: Instant, conn: Conn) {
         self.accepted.remove(&conn);
         self.subscribers.remove(conn);
+        self.waits.forget(conn);
         if self.watch.closed(now, conn) | self.quorum.closed(now, conn) {
             self.next_round = now;
         }

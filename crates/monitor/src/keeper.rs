@@ -2,6 +2,9 @@
 //!
 //! A swap whose outcome is unknown needs no special care. The next one names the same position unless
 //! a read shows that it has moved, so at most one of the two takes effect, however late.
+//!
+//! The store may also go back, if the object is restored from a copy. Epochs that have been issued must not be issued
+//! again, so whoever knows of a newer record than it then reads puts that one back.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,8 +19,7 @@ use rankfs_store::{Guard, SharedStore, StoreError};
 
 use crate::{Out, record::Record};
 
-/// Nobody seals the object: its position alone guards it.
-const EPOCH: u64 = 1;
+const FIRST_EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// An operation that takes this much longer than usual is reported, and the lead goes to another monitor.
 const SLOW: Duration = Duration::from_secs(1);
@@ -45,6 +47,8 @@ pub struct Keeper {
     store: SharedStore,
     first: Arc<Record>,
     record: Option<Arc<Record>>,
+    /// A newer one than `record`, from a server's orders. As a rule this monitor merely lags.
+    reported: Option<Arc<Record>>,
     reading_since: Option<Instant>,
     writing_since: Option<Instant>,
     next_read: Instant,
@@ -63,6 +67,7 @@ impl Keeper {
             store,
             first: Arc::new(first),
             record: None,
+            reported: None,
             reading_since: None,
             writing_since: None,
             next_read: Instant(0),
@@ -83,6 +88,18 @@ impl Keeper {
         if self.record.as_ref().is_none_or(|known| known.version < record.version) {
             self.record = Some(record);
         }
+    }
+
+    /// Takes a server's word that this record was stored once.
+    pub fn hear_of(&mut self, now: Instant, record: Record) {
+        if record.is_coherent() && self.newest().is_some_and(|known| known.version < record.version) {
+            (self.reported, self.next_read) = (Some(Arc::new(record)), now);
+        }
+    }
+
+    /// Of two with one version, this monitor's own, which is whole.
+    fn newest(&self) -> Option<&Arc<Record>> {
+        self.reported.iter().chain(&self.record).max_by_key(|record| record.version)
     }
 
     /// How long the store has been taking to answer.
@@ -117,8 +134,9 @@ impl Keeper {
 
     /// Replaces the record that `next` was cloned from.
     pub fn write(&mut self, now: Instant, mut next: Record, out: &mut Out) {
-        let expected = Guard { epoch: EPOCH, position: next.version };
-        next.version += 1;
+        let (epoch, position) = next.guard;
+        let expected = Guard { epoch, position };
+        (next.version, next.guard) = (next.version + 1, (epoch, position + 1));
         let swap = self.store.swap(MAP_OBJECT, expected, next.encode());
         out.push(Effect::Run(Job::light(async move { Done(Outcome::Wrote(swap.await.map(|()| next))) })));
         self.writing_since = Some(now);
@@ -127,8 +145,8 @@ impl Keeper {
     pub fn poll(&mut self, now: Instant, out: &mut Out) {
         self.just_answered = false;
         if self.reading_since.is_none() && now >= self.next_read {
-            let known = self.record.as_ref().map(|record| record.version);
-            let read = read(self.store.clone(), known, self.first.clone());
+            let known = self.newest().cloned();
+            let read = read(self.store.clone(), known.clone(), self.first.clone());
             out.push(Effect::Run(Job::light(read).map(|result| Done(Outcome::Read(result)))));
             self.reading_since = Some(now);
             self.next_read = now + if known.is_some() { READ_EVERY } else { BACK_OFF };
@@ -143,8 +161,11 @@ impl Keeper {
                 self.unsure &= result.is_err();
                 self.just_answered = result.is_ok();
                 self.read_error = result.as_ref().err().cloned();
-                if let Ok(Some(record)) = result {
-                    self.adopt(Arc::new(record));
+                // The same version has another guard if it had to be put back.
+                if let Ok(Some(read)) = result
+                    && self.record.as_ref().is_none_or(|known| known.version <= read.version)
+                {
+                    self.record = Some(Arc::new(read));
                 }
                 None
             }
@@ -184,20 +205,58 @@ impl Keeper {
     }
 }
 
-async fn read(store: SharedStore, known: Option<u64>, first: Arc<Record>) -> Result<Option<Record>, String> {
-    let describe = |error| format!("cannot read the rank map: {error}");
+/// `known` was stored before this began, so the store must have it or a later one.
+async fn read(
+    store: SharedStore,
+    known: Option<Arc<Record>>,
+    first: Arc<Record>,
+) -> Result<Option<Record>, String> {
     match store.guard(MAP_OBJECT).await {
-        Ok(guard) if Some(guard.position) == known => return Ok(None),
+        Ok(guard) if known.as_ref().is_some_and(|it| it.guard == (guard.epoch, guard.position)) => {
+            return Ok(None);
+        }
         Ok(_) => {}
         // A monitor that has seen a map never starts afresh, which would issue old epochs again.
         Err(StoreError::Missing) if known.is_none() => {
-            match store.create(MAP_OBJECT, EPOCH, first.encode()).await {
+            match store.create(MAP_OBJECT, FIRST_EPOCH, first.encode()).await {
                 Ok(()) | Err(StoreError::Exists) => {}
                 Err(error) => return Err(format!("cannot create the rank map: {error}")),
             }
         }
-        Err(error) => return Err(describe(error)),
+        Err(error) => return Err(unreadable(error)),
     }
-    let (bytes, guard) = store.load(MAP_OBJECT).await.map_err(describe)?;
-    Ok(Some(Record { version: guard.position, ..Record::decode(&bytes)? }))
+    let stored = load(&store).await?;
+    match known.filter(|known| known.version > stored.version) {
+        Some(newer) => put_back(&store, &newer, stored.guard.0).await.map(Some),
+        None => Ok(Some(stored)),
+    }
+}
+
+async fn load(store: &SharedStore) -> Result<Record, String> {
+    let (bytes, Guard { epoch, position }) = store.load(MAP_OBJECT).await.map_err(unreadable)?;
+    Ok(Record { guard: (epoch, position), ..Record::decode(&bytes)? })
+}
+
+fn unreadable(error: StoreError) -> String {
+    format!("cannot read the rank map: {error}")
+}
+
+/// The object's position will pass through values that it has had before. A new epoch keeps a swap that was meant
+/// for one of those from taking effect.
+async fn put_back(store: &SharedStore, newer: &Record, stored_epoch: u64) -> Result<Record, String> {
+    let failed =
+        |error| format!("the rank map has gone back to an older version, and is not mended yet: {error}");
+    store.seal(MAP_OBJECT, stored_epoch.max(newer.guard.0).max(newer.version) + 1).await.map_err(failed)?;
+    let stored = load(store).await?;
+    if stored.version >= newer.version {
+        return Ok(stored);
+    }
+    let (epoch, position) = stored.guard;
+    store.swap(MAP_OBJECT, Guard { epoch, position }, newer.encode()).await.map_err(failed)?;
+    tracing::warn!(
+        "the rank map had gone back to version {}, so version {} was put back",
+        stored.version,
+        newer.version
+    );
+    Ok(Record { guard: (epoch, position + 1), ..newer.clone() })
 }

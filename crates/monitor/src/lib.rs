@@ -17,6 +17,7 @@ mod requests;
 mod status;
 mod subscribers;
 mod survey;
+mod waits;
 mod watch;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -37,6 +38,7 @@ use self::{
     requests::Requests,
     subscribers::Subscribers,
     survey::Survey,
+    waits::Waits,
     watch::Watch,
 };
 
@@ -72,6 +74,7 @@ pub struct Monitor {
     keeper: Keeper,
     subscribers: Subscribers,
     requests: Requests,
+    waits: Waits,
     /// The version of the record that servers and subscribers have been told of.
     published: Option<u64>,
     /// Events that may call for a decision bring this forward. A flood of subscribers does not.
@@ -88,6 +91,7 @@ impl Monitor {
             keeper: Keeper::new(metadata, Record::first(config.initial_ranks, config.initial_key)),
             subscribers: Subscribers::default(),
             requests: Requests::default(),
+            waits: Waits::default(),
             published: None,
             next_round: Instant(0),
             config,
@@ -119,6 +123,7 @@ impl Monitor {
             pid: self.config.pid,
             subscribers: self.subscribers.len() as u64,
             trouble: self.keeper.trouble(now),
+            waiting: self.waits.summary(),
             sightings: self.watch.sightings(now),
         }
     }
@@ -129,6 +134,7 @@ impl Monitor {
         for conn in self.watch.abandoned(now.instant) {
             self.disconnect(now.instant, conn, out);
         }
+        self.waits.expire(now.instant);
         let view = self.view(now.instant);
         self.quorum.poll(now.instant, &view, self.keeper.record(), out);
         self.requests.poll(now.instant, self.quorum.route_to_leader(now.instant), self.keeper.latency(), out);
@@ -141,6 +147,10 @@ impl Monitor {
     fn lead(&mut self, now: Now, view: &View, out: &mut Out) {
         let Some(record) = self.keeper.writable(now.instant) else { return };
         let survey = Survey::new(self.quorum.views(now.instant, view), self.quorum.majority());
+        // Either this monitor lags, or the store has gone back. A read will mend both.
+        if survey.all_living().any(|beacon| beacon.orders_version > record.version) {
+            return;
+        }
         let mut draft = plan::Draft::new(record, &survey, now.wall);
         // Even a request that changes nothing is answered by a swap, which proves the record current.
         let asked = self.requests.decide(|action| draft.act(action));

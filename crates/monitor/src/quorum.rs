@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Role,
-    control::Control,
+    control::{ClientWaits, Control},
     machine::{Conn, Effect},
     mark,
 };
@@ -29,6 +29,7 @@ pub struct View {
     pub pid: u32,
     pub subscribers: u64,
     pub trouble: Option<String>,
+    pub waiting: Option<ClientWaits>,
     pub sightings: Vec<Sighting>,
 }
 

@@ -19,8 +19,10 @@ const FORMAT: u16 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// The object's position. The map has a version of its own, since most records leave it alone.
+    /// Rises with each record. The map has a version of its own, since most records leave it alone.
     pub version: u64,
+    /// The object's epoch and position while it holds this record. What the object itself says here is ignored.
+    pub guard: (u64, u64),
     pub map: Arc<RankMap>,
     /// It never changes, and only servers are told it.
     pub key: ClusterKey,
@@ -53,6 +55,11 @@ impl Record {
         record.add_ranks(usize::from(ranks.clamp(1, MAX_RANKS)));
         Arc::make_mut(&mut record.map).version = 1;
         record
+    }
+
+    /// As much of a record as a server's orders show. The monitors can decide the rest afresh.
+    pub fn from_orders(Orders { version, map, key, .. }: Orders) -> Record {
+        Record { version, notes: vec![RankNote::default(); map.ranks.len()], map, key, ..Record::default() }
     }
 
     pub fn add_ranks(&mut self, count: usize) {
@@ -88,6 +95,7 @@ impl Record {
             key: self.key,
             follow: self.follows.get(server).copied(),
             hand_over: held.is_some_and(|note| note.handover == Some(Handover::Ordered)),
+            probe: Vec::new(),
         }
     }
 

@@ -11,7 +11,10 @@ impl Monitor {
     pub fn status(&self, now: Instant) -> ClusterStatus {
         let view = self.view(now);
         let monitors = (0..self.config.monitors.len()).map(|index| self.monitor_info(now, index, &view));
-        let status = ClusterStatus { monitors: monitors.collect(), ..ClusterStatus::default() };
+        // A client that waits tells every monitor that it reaches, so their counts overlap.
+        let waiting = self.quorum.views(now, &view).filter_map(|view| view.waiting.clone());
+        let waiting = waiting.max_by_key(|waits| (waits.clients, waits.longest.seconds));
+        let status = ClusterStatus { monitors: monitors.collect(), waiting, ..ClusterStatus::default() };
         let Some(record) = self.keeper.record() else { return status };
         let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
@@ -20,7 +23,7 @@ impl Monitor {
             ranks: (0..).take(record.notes.len()).map(|rank| rank_info(rank, record, &survey)).collect(),
             standbys: idle.filter_map(standby_info).collect(),
             takeovers: record.takeovers.iter().cloned().collect(),
-            revoked: record.map.revoked.clone(),
+            revoked: record.map.revoked.iter().cloned().collect(),
             balancer: record.map.balancer,
             ..status
         }

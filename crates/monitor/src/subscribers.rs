@@ -51,7 +51,7 @@ impl Subscribers {
     pub fn set_map(&mut self, map: &Arc<RankMap>) -> bool {
         let new = self.map.as_ref().is_none_or(|old| old.version != map.version);
         if new {
-            self.map = Some(map.clone());
+            self.map = Some(map.without_revoked().into());
             self.behind = self.due.keys().copied().collect();
         }
         new

@@ -50,6 +50,12 @@ impl<'a> Survey<'a> {
         self.servers.get(server).is_some_and(|tally| tally.stranded >= self.majority)
     }
 
+    /// Whether the server cannot reach an object that another can.
+    pub fn is_cut_off(&self, beacon: &Beacon) -> bool {
+        let others_reach = |object| self.all_living().any(|other| other.standing.reaches.contains(object));
+        beacon.standing.cannot_reach.as_ref().is_some_and(others_reach)
+    }
+
     pub fn is_deaf(&self, server: &ServerId) -> bool {
         self.servers.get(server).is_some_and(|tally| tally.deaf)
     }

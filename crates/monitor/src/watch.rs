@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{Beacon, Control, REPEAT_ORDERS_EVERY, Reach, ServerId},
+    control::{Beacon, Control, MAX_PROBED, Orders, REPEAT_ORDERS_EVERY, ServerId},
     machine::Conn,
     mark,
 };
@@ -33,11 +33,13 @@ const CONFIRM: Duration = Duration::from_secs(1);
 /// A server's first beacon on a connection is sent before it can have heard anything.
 const DEAF_AFTER: Duration = Duration::from_millis(500);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// So many of the largest beacons fit in one message, with a record.
+const MAX_SERVERS: usize = 1400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
     Alive,
-    /// Alive, but without the store.
+    /// Alive, but without the store, or a part of it that it needs.
     Stranded,
     /// Alive, but it hears no monitor.
     Deaf,
@@ -73,6 +75,8 @@ struct Watched {
 struct Link {
     server: ServerId,
     next_orders: Instant,
+    /// The version of the last orders.
+    told: Option<u64>,
 }
 
 #[derive(Default)]
@@ -102,9 +106,11 @@ impl Watch {
         self.last_beacon = Some(now);
     }
 
-    /// Says whether the beacon calls for a fresh look. None if the connection is another server's.
+    /// Says whether the beacon calls for a fresh look. None if the connection is another server's, or there is
+    /// no room for this one.
     pub fn hear(&mut self, now: Instant, conn: Conn, beacon: Arc<Beacon>) -> Option<bool> {
-        if self.links.get(&conn).is_some_and(|link| link.server != beacon.server) {
+        let crowded = self.servers.len() >= MAX_SERVERS && !self.servers.contains_key(&beacon.server);
+        if crowded || self.links.get(&conn).is_some_and(|link| link.server != beacon.server) {
             return None;
         }
         self.advance(now);
@@ -112,12 +118,12 @@ impl Watch {
         let mut news = watched.connections == 0 || now - watched.heard_at >= DOUBT;
         self.links.entry(conn).or_insert_with(|| {
             watched.connections += 1;
-            Link { server: beacon.server.clone(), next_orders: now }
+            Link { server: beacon.server.clone(), next_orders: now, told: None }
         });
         (watched.heard_at, watched.heard_after, watched.closed_at) = (now, self.listened, None);
         if watched.beacon.as_ref().is_none_or(|last| last.serial < beacon.serial) {
             news |= watched.beacon.as_ref().is_none_or(|last| last.standing != beacon.standing);
-            let lost = beacon.standing.store == Reach::Lost;
+            let lost = beacon.standing.is_stranded();
             watched.lost_after = lost.then(|| watched.lost_after.unwrap_or(self.listened));
             let deaf = self.has_spoken && !beacon.standing.hears_monitors;
             watched.deaf_after = deaf.then(|| watched.deaf_after.unwrap_or(self.listened));
@@ -128,15 +134,25 @@ impl Watch {
 
     /// Orders are repeated only in answer to beacons, so none pile up behind a paused server.
     pub fn answer(&mut self, now: Instant, conn: Conn, record: &Record, out: &mut Out) {
-        if let Some(link) = self.links.get_mut(&conn).filter(|link| now >= link.next_orders) {
-            link.give_orders(now, conn, record, out);
+        if self.links.get(&conn).is_some_and(|link| now >= link.next_orders) {
+            let probe = self.unreachable_objects(now);
+            self.links.entry(conn).and_modify(|link| link.give_orders(now, conn, record, &probe, out));
         }
+    }
+
+    /// What servers say that they cannot reach, the holders' first.
+    fn unreachable_objects(&self, now: Instant) -> Vec<String> {
+        let mut living: Vec<_> = self.servers.values().filter(|watched| watched.is_alive(now)).collect();
+        living.sort_by_key(|watched| !watched.holds_rank);
+        let objects = living.into_iter().filter_map(|it| it.beacon.as_ref()?.standing.cannot_reach.clone());
+        objects.take(MAX_PROBED).collect()
     }
 
     pub fn publish(&mut self, now: Instant, record: &Record, out: &mut Out) {
         self.has_spoken = true;
+        let probe = self.unreachable_objects(now);
         for (conn, link) in &mut self.links {
-            link.give_orders(now, *conn, record, out);
+            link.give_orders(now, *conn, record, &probe, out);
         }
         self.servers.values_mut().for_each(|watched| watched.holds_rank = false);
         let heard_after = self.clock(now);
@@ -214,8 +230,13 @@ impl Watched {
 }
 
 impl Link {
-    fn give_orders(&mut self, now: Instant, conn: Conn, record: &Record, out: &mut Out) {
-        send(out, conn, Control::Orders(record.orders_for(&self.server)));
+    fn give_orders(&mut self, now: Instant, conn: Conn, record: &Record, probe: &[String], out: &mut Out) {
+        let mut orders = Orders { probe: probe.to_vec(), ..record.orders_for(&self.server) };
+        // A server does not look at the map of a version that it has had.
+        if self.told.replace(record.version) == Some(record.version) && !orders.map.revoked.is_empty() {
+            orders.map = orders.map.without_revoked().into();
+        }
+        send(out, conn, Control::Orders(orders));
         self.next_orders = now + REPEAT_ORDERS_EVERY;
     }
 }

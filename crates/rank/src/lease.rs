@@ -51,6 +51,15 @@ impl Lease {
         now >= self.end + 2 * self.appends.usual()
     }
 
+    pub fn trouble(&self) -> Option<String> {
+        let usual = self.appends.usual();
+        (usual >= HOLDER_LEASE).then(|| {
+            format!(
+                "the object store is slow: each append takes {usual:.1?}, and every call waits for one or two"
+            )
+        })
+    }
+
     pub fn forget(&mut self, conn: Conn) {
         self.waiting_bytes -= self.waiting.remove(&conn).iter().flatten().map(|it| it.bytes).sum::<usize>();
     }

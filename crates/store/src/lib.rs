@@ -28,7 +28,7 @@ pub use pools::Pools;
 pub use ports::free_port;
 pub use rados::{Login, RadosStore};
 pub use settings::replace_file;
-pub use watch::{Unanswered, Watch};
+pub use watch::{OpenOperation, Unanswered, Watch};
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.

@@ -53,6 +53,11 @@ impl Watch {
         Arc::new(Layered(self.clone(), store))
     }
 
+    /// Counts as an open operation until it is dropped.
+    pub fn note_open(&self, object: Option<String>) -> OpenOperation {
+        OpenOperation { watch: self.clone(), serial: self.0.lock().begin(object) }
+    }
+
     /// What keeps failing, and what has been open for `patience` or more, the longest first. `now` may count from
     /// any fixed moment.
     pub fn look(&self, now: Duration, patience: Duration) -> Vec<Unanswered> {
@@ -77,11 +82,11 @@ impl Watch {
 impl Unanswered {
     /// As a sentence about `store`.
     pub fn describe(&self, store: &str) -> String {
-        let (object, seconds) =
-            (self.object.as_deref().unwrap_or("a listing or its size"), self.waited.as_secs());
+        let object = self.object.as_ref().map_or(String::new(), |name| format!(" for {name}"));
+        let seconds = self.waited.as_secs();
         match &self.error {
-            None => format!("{store} has not answered for {object} in {seconds} s"),
-            Some(error) => format!("{store} has been failing for {object} for {seconds} s: {error}"),
+            None => format!("{store} has given no answer{object} in {seconds} s"),
+            Some(error) => format!("{store} has given only errors{object} in {seconds} s: {error}"),
         }
     }
 }
@@ -90,10 +95,9 @@ impl Layer for Watch {
     fn around<T: Send + 'static>(&self, object: Option<&str>, operation: Pending<T>) -> Pending<T> {
         let (watch, object) = (self.clone(), object.map(str::to_owned));
         Box::pin(async move {
-            let serial = watch.0.lock().begin(object);
-            let entry = Entry { watch, serial };
+            let open = watch.note_open(object);
             let result = operation.await;
-            entry.watch.0.lock().end(serial, result.as_ref().err());
+            watch.0.lock().end(open.serial, result.as_ref().err());
             result
         })
     }
@@ -117,13 +121,12 @@ impl Operations {
     }
 }
 
-/// Forgets an operation whose future is dropped.
-struct Entry {
+pub struct OpenOperation {
     watch: Watch,
     serial: u64,
 }
 
-impl Drop for Entry {
+impl Drop for OpenOperation {
     fn drop(&mut self) {
         self.watch.0.lock().open.remove(&self.serial);
     }

@@ -19,7 +19,8 @@ const TRANSFER_THREADS: usize = 4;
 pub(super) struct ContentsShell {
     pub machine: Contents,
     last_op: OpId,
-    waiters: FxHashMap<OpId, oneshot::Sender<Result<Done, Errno>>>,
+    /// With when each began.
+    waiters: FxHashMap<OpId, (Instant, oneshot::Sender<Result<Done, Errno>>)>,
     /// Known from the first opening on, and there are no transfers before that.
     client: Weak<Inner>,
     threads: Option<Arc<Threads>>,
@@ -39,11 +40,18 @@ impl Default for ContentsShell {
 }
 
 impl ContentsShell {
+    /// When the oldest open operation began.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.waiters.values().map(|&(began, _)| began).min()
+    }
+
     pub fn poll(&mut self, now: Now, client: &mut ClientMachine, out: &mut Out) -> Instant {
         let wake = self.machine.poll(now, client);
         while let Some(output) = self.machine.next_output() {
             match output {
-                Output::Done { op, result } => _ = self.waiters.remove(&op).map(|waiter| waiter.send(result)),
+                Output::Done { op, result } => {
+                    _ = self.waiters.remove(&op).map(|(_, waiter)| waiter.send(result))
+                }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
                 Output::Transfer(transfer) => {
                     let threads = self.threads.as_ref().expect("a file has been opened");
@@ -93,7 +101,7 @@ impl Client {
         let id = self.0.driver.with(|shell, now, _| {
             let contents = &mut shell.contents;
             contents.last_op += 1;
-            contents.waiters.insert(contents.last_op, finish);
+            contents.waiters.insert(contents.last_op, (now.instant, finish));
             contents.machine.submit(now, &mut shell.machine, op, contents.last_op);
             contents.last_op
         });

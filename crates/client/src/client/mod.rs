@@ -14,7 +14,7 @@ use std::{
 
 use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
 use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
-use rankfs_store::{Pools, SetupError, SharedStore};
+use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
     time::sleep,
@@ -64,6 +64,7 @@ struct Cluster {
     credential: Credential,
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
+    data_watch: Watch,
     /// For uploads and fetches, which would hold up the sockets with their cryptography.
     transfers: OnceLock<Arc<Threads>>,
 }
@@ -83,7 +84,11 @@ impl Cluster {
                 }
             }
         };
-        self.data.get_or_try_init(open).await.cloned()
+        let watched = || async {
+            let _connecting = self.data_watch.note_open(None);
+            open().await.map(|store| self.data_watch.over(store))
+        };
+        self.data.get_or_try_init(watched).await.cloned()
     }
 }
 
@@ -102,6 +107,7 @@ impl Connector {
             options,
             data: <_>::default(),
             transfers: <_>::default(),
+            data_watch: <_>::default(),
         })))
     }
 
@@ -116,7 +122,7 @@ impl Connector {
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
-        let shell = Shell::new(ClientMachine::new(config), mapped);
+        let shell = Shell::new(ClientMachine::new(config), cluster.data_watch.clone(), mapped);
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {
             _ = has_map => {}

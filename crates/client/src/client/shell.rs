@@ -1,11 +1,12 @@
 //! Turns the machine's notices into finished futures.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Now,
     machine::{Effect, Event, Machine},
 };
+use rankfs_store::Watch;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot};
 
@@ -18,6 +19,10 @@ use crate::{
 
 /// How many ended sessions a slow listener may fall behind by.
 const SESSION_ENDS_KEPT: usize = 64;
+/// The data pool is looked at this often at most. No timer is set for it, as a monitor is heard every 2 s.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const REPORT_DATA_POOL_AFTER: Duration = Duration::from_secs(3);
+const REPORT_CONTENTS_AFTER: Duration = Duration::from_secs(6);
 
 pub(super) struct Finished {
     pub value: Value,
@@ -33,6 +38,8 @@ pub(super) struct Waiter {
 pub(super) struct Shell {
     pub machine: ClientMachine,
     pub contents: ContentsShell,
+    data_watch: Watch,
+    next_look: Instant,
     next_ticket: Ticket,
     waiters: FxHashMap<Ticket, Waiter>,
     unsettled: FxHashMap<Ticket, Arc<Fate>>,
@@ -42,10 +49,12 @@ pub(super) struct Shell {
 }
 
 impl Shell {
-    pub fn new(machine: ClientMachine, mapped: oneshot::Sender<()>) -> Shell {
+    pub fn new(machine: ClientMachine, data_watch: Watch, mapped: oneshot::Sender<()>) -> Shell {
         Shell {
             machine,
             contents: ContentsShell::default(),
+            data_watch,
+            next_look: Instant(0),
             next_ticket: 0,
             waiters: FxHashMap::default(),
             unsettled: FxHashMap::default(),
@@ -62,6 +71,20 @@ impl Shell {
 
     pub fn session_ends(&mut self) -> broadcast::Receiver<SessionEnd> {
         self.session_ends.get_or_insert_with(|| broadcast::Sender::new(SESSION_ENDS_KEPT)).subscribe()
+    }
+
+    fn watch_contents(&mut self, now: Instant) {
+        if now >= self.next_look {
+            self.next_look = now + LOOK_EVERY;
+            let unanswered = self.data_watch.look(now - Instant(0), REPORT_DATA_POOL_AFTER);
+            let late = unanswered.first().filter(|it| it.waited >= REPORT_DATA_POOL_AFTER);
+            let for_pool = late.map(|it| (it.waited, it.describe("the data pool")));
+            let waited = self.contents.waiting_since().map(|began| now - began);
+            let for_others = waited.filter(|waited| *waited >= REPORT_CONTENTS_AFTER).map(|waited| {
+                (waited, "a read or write of a file waits behind other transfers and commits".to_owned())
+            });
+            self.machine.set_outside_wait(for_pool.or(for_others));
+        }
     }
 
     fn deliver(&mut self, notice: Notice) {
@@ -101,6 +124,7 @@ impl Machine for Shell {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
+        self.watch_contents(now.instant);
         // What either machine does may give the other more to do.
         let wake = loop {
             let wake = self.contents.poll(now, &mut self.machine, out).min(self.machine.poll(now, out));

@@ -8,13 +8,15 @@ use rankfs_proto::{
     machine::{Conn, Effect},
 };
 
-use super::{Config, Notice, Out, Stats, Ticket, Value};
+use super::{Config, Notice, Out, Stats, Ticket, Value, waits::Waits};
 use crate::Result;
 
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
 #[derive(Clone, Copy)]
 pub(super) enum Peer {
     Monitor,
+    /// A server that is asked in a monitor's place. Its connection is known as a monitor's.
+    Relay,
     Rank(RankId),
 }
 
@@ -41,6 +43,7 @@ pub(super) struct Env {
     pub out: Out,
     pub notices: VecDeque<Notice>,
     pub stats: Stats,
+    pub waits: Waits,
     serial: u64,
 }
 
@@ -56,6 +59,7 @@ impl Env {
             out: Vec::new(),
             notices: VecDeque::new(),
             stats: Stats::default(),
+            waits: Waits::default(),
             serial: 0,
         }
     }
@@ -85,6 +89,7 @@ impl Env {
     pub fn dial(&mut self, peer: Peer, address: String) -> Conn {
         let (tag, role) = match peer {
             Peer::Monitor => (Peer::MONITOR, Role::Monitor),
+            Peer::Relay => (Peer::MONITOR, Role::Server),
             Peer::Rank(rank) => (rank.into(), Role::Server),
         };
         let conn = Conn::Dialed(self.next_serial() << Peer::BITS | tag);
@@ -101,6 +106,7 @@ impl Env {
     }
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
+        self.waits.end(ticket);
         self.notices.push_back(Notice::Done { ticket, result });
     }
 }

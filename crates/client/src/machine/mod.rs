@@ -10,6 +10,7 @@
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
+//! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `parting`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod cache;
@@ -32,6 +33,7 @@ mod syncs;
 mod tokens;
 mod unmapped;
 mod usage;
+mod waits;
 mod window;
 
 use std::{
@@ -122,6 +124,7 @@ impl ClientMachine {
     /// Like an event, it must be followed by a poll.
     pub fn submit(&mut self, now: Now, call: Call, ticket: Ticket, out: &mut Out) {
         self.env.now = now.instant;
+        self.env.waits.begin(ticket, now.instant);
         self.start(call, ticket);
         out.append(&mut self.env.out);
     }
@@ -296,7 +299,7 @@ impl ClientMachine {
 
     fn on_closed(&mut self, conn: Conn) {
         match Peer::of(conn) {
-            Peer::Monitor => self.monitors.on_closed(conn, &mut self.env),
+            Peer::Monitor | Peer::Relay => self.monitors.on_closed(conn, &mut self.env),
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
                 None => self.parting.on_closed(conn, &mut self.env),
@@ -315,7 +318,8 @@ impl ClientMachine {
             worried |= session.is_overdue(&mut self.env);
         }
         if !self.revoked {
-            self.monitors.tick(worried, &mut self.env);
+            self.review_waits();
+            self.monitors.tick(worried, &self.routes.map, &mut self.env);
         }
         self.tick_reads();
         self.tick_changes();

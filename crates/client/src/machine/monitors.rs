@@ -1,10 +1,16 @@
 //! Subscriptions to the rank map: one monitor as a rule, and all of them while something is wrong, so
-//! that a monitor that is silent or behind cannot delay a takeover.
+//! that a monitor that is silent or behind cannot delay a takeover. If none is heard, the servers are asked in turn, since
+//! a client that cannot learn of a new holder would be evicted by it.
 
 use std::time::Duration;
 
 use rand::Rng;
-use rankfs_proto::{Instant, control::Control, machine::Conn, mark};
+use rankfs_proto::{
+    Instant,
+    control::{ClientWait, Control, RankMap},
+    machine::Conn,
+    mark,
+};
 
 use super::env::{Env, Peer, backoff};
 
@@ -20,6 +26,7 @@ const FIRST_LINGER: Duration = Duration::from_secs(10);
 const LONGEST_LINGER: Duration = Duration::from_secs(600);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
+const ASK_A_SERVER_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default)]
 struct Subscription {
@@ -36,6 +43,11 @@ struct Subscription {
 }
 
 impl Subscription {
+    fn is_failing(&self, env: &mut Env) -> bool {
+        let patience = if self.version.is_some() { SILENCE } else { FIRST_MAP };
+        self.failures > 0 || (self.conn.is_some() && env.is_due(self.at + patience))
+    }
+
     fn end(&mut self, env: &mut Env) {
         if let Some(conn) = self.conn.take() {
             env.close(conn);
@@ -54,6 +66,13 @@ pub(super) struct Monitors {
     all_until: Option<Instant>,
     /// How often they have been needed again soon after they were dropped.
     relapses: u32,
+    /// When to ask a server next, unless a monitor is heard first.
+    relay_at: Instant,
+    relay: Option<Conn>,
+    /// Whose turn that is.
+    relay_turn: usize,
+    /// What the monitors were last told.
+    waiting: Option<ClientWait>,
 }
 
 impl Monitors {
@@ -64,6 +83,10 @@ impl Monitors {
             chosen: env.rng.random_range(0..count.max(1)),
             all_until: None,
             relapses: 0,
+            relay_at: env.now,
+            relay: None,
+            relay_turn: env.rng.random::<u16>().into(),
+            waiting: None,
         }
     }
 
@@ -75,6 +98,7 @@ impl Monitors {
             if Some(version) > self.subscriptions[self.chosen].version {
                 self.chosen = index;
             }
+            self.relay_at = env.now + SILENCE;
             env.wake_by(env.now + SILENCE);
         }
     }
@@ -85,9 +109,35 @@ impl Monitors {
             self.fail(index, env);
             env.wake_by(env.now);
         }
+        self.relay.take_if(|relay| *relay == conn);
     }
 
-    pub fn tick(&mut self, worried: bool, env: &mut Env) {
+    pub fn report(&mut self, wait: Option<ClientWait>, env: &mut Env) {
+        if wait.is_some() || self.waiting.is_some() {
+            for conn in self.subscriptions.iter().filter(|it| it.version.is_some()).filter_map(|it| it.conn) {
+                env.send(conn, Control::Waiting(wait.clone()));
+            }
+        }
+        self.waiting = wait;
+    }
+
+    pub fn has_report(&self) -> bool {
+        self.waiting.is_some()
+    }
+
+    fn ask_a_server(&mut self, map: &RankMap, env: &mut Env) {
+        self.relay_turn += 1;
+        let Some(address) = map.servers().nth(self.relay_turn % map.servers().count().max(1)) else { return };
+        mark!("client: asked a server for the map");
+        let conn = env.dial(Peer::Relay, address.clone());
+        env.send(conn, Control::Relay(self.waiting.clone()));
+        self.relay.replace(conn).into_iter().for_each(|earlier| env.close(earlier));
+        self.relay_at = env.now + env.jitter(ASK_A_SERVER_EVERY);
+        env.wake_by(self.relay_at);
+    }
+
+    pub fn tick(&mut self, worried: bool, map: &RankMap, env: &mut Env) {
+        let worried = worried || self.has_report();
         if worried || self.first_map_is_late(env) {
             self.worry(env.now);
         }
@@ -112,6 +162,9 @@ impl Monitors {
                 env.wake_by(env.now + FIRST_MAP);
             }
         }
+        if worried && env.is_due(self.relay_at) && self.subscriptions.iter().all(|it| it.is_failing(env)) {
+            self.ask_a_server(map, env);
+        }
     }
 
     /// Ends the subscriptions from before `serial`, whose maps may have been on their way since then.
@@ -126,6 +179,7 @@ impl Monitors {
 
     pub fn close(&mut self, env: &mut Env) {
         self.subscriptions.iter_mut().for_each(|subscription| subscription.end(env));
+        self.relay.take().into_iter().for_each(|conn| env.close(conn));
     }
 
     fn first_map_is_late(&self, env: &mut Env) -> bool {

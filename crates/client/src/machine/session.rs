@@ -112,12 +112,14 @@ impl Session {
 
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
+        env.waits.sent(asked.ticket, self.id.rank);
         self.unasked.push_back(asked);
         self.send_queries(env);
     }
 
     pub fn order(&mut self, order: Order, env: &mut Env) {
         self.get_busy(env);
+        env.waits.sent(order.ticket, self.id.rank);
         self.unsent.push_back(order);
         self.send_changes(env);
     }

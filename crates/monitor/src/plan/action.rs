@@ -9,8 +9,8 @@ use rankfs_proto::{
 use super::Draft;
 use crate::record::Handover;
 
-/// Every client is sent the list, so it cannot grow for ever.
-const MAX_REVOKED: usize = 1024;
+/// Every server is sent the list with each new record, so it cannot grow for ever. This is 100,000 names of 20 bytes.
+const MAX_REVOKED_BYTES: usize = 2 << 20;
 const MAX_CREDENTIAL_NAME: usize = 255;
 
 impl Draft<'_> {
@@ -98,18 +98,19 @@ impl Draft<'_> {
 
     fn revoke(&mut self, credential: &str) -> Result<(), String> {
         let revoked = &self.record.map.revoked;
-        if revoked.iter().any(|name| name == credential) {
+        if revoked.contains(credential) {
             return Ok(());
         }
         if credential.is_empty() || credential.len() > MAX_CREDENTIAL_NAME {
             return Err(format!("a credential's name has 1 to {MAX_CREDENTIAL_NAME} bytes"));
         }
-        if revoked.len() >= MAX_REVOKED {
+        if revoked.iter().map(String::len).sum::<usize>() >= MAX_REVOKED_BYTES {
             return Err(format!(
-                "{MAX_REVOKED} credentials are revoked already: replace the cluster's authority"
+                "{} credentials are revoked already: replace the cluster's authority",
+                revoked.len()
             ));
         }
-        self.map_mut().revoked.push(credential.to_owned());
+        self.map_mut().revoked.insert(credential.to_owned());
         Ok(())
     }
 }

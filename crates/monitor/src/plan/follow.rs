@@ -14,7 +14,9 @@ impl Draft<'_> {
     pub(super) fn assign_followers(&mut self) {
         let ranks = self.wanted_ranks();
         self.drop_followers(&ranks);
-        let idle = self.standbys().filter(|beacon| !self.record.follows.contains_key(&beacon.server));
+        let idle = self.standbys().filter(|beacon| {
+            !self.record.follows.contains_key(&beacon.server) && !self.survey.is_cut_off(beacon)
+        });
         for beacon in idle.collect::<Vec<_>>() {
             let rank = match beacon.standing.duty {
                 Duty::Standby { following: Some(rank), .. } if ranks.contains(&rank) => Some(rank),
@@ -35,8 +37,12 @@ impl Draft<'_> {
     fn drop_followers(&mut self, ranks: &[RankId]) {
         let survey = self.survey;
         self.record.follows.retain(|server, rank| {
-            let able = survey.last_word(server).map(|beacon| &beacon.standing).is_some_and(|standing| {
-                !standing.stopping && standing.hears_monitors && standing.store != Reach::Lost
+            let able = survey.last_word(server).is_some_and(|beacon| {
+                let standing = &beacon.standing;
+                !standing.stopping
+                    && standing.hears_monitors
+                    && standing.store != Reach::Lost
+                    && !survey.is_cut_off(beacon)
             });
             able && ranks.contains(rank) && survey.death(server).is_none()
         });

@@ -40,6 +40,10 @@ impl<'a> Draft<'a> {
             self.advance_handover(rank);
         }
         self.assign_followers();
+        let standbys = self.record.follows.keys().map(|server| &server.address);
+        if !standbys.clone().eq(&self.record.map.standbys) {
+            self.map_mut().standbys = standbys.cloned().collect();
+        }
         if self.record.map != self.before.map {
             self.map_mut().version += 1;
         }

@@ -2,7 +2,7 @@
 
 use rankfs_proto::{
     RankId,
-    control::{Beacon, Cause, Duty, Reach, Release, ServerId, Takeover},
+    control::{Beacon, Cause, Duty, Release, ServerId, Takeover},
     mark,
     probe::Breach,
 };
@@ -41,7 +41,7 @@ impl<'a> Draft<'a> {
         };
         if Breach::HastyTakeover.planted() && self.slot(rank).epoch == 1 && beacon.serial > 50 {
             Some(Cause::Silent)
-        } else if beacon.standing.store == Reach::Lost && self.survey.is_stranded(holder) {
+        } else if beacon.standing.is_stranded() && self.survey.is_stranded(holder) {
             Some(Cause::StoreUnreachable)
         } else if !beacon.standing.hears_monitors
             && self.survey.is_deaf(holder)
@@ -81,14 +81,23 @@ impl<'a> Draft<'a> {
 
     fn successor(&self, rank: RankId, cause: &Cause) -> Option<&'a ServerId> {
         // Only a server that the store has answered all along shows that the holder alone is cut off.
-        let credible =
-            |beacon: &&Beacon| *cause != Cause::StoreUnreachable || beacon.standing.store == Reach::Steady;
+        let holder = self.slot(rank).holder.as_ref().and_then(|holder| self.survey.last_word(holder));
+        let stranded = holder.filter(|_| *cause == Cause::StoreUnreachable);
+        let credible = |beacon: &&Beacon| {
+            stranded.is_none_or(|it| beacon.standing.reaches_all_that_strands(&it.standing))
+        };
         let best = self.standbys().filter(credible).min_by_key(|beacon| {
             let follows = self.record.follows.get(&beacon.server).copied();
             let needed_elsewhere =
                 follows.is_some_and(|other| other != rank && self.followers(other).count() == 1);
             let same_host = self.shares_host_with_holder(rank, &beacon.server);
-            (!is_warm(beacon, rank), follows != Some(rank), same_host, needed_elsewhere)
+            (
+                beacon.standing.is_stranded(),
+                !is_warm(beacon, rank),
+                follows != Some(rank),
+                same_host,
+                needed_elsewhere,
+            )
         });
         let itself = || {
             self.release(rank)?;

@@ -201,3 +201,19 @@ fn a_revoked_credential_is_dropped_and_stays_out() {
     assert_eq!(heard.collect::<Vec<_>>(), [&Some(Control::Revoked), &None]);
     assert!(matches!(world.exchange(kept, Control::Subscribe), Some(Control::Map(_))));
 }
+
+#[test]
+fn over_a_thousand_credentials_can_be_revoked_and_no_client_is_sent_the_list() {
+    let mut world = World::new(1, 1);
+    let admin = world.visit(world.leader(), Role::Admin, "admin");
+    for id in 0..1500 {
+        let request = AdminRequest::Act(Action::Revoke { credential: format!("node{id}") });
+        world.send(admin, Control::AdminRequest { id, request });
+        world.run(u64::from(id % 100 == 99) * 10);
+    }
+    assert_eq!(world.status().revoked.len(), 1500);
+    let client = world.visit(0, Role::Client, "another");
+    assert!(
+        matches!(world.exchange(client, Control::Subscribe), Some(Control::Map(map)) if map.revoked.is_empty())
+    );
+}

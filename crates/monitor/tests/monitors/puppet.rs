@@ -15,6 +15,8 @@ pub struct Puppet {
     pub slow: bool,
     /// It finds this in any rank that it takes.
     pub damage: Option<String>,
+    /// What it says that its rank waits for.
+    pub waiting_for: Vec<String>,
     pub next_beacon: Instant,
     orders: Option<Orders>,
     announced: Option<Standing>,
@@ -24,13 +26,21 @@ pub struct Puppet {
 impl Puppet {
     pub fn new(id: ServerId) -> Puppet {
         let duty = Duty::Standby { following: None, warm: false };
-        let standing = Standing { duty, store: Reach::Steady, hears_monitors: false, stopping: false };
+        let standing = Standing {
+            duty,
+            store: Reach::Steady,
+            cannot_reach: None,
+            reaches: vec![],
+            hears_monitors: false,
+            stopping: false,
+        };
         let next_beacon = Instant(0);
         Puppet {
             id,
             standing,
             slow: false,
             damage: None,
+            waiting_for: vec![],
             next_beacon,
             orders: None,
             announced: None,
@@ -68,7 +78,7 @@ impl Puppet {
             hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, 7)],
-            waiting_for: vec![],
+            waiting_for: self.waiting_for.clone(),
             counters: RankCounters::default(),
         };
         let status = match self.standing.duty {
@@ -80,6 +90,7 @@ impl Puppet {
             server,
             pid: 1,
             serial: self.serial,
+            orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing,
             status,
             progress: String::new(),

@@ -245,3 +245,13 @@ fn the_history_of_takeovers_is_bounded() {
     let takeovers = world.status().takeovers;
     assert_eq!((takeovers.len(), takeovers.last().unwrap().epoch), (64, 100));
 }
+
+#[test]
+fn beacons_that_together_are_too_large_for_a_message_stop_nothing() {
+    let mut world = World::new(2, 3);
+    world.servers.values_mut().for_each(|server| server.waiting_for = vec!["\u{6f22}".repeat(1 << 20); 3]);
+    world.run(500);
+    assert!(world.status().ranks[0].status.as_ref().unwrap().waiting_for[0].starts_with('\u{6f22}'));
+    world.kill(Server(world.holder(0)));
+    assert!(world.await_holder(0, 2) < 40);
+}

@@ -13,6 +13,7 @@ use rankfs_proto::{
     Epoch, Identity, Instant, Message, Now, RankId, Role,
     control::{Action, AdminRequest, AdminResponse, Cause, ClusterStatus, Control, ServerId},
     machine::{Conn, Effect, Event, Job, Machine},
+    message::MAX_MESSAGE_BYTES,
 };
 use rankfs_store::MemoryStore;
 
@@ -138,8 +139,10 @@ impl World {
     }
 
     pub fn send(&mut self, end: End, message: impl Into<Message>) {
+        let message = message.into();
+        assert!(postcard::experimental::serialized_size(&message).unwrap() <= MAX_MESSAGE_BYTES);
         if let Some(&(to, conn)) = self.far_ends.get(&end) {
-            self.post(end.0, to, Event::Message { conn, message: message.into() });
+            self.post(end.0, to, Event::Message { conn, message });
         }
     }
 

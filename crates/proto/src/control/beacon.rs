@@ -12,6 +12,12 @@ pub const BEACON_EVERY: Duration = Duration::from_millis(200);
 pub const REPEAT_ORDERS_EVERY: Duration = Duration::from_millis(500);
 /// The monitors' object in the store. Servers probe it too, so that their reports can be compared.
 pub const MAP_OBJECT: &str = "rank-map";
+/// How many other objects the monitors may ask a server to probe.
+pub const MAX_PROBED: usize = 16;
+/// Monitors pass every server's beacon on in one message, so a beacon has a bound of its own.
+pub const MAX_BEACON_BYTES: usize = 8 << 10;
+const MAX_TEXT_BYTES: usize = 512;
+const MAX_TEXTS: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beacon {
@@ -19,6 +25,8 @@ pub struct Beacon {
     pub pid: u32,
     /// Rises with each beacon.
     pub serial: u64,
+    /// Of the newest orders that it has had.
+    pub orders_version: u64,
     pub standing: Standing,
     /// From a holder, replay included.
     pub status: Option<RankStatus>,
@@ -27,15 +35,66 @@ pub struct Beacon {
     pub trouble: Option<String>,
 }
 
+impl Beacon {
+    /// Shortens what is only for people to read, if the beacon is over its bound. Says whether it is now within it.
+    pub fn fit(&mut self) -> bool {
+        let fits = |beacon: &Beacon| {
+            postcard::experimental::serialized_size(beacon).is_ok_and(|bytes| bytes <= MAX_BEACON_BYTES)
+        };
+        if fits(self) {
+            return true;
+        }
+        if let Some(status) = &mut self.status {
+            status.hot_subtrees.clear();
+            shorten_all(&mut status.waiting_for);
+        }
+        if let Duty::Released { why: Release::Damaged(damage), .. } = &mut self.standing.duty {
+            shorten(damage);
+        }
+        self.trouble.iter_mut().chain([&mut self.progress]).for_each(shorten);
+        fits(self)
+    }
+}
+
+fn shorten_all(texts: &mut Vec<String>) {
+    texts.truncate(MAX_TEXTS);
+    texts.iter_mut().for_each(shorten);
+}
+
+pub(super) fn shorten(text: &mut String) {
+    if text.len() > MAX_TEXT_BYTES {
+        text.truncate((0..MAX_TEXT_BYTES).rfind(|&at| text.is_char_boundary(at)).unwrap_or(0));
+    }
+}
+
 /// The part of a beacon that monitors act on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub duty: Duty,
+    /// For the rank map.
     pub store: Reach,
+    /// An object that its own work has needed, and for which the store gives it no answer.
+    pub cannot_reach: Option<String>,
+    /// Those of the objects in [`Orders::probe`] for which the store answers it steadily.
+    pub reaches: Vec<String>,
     /// Orders get through to it.
     pub hears_monitors: bool,
     /// It has been asked to exit.
     pub stopping: bool,
+}
+
+impl Standing {
+    /// It lacks the store, or a part of it that it needs. Others may fare no better.
+    pub fn is_stranded(&self) -> bool {
+        self.store == Reach::Lost || self.cannot_reach.is_some()
+    }
+
+    /// Whether the store answers it steadily for all that `other` cannot reach, and it lacks nothing itself.
+    pub fn reaches_all_that_strands(&self, other: &Standing) -> bool {
+        self.store == Reach::Steady
+            && self.cannot_reach.is_none()
+            && (other.store == Reach::Lost || other.cannot_reach.iter().all(|it| self.reaches.contains(it)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,4 +154,6 @@ pub struct Orders {
     pub follow: Option<RankId>,
     /// The server is to hand over the rank that `map` gives it.
     pub hand_over: bool,
+    /// Objects that some server cannot reach, as this monitor has heard. They count whatever the version.
+    pub probe: Vec<String>,
 }

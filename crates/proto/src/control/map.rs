@@ -1,5 +1,7 @@
 //! The rank map: who holds which rank, and at which epoch.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, RankId};
@@ -44,12 +46,31 @@ pub struct RankMap {
     pub version: u64,
     /// Indexed by rank.
     pub ranks: Vec<RankSlot>,
-    /// Names of credentials that may no longer connect.
-    pub revoked: Vec<String>,
+    /// Names of credentials that may no longer connect. Clients are not sent them.
+    pub revoked: BTreeSet<String>,
+    /// The addresses of servers that hold no rank, for a client that has lost both its holders and the monitors.
+    pub standbys: Vec<String>,
     pub balancer: bool,
 }
 
 impl RankMap {
+    /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
+    pub fn without_revoked(&self) -> RankMap {
+        let RankMap { version, ref ranks, ref standbys, balancer, revoked: _ } = *self;
+        RankMap {
+            version,
+            ranks: ranks.clone(),
+            standbys: standbys.clone(),
+            balancer,
+            revoked: BTreeSet::new(),
+        }
+    }
+
+    /// The address of every server.
+    pub fn servers(&self) -> impl Iterator<Item = &String> {
+        self.ranks.iter().filter_map(|slot| Some(&slot.holder.as_ref()?.address)).chain(&self.standbys)
+    }
+
     /// The rank that answers for `rank`: itself, unless it has retired.
     pub fn resolve(&self, mut rank: RankId) -> RankId {
         // Counted, so that a damaged map whose heirs form a circle cannot hang its reader.

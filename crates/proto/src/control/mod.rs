@@ -32,7 +32,8 @@ pub enum Control {
     },
     /// From a server to every monitor.
     Beacon(Box<Beacon>),
-    /// From a monitor to a server, when they change and as a sign of life.
+    /// From a monitor to a server, when they change and as a sign of life. A server that has newer
+    /// ones sends those back, in case the store has lost them.
     Orders(Orders),
     /// Between monitors, in terms that only they understand.
     Gossip(Bytes),
@@ -47,4 +48,8 @@ pub enum Control {
     },
     /// From a monitor to a client whose credential has been revoked, in place of any more maps.
     Revoked,
+    /// From a client to the monitors, every second while something has waited long, and None when that is over.
+    Waiting(Option<ClientWait>),
+    /// From a client that hears no monitor, to any server. That passes the wait on, sends its own map, and hangs up.
+    Relay(Option<ClientWait>),
 }

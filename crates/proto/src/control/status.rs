@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Phase, RankStatus, Reach, Service};
+use super::{Phase, RankStatus, Reach, Service, beacon::shorten};
 use crate::{Epoch, RankId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,33 @@ pub struct ClusterStatus {
     pub takeovers: Vec<Takeover>,
     pub revoked: Vec<String>,
     pub balancer: bool,
+    /// None if no client has waited long for anything.
+    pub waiting: Option<ClientWaits>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientWaits {
+    pub clients: u64,
+    pub longest: ClientWait,
+}
+
+/// A client's own account of its longest wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientWait {
+    pub client: String,
+    pub seconds: u64,
+    pub cause: String,
+}
+
+impl ClientWait {
+    /// Short, and with nothing that a terminal would obey.
+    pub fn printable(mut self) -> ClientWait {
+        for text in [&mut self.client, &mut self.cause] {
+            shorten(text);
+            *text = text.replace(char::is_control, "?");
+        }
+        self
+    }
 }
 
 impl ClusterStatus {

@@ -13,6 +13,8 @@ use crate::{
 };
 
 const MAX_DESCRIPTION: usize = 200;
+/// What has held a request up for this long is shown by `status`.
+const LONG_WAIT_MS: u64 = 5000;
 
 impl Rank {
     pub(super) fn manage(&mut self, request: Manage) -> Report {
@@ -53,9 +55,21 @@ impl Rank {
         clients.collect()
     }
 
-    fn blocked(&self) -> Vec<BlockedRequest> {
+    fn waiting_requests(&self) -> impl Iterator<Item = (Wait, &Task)> {
         let on_peers = self.txns.awaiting_peers().map(|(rank, task)| (Wait::Peer(rank), task));
-        let mut waiting: Vec<_> = self.tasks.parked().chain(on_peers).collect();
+        let waiting = self.tasks.parked().chain(on_peers);
+        waiting.filter(|(_, task)| matches!(task.goal, Goal::Query(_) | Goal::Change(_)))
+    }
+
+    /// What the oldest request waits for, if it has waited long.
+    pub(crate) fn longest_block(&self) -> Option<String> {
+        let (wait, task) = self.waiting_requests().min_by_key(|(_, task)| task.born)?;
+        let blocked = self.describe(wait, task).filter(|it| it.waited_ms >= LONG_WAIT_MS)?;
+        Some(format!("{}; a request has waited {} s", blocked.waits_for, blocked.waited_ms / 1000))
+    }
+
+    fn blocked(&self) -> Vec<BlockedRequest> {
+        let mut waiting: Vec<_> = self.waiting_requests().collect();
         waiting.sort_by_key(|(_, task)| task.born);
         waiting.into_iter().filter_map(|(wait, task)| self.describe(wait, task)).take(MAX_BLOCKED).collect()
     }

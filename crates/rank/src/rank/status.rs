@@ -41,7 +41,7 @@ impl Rank {
 
     /// What is wrong with the store, as this holder sees it.
     pub fn trouble(&self) -> Option<String> {
-        self.db.trouble()
+        self.db.trouble().or_else(|| self.lease.trouble())
     }
 
     pub fn prepared_transactions(&self) -> usize {
@@ -67,6 +67,8 @@ impl Rank {
                 "{absent} absent clients, whose grants stay locked until they return or are evicted"
             ));
         }
+        waits.extend(self.longest_block());
+        waits.extend(self.silent_clients());
         waits.extend(self.drain_waits_for());
         waits.extend(self.purge_waits_for());
         let mut in_doubt = BTreeMap::<_, usize>::new();

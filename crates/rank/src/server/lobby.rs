@@ -111,6 +111,13 @@ impl Lobby {
         }
     }
 
+    /// Lets go of a connection that has not said hello, and says whose it was.
+    pub fn take_newcomer(&mut self, conn: Conn) -> Option<Identity> {
+        let peer = self.guests.get(&conn).filter(|guest| guest.wants.is_none())?.peer.clone();
+        self.remove(conn);
+        peer
+    }
+
     fn turn_away(&mut self, conn: Conn, out: &mut Out) {
         self.remove(conn);
         out.push(Effect::Close { conn });

@@ -13,18 +13,22 @@ use std::time::Duration;
 use rankfs_database::Tuning;
 use rankfs_proto::{
     Epoch, Instant, Message, Now, RankId,
-    control::{BEACON_EVERY, Beacon, Control, Orders, Phase, ServerId, Standing},
+    control::{BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Phase, ServerId, Standing},
     machine::{Conn, Effect, Event, Machine},
 };
-use rankfs_store::SharedStore;
+use rankfs_store::{SharedStore, Watch};
 
-use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probe};
+use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probes};
 use crate::{Ledger, Limits, Rank, RankDone};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
 const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
 /// After this long it stops even if the store has not taken its handover.
 const STOP_WITHIN: Duration = Duration::from_secs(8);
+/// An operation that the store has left open for this long has its object probed.
+const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// After this long it is reported, whatever work it belongs to.
+const REPORT_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
@@ -39,8 +43,10 @@ pub struct ServerConfig {
 pub struct ServerDone(Done);
 
 enum Done {
-    /// Whether the store answered.
-    Probe(bool),
+    Probe {
+        object: Option<String>,
+        answered: bool,
+    },
     Follower(rankfs_database::Done<Ledger>),
     /// With the number of the term that started the job.
     Rank(u64, RankDone),
@@ -64,7 +70,11 @@ pub struct Server {
     post: Post,
     lobby: Lobby,
     monitors: Monitors,
-    probe: Probe,
+    probes: Probes,
+    metadata_watch: Watch,
+    data_watch: Watch,
+    /// The operation on either store that has waited longest, in words, if that is too long.
+    unanswered: Option<String>,
     /// Time that passed while the process ran. Its own pauses are not held against others.
     awake: Instant,
     last_poll: Instant,
@@ -75,15 +85,24 @@ pub struct Server {
 
 impl Server {
     pub fn new(config: ServerConfig, metadata: SharedStore, data: SharedStore) -> Server {
+        let (metadata_watch, data_watch) = (Watch::default(), Watch::default());
         Server {
             id: config.id,
             pid: config.pid,
             life: Life::Running,
             orders: None,
-            post: Post::new(metadata.clone(), data, config.tuning, config.limits),
+            post: Post::new(
+                metadata_watch.over(metadata.clone()),
+                data_watch.over(data),
+                config.tuning,
+                config.limits,
+            ),
             lobby: Lobby::default(),
             monitors: Monitors::new(config.monitors),
-            probe: Probe::new(metadata),
+            probes: Probes::new(metadata),
+            metadata_watch,
+            data_watch,
+            unanswered: None,
             awake: Instant(0),
             last_poll: Instant(0),
             next_beacon: Instant(0),
@@ -105,15 +124,19 @@ impl Server {
 
     /// What it would tell a monitor now.
     pub fn status(&self) -> Beacon {
-        Beacon {
+        let trouble = self.post.trouble().or_else(|| self.probes.trouble(self.awake));
+        let mut beacon = Beacon {
             server: self.id.clone(),
             pid: self.pid,
             serial: self.serial,
+            orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
             status: self.post.status(self.last_poll),
             progress: self.post.progress(),
-            trouble: self.post.trouble().or_else(|| self.probe.trouble(self.awake)),
-        }
+            trouble: trouble.or_else(|| self.unanswered.clone()),
+        };
+        beacon.fit();
+        beacon
     }
 
     /// The rank that it believes it holds, from the start of replay.
@@ -127,9 +150,15 @@ impl Server {
     }
 
     fn standing(&self) -> Standing {
+        let (mut duty, cannot_reach) = (self.post.duty(), self.probes.cannot_reach(self.awake));
+        if let Duty::Standby { warm, .. } = &mut duty {
+            *warm &= cannot_reach.is_none();
+        }
         Standing {
-            duty: self.post.duty(),
-            store: self.probe.reach(self.awake),
+            duty,
+            store: self.probes.reach(self.awake),
+            cannot_reach,
+            reaches: self.probes.reaches(self.awake),
             hears_monitors: self.monitors.any_heard(self.awake),
             stopping: self.life != Life::Running,
         }
@@ -139,11 +168,47 @@ impl Server {
         let Message::Control(control) = message else { return };
         let Control::Orders(orders) = *control else { return };
         self.monitors.heard(self.awake, conn, out);
-        if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
+        self.probes.compare(self.awake, &orders.probe);
+        if let Some(newer) = self.orders.as_ref().filter(|last| last.version > orders.version) {
+            out.push(Effect::Send { conn, message: Control::Orders(newer.clone()).into() });
+        } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
             self.post.obey(now.instant, &self.id, &orders, out);
             self.lobby.review(orders.map.clone(), self.post.seat(), out);
             self.orders = Some(orders);
         }
+    }
+
+    /// Stands in for the monitors, for a client that hears none.
+    fn relay(&mut self, conn: Conn, wait: Option<ClientWait>, out: &mut Out) {
+        let Some(peer) = self.lobby.take_newcomer(conn) else { return };
+        if let Some(Orders { map, .. }) = &self.orders {
+            let answer = if map.revoked.contains(&peer.name) {
+                Control::Revoked
+            } else {
+                wait.into_iter().for_each(|wait| self.monitors.pass_on(wait, out));
+                Control::Map(map.without_revoked().into())
+            };
+            out.push(Effect::Send { conn, message: answer.into() });
+        }
+        out.push(Effect::Close { conn });
+    }
+
+    fn watch_stores(&mut self, out: &mut Out) {
+        let [metadata, data] = [&self.metadata_watch, &self.data_watch]
+            .map(|watch| watch.look(self.awake - Instant(0), SUSPECT_AFTER));
+        // A listing takes as long as the pool is large.
+        let [metadata, data] = [metadata, data].map(|mut all| {
+            all.retain(|it| it.object.is_some());
+            all
+        });
+        self.unanswered = [(&metadata, "the object store"), (&data, "the data pool")].into_iter().find_map(
+            |(all, store)| all.first().filter(|it| it.waited >= REPORT_AFTER).map(|it| it.describe(store)),
+        );
+        for object in metadata.into_iter().filter(|it| it.waited >= SUSPECT_AFTER).filter_map(|it| it.object)
+        {
+            self.probes.suspect(self.awake, object);
+        }
+        self.probes.poll(self.awake, out);
     }
 
     fn wind_down(&mut self, now: Instant, out: &mut Out) {
@@ -170,7 +235,7 @@ impl Server {
         self.next_beacon = now + BEACON_EVERY;
         self.serial += 1;
         self.monitors.send(self.awake, &self.status(), out);
-        self.probe.poll(self.awake, out);
+        self.watch_stores(out);
         self.lobby.expire(now, out);
     }
 }
@@ -184,6 +249,13 @@ impl Machine for Server {
             Event::Message { conn, message } if Monitors::owns(conn) => {
                 self.hear_monitor(now, conn, message, out)
             }
+            Event::Message { conn, message: Message::Control(control) }
+                if matches!(*control, Control::Relay(_)) && self.lobby.has(conn) =>
+            {
+                if let Control::Relay(wait) = *control {
+                    self.relay(conn, wait, out);
+                }
+            }
             Event::Message { conn, message } if self.lobby.has(conn) => self.lobby.hear(conn, message, out),
             Event::Message { conn, message } => self.post.deliver(now, Event::Message { conn, message }, out),
             Event::Closed { conn } if Monitors::owns(conn) => {
@@ -196,7 +268,9 @@ impl Machine for Server {
                 self.lobby.remove(conn);
                 self.post.deliver(now, Event::Closed { conn }, out);
             }
-            Event::Done(ServerDone(Done::Probe(answered))) => self.probe.finish(self.awake, answered),
+            Event::Done(ServerDone(Done::Probe { object, answered })) => {
+                self.probes.finish(self.awake, object, answered)
+            }
             Event::Done(ServerDone(Done::Follower(done))) => self.post.finish_following(now.instant, done),
             Event::Done(ServerDone(Done::Rank(term, done))) => self.post.finish(now, term, done, out),
         }

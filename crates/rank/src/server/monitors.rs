@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     Instant, Role,
-    control::{Beacon, Control},
+    control::{Beacon, ClientWait, Control},
     machine::{Conn, Effect},
 };
 
@@ -74,6 +74,13 @@ impl Monitors {
         }
         link.current = link.trial.take();
         std::mem::take(&mut link.answered)
+    }
+
+    pub fn pass_on(&self, wait: ClientWait, out: &mut Out) {
+        let message = Control::Waiting(Some(wait.printable()));
+        for conn in self.links.iter().filter(|link| link.answered).filter_map(|link| link.current) {
+            out.push(Effect::Send { conn, message: message.clone().into() });
+        }
     }
 
     pub fn send(&mut self, now: Instant, beacon: &Beacon, out: &mut Out) {

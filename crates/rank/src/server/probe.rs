@@ -1,13 +1,14 @@
-//! Tells a server that is cut off from the store from a store that has stalled.
+//! Tells a server that is cut off from the store, or from part of it, from a store that has stalled.
 //!
-//! The journal cannot: one lost disk stalls some journals and not others, and no successor would fare
-//! better. So every server asks after one and the same object, and the monitors compare the reports.
+//! Its own work cannot: one lost disk stalls some journals and not others, and no successor would fare
+//! better. So servers ask after the same objects, and the monitors compare the reports. One object is always the
+//! rank map. The others are those on which some server's own work has made no progress.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{MAP_OBJECT, Reach},
+    control::{MAP_OBJECT, MAX_PROBED, Reach},
     machine::{Effect, Job},
 };
 use rankfs_store::{SharedStore, StoreError};
@@ -20,9 +21,103 @@ const FALTERING_AFTER: Duration = Duration::from_millis(1500);
 const LOST_AFTER: Duration = Duration::from_secs(4);
 /// Long enough for every server to notice that a stall has ended.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// An object is probed for this long after it was last named.
+const KEEP_FOR: Duration = Duration::from_secs(2);
+/// Of the objects that hold up this server's own work.
+const MAX_SUSPECTS: usize = 4;
 
-pub struct Probe {
+pub struct Probes {
     store: SharedStore,
+    map: Probe,
+    others: BTreeMap<String, Target>,
+}
+
+struct Target {
+    probe: Probe,
+    wanted_until: Instant,
+    /// This server's own work was held up by it, and no probe has been answered since. That outlasts the work, so a
+    /// server that has lost its rank to a broken path is known to be unfit until the path is mended.
+    suspect: bool,
+}
+
+impl Probes {
+    pub fn new(store: SharedStore) -> Probes {
+        Probes { store, map: Probe::new(Instant(0)), others: BTreeMap::new() }
+    }
+
+    /// This server's own work waits for the object.
+    pub fn suspect(&mut self, now: Instant, object: String) {
+        if self.others.values().filter(|target| target.suspect).count() < MAX_SUSPECTS {
+            self.target(now, object).suspect = true;
+        }
+    }
+
+    /// Some server cannot reach these objects.
+    pub fn compare(&mut self, now: Instant, objects: &[String]) {
+        objects.iter().take(MAX_PROBED).for_each(|object| _ = self.target(now, object.clone()));
+    }
+
+    fn target(&mut self, now: Instant, object: String) -> &mut Target {
+        let new = || Target { probe: Probe::new(now), wanted_until: now, suspect: false };
+        let target = self.others.entry(object).or_insert_with(new);
+        target.wanted_until = now + KEEP_FOR;
+        target
+    }
+
+    pub fn poll(&mut self, now: Instant, out: &mut Out) {
+        self.others.retain(|_, target| target.suspect || now < target.wanted_until);
+        let others = self.others.iter_mut().map(|(object, target)| (Some(object), &mut target.probe));
+        for (object, probe) in [(None, &mut self.map)].into_iter().chain(others) {
+            if probe.start(now) {
+                let asked = self.store.guard(object.map_or(MAP_OBJECT, String::as_str));
+                let object = object.cloned();
+                out.push(Effect::Run(Job::light(asked).map(|result| {
+                    ServerDone(Done::Probe {
+                        object,
+                        answered: !matches!(result, Err(StoreError::Unknown(_))),
+                    })
+                })));
+            }
+        }
+    }
+
+    /// No object means the rank map.
+    pub fn finish(&mut self, now: Instant, object: Option<String>, answered: bool) {
+        let Some(object) = object else { return self.map.finish(now, answered) };
+        if let Some(target) = self.others.get_mut(&object) {
+            target.probe.finish(now, answered);
+            target.suspect &= !answered;
+        }
+    }
+
+    pub fn reach(&self, now: Instant) -> Reach {
+        self.map.reach(now)
+    }
+
+    pub fn cannot_reach(&self, now: Instant) -> Option<String> {
+        self.at(now, Reach::Lost).find(|(_, target)| target.suspect).map(|(object, _)| object.clone())
+    }
+
+    pub fn reaches(&self, now: Instant) -> Vec<String> {
+        self.at(now, Reach::Steady).map(|(object, _)| object.clone()).collect()
+    }
+
+    fn at(&self, now: Instant, reach: Reach) -> impl Iterator<Item = (&String, &Target)> {
+        self.others.iter().filter(move |(_, target)| target.probe.reach(now) == reach)
+    }
+
+    pub fn trouble(&self, now: Instant) -> Option<String> {
+        let silence = self.map.silence(now);
+        if silence >= FALTERING_AFTER {
+            return Some(format!("the object store has not answered for {} s", silence.as_secs()));
+        }
+        self.cannot_reach(now).map(|object| format!("it cannot reach {object} in the object store"))
+    }
+}
+
+/// The answers for one object.
+struct Probe {
+    began: Instant,
     next: Instant,
     unanswered: u32,
     /// The first and the last of the latest unbroken run of answers.
@@ -30,22 +125,23 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn new(store: SharedStore) -> Probe {
-        Probe { store, next: Instant(0), unanswered: 0, run: None }
+    fn new(now: Instant) -> Probe {
+        Probe { began: now, next: now, unanswered: 0, run: None }
     }
 
-    pub fn poll(&mut self, now: Instant, out: &mut Out) {
-        if now >= self.next && self.unanswered < MAX_UNANSWERED {
+    /// Says whether to ask now.
+    fn start(&mut self, now: Instant) -> bool {
+        let due = now >= self.next && self.unanswered < MAX_UNANSWERED;
+        if due {
             self.next = now + PROBE_EVERY;
             self.unanswered += 1;
-            let job = Job::light(self.store.guard(MAP_OBJECT));
-            let answered = |result| !matches!(result, Err(StoreError::Unknown(_)));
-            out.push(Effect::Run(job.map(move |result| ServerDone(Done::Probe(answered(result))))));
         }
+        due
     }
 
-    pub fn finish(&mut self, now: Instant, answered: bool) {
-        self.unanswered -= 1;
+    fn finish(&mut self, now: Instant, answered: bool) {
+        // The question may be that of an earlier probe of the same object.
+        self.unanswered = self.unanswered.saturating_sub(1);
         if answered {
             let unbroken = self.run.filter(|(_, last)| now - *last < FALTERING_AFTER);
             self.run = Some((unbroken.map_or(now, |(first, _)| first), now));
@@ -53,10 +149,10 @@ impl Probe {
     }
 
     fn silence(&self, now: Instant) -> Duration {
-        now - self.run.map_or(Instant(0), |(_, last)| last)
+        now - self.run.map_or(self.began, |(_, last)| last)
     }
 
-    pub fn reach(&self, now: Instant) -> Reach {
+    fn reach(&self, now: Instant) -> Reach {
         match self.run {
             _ if self.silence(now) >= LOST_AFTER => Reach::Lost,
             Some((first, last)) if now - last < FALTERING_AFTER => {
@@ -68,11 +164,5 @@ impl Probe {
             }
             _ => Reach::Faltering,
         }
-    }
-
-    pub fn trouble(&self, now: Instant) -> Option<String> {
-        let silence = self.silence(now);
-        (silence >= FALTERING_AFTER)
-            .then(|| format!("the object store has not answered for {} s", silence.as_secs()))
     }
 }

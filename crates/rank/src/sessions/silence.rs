@@ -21,6 +21,8 @@ const STRAGGLING: Duration = Duration::from_secs(10);
 const AFTER_STRAGGLER: Duration = RENEW_EVERY;
 /// Clients on bad links could straggle for ever, and must not keep a dead one's locks as long.
 const EVICT_REGARDLESS_AFTER: Duration = Duration::from_secs(600);
+/// A client that has missed two renewals may be cut off, and then cannot say that its jobs wait.
+const REPORT_AFTER: Duration = Duration::from_secs(8);
 const JOURNAL_EVERY: Duration = Duration::from_secs(2);
 /// A holder that is behind journals first after this long, and then each time that its term has doubled.
 const JOURNAL_WHILE_BEHIND: Duration = Duration::from_secs(1);
@@ -82,6 +84,14 @@ impl Rank {
         for session in self.sessions.values_mut().filter(|it| !has_store || it.inherited_silence.is_some()) {
             session.heard = (session.heard + time).min(now);
         }
+    }
+
+    /// Only those whose connection stands. One that was closed was most likely closed by its process's death.
+    pub(crate) fn silent_clients(&self) -> Option<String> {
+        let is_silent = |it: &Session| it.conn.is_some() && self.now.instant - it.heard >= REPORT_AFTER;
+        let mut silent = self.sessions.iter().filter(|(_, session)| is_silent(session));
+        let (first, others) = (self.name_of(*silent.next()?.0), silent.count());
+        Some(format!("{first} and {others} other clients, which have fallen silent and may be cut off"))
     }
 
     /// A welcome waits for this note, so an absence in the journal proves that no lease has been granted since.

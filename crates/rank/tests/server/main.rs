@@ -71,7 +71,7 @@ fn connections_that_it_will_never_serve_are_closed() {
 #[test]
 fn a_revoked_client_is_told_so() {
     let mut rig = Rig::holder(&MemoryStore::new());
-    rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.push("client".into()));
+    rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.extend(["client".into()]));
     let client = rig.join(0, 1);
     assert!(matches!(rig.told[&client][..], [ToClient::Refused { .. }]) && rig.closed.contains(&client));
 }

@@ -84,10 +84,11 @@ impl Rig {
                 Effect::Send { conn, message: Message::ToClient(message) } => {
                     self.told.entry(conn).or_default().push(message)
                 }
-                Effect::Send { message: Message::Control(control), .. } => {
-                    let Control::Beacon(beacon) = *control else { panic!("a server sent {control:?}") };
-                    self.beacons.push(*beacon);
-                }
+                Effect::Send { message: Message::Control(control), .. } => match *control {
+                    Control::Beacon(beacon) => self.beacons.push(*beacon),
+                    Control::Orders(newer) => assert!(newer.version > 1, "they were not newer"),
+                    other => panic!("a server sent {other:?}"),
+                },
                 Effect::Send { message, .. } => panic!("a server sent {message:?}"),
             }
         }
@@ -113,8 +114,14 @@ impl Rig {
         self.version += 1;
         let ranks = vec![RankSlot { epoch, holder: Some(id(holder)), service: Service::Serving }];
         let map = Arc::new(RankMap { version: self.version, ranks, ..RankMap::default() });
-        let mut orders =
-            Orders { version: self.version, map, key: Default::default(), follow: Some(0), hand_over: false };
+        let mut orders = Orders {
+            version: self.version,
+            map,
+            key: Default::default(),
+            follow: Some(0),
+            hand_over: false,
+            probe: vec![],
+        };
         adjust(&mut orders);
         self.say(*self.dialed.last().unwrap(), Control::Orders(orders));
     }

@@ -1,7 +1,7 @@
 //! What is wrong with a cluster, and what to do about it. The command line, the page and the metrics
 //! all show these same warnings.
 
-use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service};
+use rankfs_proto::control::{ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -37,6 +37,7 @@ fn warning(code: &'static str, cause: String, remedy: impl Into<String>) -> Warn
 /// Those about ranks come first, because they are why a job waits.
 pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     let mut warnings: Vec<_> = status.living_ranks().flat_map(|rank| of_rank(status, rank)).collect();
+    warnings.extend(status.waiting.as_ref().map(of_clients));
     warnings.extend(of_standbys(status));
     warnings.extend(of_monitors(status));
     warnings
@@ -76,6 +77,17 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
     let waits = status.waiting_for.iter();
     let waits = waits.map(|what| warning("rank_waiting", format!("rank {rank} waits for {what}"), remedy));
     recovering.into_iter().chain(waits).collect()
+}
+
+fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {
+    let ClientWait { client, seconds, cause } = longest;
+    let others =
+        if *clients > 1 { format!(". {} other clients wait too", clients - 1) } else { String::new() };
+    warning(
+        "client_waiting",
+        format!("a job has waited {seconds} s on the client ({client}), which says that {cause}{others}"),
+        "For a rank, `rankfs blocked` says why. For the data pool, check `ceph status`, and that client's network and Ceph key.",
+    )
 }
 
 fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {

@@ -9,13 +9,17 @@ use rankfs_sim::{
 
 use crate::scene::*;
 
-/// From now on `client` and the holder hear nothing from the monitors. Returns the holder.
+/// From now on `client` and the holder hear nothing from the monitors, nor `client` from any other server, which
+/// would tell it of the successor. Returns the holder.
 fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
     let old = scene.server(0);
     for node in [old, scene.clients[client]] {
         let from = scene.monitors.clone();
         scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
     }
+    let (node, from) =
+        (scene.clients[client], scene.servers.iter().copied().filter(|&it| it != old).collect());
+    scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
     old
 }
 

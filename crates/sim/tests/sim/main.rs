@@ -4,6 +4,7 @@
 mod absent_clients;
 mod balancer;
 mod breaches;
+mod broken_paths;
 mod checker;
 mod confined;
 mod counts;
@@ -13,6 +14,7 @@ mod fencing;
 mod file_locks;
 mod garbage;
 mod handles;
+mod health;
 mod monitors;
 mod outages;
 mod regressions;

@@ -1,9 +1,12 @@
 //! Trouble among the monitors must not look like trouble among the servers.
 
+use futures::executor::block_on;
+use rankfs_proto::control::{Action, MAP_OBJECT};
 use rankfs_sim::{
     cluster::Fault,
     dice::{millis, seconds},
 };
+use rankfs_store::{Guard, Store};
 
 use crate::scene::*;
 
@@ -47,4 +50,34 @@ fn ranks_keep_serving_with_every_monitor_down() {
     scene.run_for(seconds(10));
     assert_eq!((scene.epoch(0), scene.epoch(1)), (1, 1));
     scene.end();
+}
+
+#[test]
+fn a_rank_map_that_is_restored_from_an_old_copy_is_brought_up_to_date() {
+    for monitors_restart in [false, true] {
+        let mut scene = Scene::new(1, 2);
+        let (dir, store) = (scene.dirs[0], scene.metadata.clone());
+        let (copy, then) = block_on(store.load(MAP_OBJECT)).unwrap();
+        scene.order(Action::Revoke { credential: "thief".into() });
+        for epoch in 1..4 {
+            scene.order(Action::HandOver { rank: 0, epoch });
+            scene.run_for(seconds(2));
+        }
+        scene.by(A).change(create(dir, "before"));
+        for monitor in scene.monitors.clone().into_iter().filter(|_| monitors_restart) {
+            scene.inflict(Fault::Kill(monitor));
+        }
+        block_on(store.delete(MAP_OBJECT)).unwrap();
+        block_on(store.create(MAP_OBJECT, then.epoch, copy.clone())).unwrap();
+        for position in 0..then.position {
+            block_on(store.swap(MAP_OBJECT, Guard { position, ..then }, copy.clone())).unwrap();
+        }
+        scene.heal();
+        scene.run_for(seconds(5));
+        assert_eq!((scene.status().ranks[0].epoch, scene.status().revoked), (4, vec!["thief".to_owned()]));
+        scene.kill(0);
+        scene.promptly(A, create(dir, "after"), seconds(1));
+        assert_eq!(scene.epoch(0), 5);
+        scene.end();
+    }
 }

@@ -1,6 +1,6 @@
 //! Faults that outlast the time to an eviction, and are none of the client's.
 
-use rankfs_proto::control::Action;
+use rankfs_proto::{Kind, control::Action};
 use rankfs_sim::{
     check::wire::CueKind,
     cluster::{Fault, Ways},
@@ -39,6 +39,45 @@ fn a_successor_that_no_monitor_can_name_evicts_nobody() {
     scene.heal();
     scene.finish(made);
     assert!(!scene.is_lost(made));
+    scene.end();
+}
+
+#[test]
+fn a_successor_that_no_monitor_can_name_and_the_client_has_never_heard_of_evicts_nobody() {
+    let mut scene = Scene::new(1, 0);
+    let own = scene.own_dir(A, 0);
+    scene.stall_journal(0);
+    let made = scene.early(A, create(own, "f"));
+    let (node, from) = (scene.clients[A], scene.monitors.clone());
+    let deaf = scene.inflict(Fault::Isolate { node, from: from.clone(), ways: Ways::In });
+    scene.add_server();
+    scene.fail_over(0);
+    from.iter().for_each(|&monitor| _ = scene.inflict(Fault::PowerCut(monitor)));
+    scene.inflict(Fault::Reset { node, with: from });
+    scene.lift(deaf);
+    scene.run_for(seconds(70));
+    assert!(!scene.history.records[made].is_finished());
+    scene.heal();
+    scene.finish(made);
+    assert!(!scene.is_lost(made));
+    scene.end();
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_the_monitors_learns_of_takeovers_from_the_servers() {
+    let mut scene = Scene::new(1, 2);
+    scene.run_for(seconds(5));
+    let (dir, node, from) = (scene.dirs[0], scene.clients[A], scene.monitors.clone());
+    scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    for name in ["f", "g"] {
+        let own = scene.by(A).make(dir, name, Kind::Directory);
+        scene.stall_journal(0);
+        let made = scene.early(A, create(own, name));
+        scene.fail_over(0);
+        scene.expect("it is replayed", seconds(15), |cluster| cluster.history.records[made].is_finished());
+        assert!(!scene.is_lost(made));
+        scene.run_for(seconds(70));
+    }
     scene.end();
 }
 

@@ -6,9 +6,10 @@ use std::{
 };
 
 use rankfs_client::machine::{Call, Read, Value};
+use rankfs_monitor::Monitor;
 use rankfs_proto::{
     Caller, Handle, Kind, Name, RankId,
-    control::Phase,
+    control::{ClusterStatus, Phase},
     ops::{Change, Outcome, RenameMode, SetAttr},
 };
 use rankfs_sim::{
@@ -108,6 +109,12 @@ impl Scene {
 
     pub fn end(mut self) {
         audit::conclude(&mut self, true);
+    }
+
+    /// As the leading monitor sees it.
+    pub fn status(&self) -> ClusterStatus {
+        let leader = self.leader().expect("a monitor leads");
+        self.world.machine::<Monitor>(leader).unwrap().status(self.world.clock(leader).instant)
     }
 
     pub fn server(&self, rank: RankId) -> NodeId {

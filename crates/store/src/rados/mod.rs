@@ -40,15 +40,16 @@ impl RadosStore {
     /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
     /// a process makes one for each login and pool, and keeps it.
     pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
-        /// The configuration's text tells a cluster from an earlier one in the same place.
-        type Key = (Login, String, String);
+        /// The configuration's text tells a cluster from an earlier one in the same place. A forked child has
+        /// none of the threads of its parent's connection.
+        type Key = (u32, Login, String, String);
         static OPEN: LazyLock<Mutex<HashMap<Key, RadosStore>>> = LazyLock::new(Mutex::default);
 
         let conf = login.ceph_conf.display();
         let text = fs::read_to_string(&login.ceph_conf).map_err(|error| {
             SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}"))
         })?;
-        let key = (login.clone(), text, pool.to_owned());
+        let key = (std::process::id(), login.clone(), text, pool.to_owned());
         let mut open = OPEN.lock();
         if let Some(store) = open.get(&key) {
             return Ok(*store);

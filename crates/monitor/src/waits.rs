@@ -1,0 +1,45 @@
+//! What clients say that they are waiting for. Only they know all of it, so this is what keeps `status` honest.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_proto::{
+    Instant,
+    control::{ClientWait, ClientWaits},
+    machine::Conn,
+};
+
+/// A client repeats its report every second, or every few if a server has to pass it on.
+const FORGET_AFTER: Duration = Duration::from_secs(6);
+const MAX_REPORTS: usize = 64 << 10;
+
+/// A report that a server passes on is known by its client's label too.
+type Source = (Conn, Option<String>);
+
+#[derive(Default)]
+pub struct Waits {
+    reports: BTreeMap<Source, (Instant, ClientWait)>,
+}
+
+impl Waits {
+    /// None takes the connection's own report back.
+    pub fn hear(&mut self, now: Instant, conn: Conn, relayed: bool, wait: Option<ClientWait>) {
+        let Some(wait) = wait.map(ClientWait::printable) else { return self.forget(conn) };
+        let source = (conn, relayed.then(|| wait.client.clone()));
+        if self.reports.len() < MAX_REPORTS || self.reports.contains_key(&source) {
+            self.reports.insert(source, (now, wait));
+        }
+    }
+
+    pub fn forget(&mut self, conn: Conn) {
+        self.reports.remove(&(conn, None));
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.reports.retain(|_, (heard, _)| now - *heard < FORGET_AFTER);
+    }
+
+    pub fn summary(&self) -> Option<ClientWaits> {
+        let longest = self.reports.values().map(|(_, wait)| wait).max_by_key(|wait| wait.seconds)?;
+        Some(ClientWaits { clients: self.reports.len() as u64, longest: longest.clone() })
+    }
+}

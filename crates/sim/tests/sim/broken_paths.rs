@@ -1,0 +1,69 @@
+//! Part of the store that one server cannot reach, or that none can.
+
+use rankfs_proto::control::Cause;
+use rankfs_sim::{
+    cluster::Fault,
+    dice::seconds,
+    world::{NodeId, Objects},
+};
+
+use crate::scene::*;
+
+fn follower(scene: &Scene, rank: u16) -> NodeId {
+    let standby = scene.status().standbys.into_iter().find(|standby| standby.following == Some(rank));
+    standby.expect("the rank has a follower").pid as NodeId
+}
+
+#[test]
+fn a_holder_that_cannot_reach_its_journal_changes_places_with_a_standby_that_can() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, holder) = (scene.dirs[0], scene.server(0));
+    scene.inflict(Fault::StoreStall(Objects::JournalsFrom(holder)));
+    scene.promptly(A, create(dir, "f"), seconds(12));
+    assert_eq!(scene.status().takeovers.pop().unwrap().cause, Cause::StoreUnreachable);
+    scene.run_for(seconds(60));
+    assert_eq!(scene.epoch(0), 2);
+    scene.end();
+}
+
+#[test]
+fn a_rank_does_not_go_back_and_forth_between_servers_that_are_both_cut_off() {
+    let mut scene = Scene::new(1, 1);
+    scene.run_for(seconds(5));
+    for server in scene.servers.clone() {
+        scene.inflict(Fault::StoreStall(Objects::JournalsFrom(server)));
+        scene.run_for(seconds(30));
+    }
+    scene.run_for(seconds(60));
+    assert!(scene.epoch(0) <= 2);
+    scene.end();
+}
+
+#[test]
+fn nothing_moves_when_nobody_can_reach_the_journal() {
+    let mut scene = Scene::new(2, 2);
+    for length in [5, 8, 11, 14, 100] {
+        let stall = scene.inflict(Fault::StoreStall(Objects::Named("journal")));
+        scene.run_for(seconds(length));
+        assert!(scene.status().ranks.iter().all(|rank| rank.trouble.is_some()));
+        scene.lift(stall);
+        scene.run_for(seconds(15));
+    }
+    assert_eq!([scene.epoch(0), scene.epoch(1)], [1, 1]);
+    scene.end();
+}
+
+#[test]
+fn a_standby_that_is_cut_off_is_not_chosen() {
+    let mut scene = Scene::new(2, 2);
+    scene.run_for(seconds(5));
+    let (dir, cut_off) = (scene.dirs[1], follower(&scene, 1));
+    scene.inflict(Fault::StoreStall(Objects::JournalsFrom(cut_off)));
+    scene.run_for(seconds(8));
+    let status = scene.status();
+    let standby = status.standbys.iter().find(|standby| standby.pid as NodeId == cut_off).unwrap();
+    assert!(!standby.warm && standby.trouble.as_ref().unwrap().contains("rank.1.journal"), "{standby:?}");
+    scene.kill(1);
+    scene.promptly(A, create(dir, "f"), seconds(2));
+    scene.end();
+}
