@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
+    TxnId,
     changes::Xattrs,
     rows::{Chunk, HeldLock, Key, LockTable, Place, Purge, Shadow, StoredCounts, decode},
 };
@@ -22,6 +23,8 @@ pub(super) enum Says {
     Counts {
         links: u32,
         entries: u64,
+        /// Of the ctime.
+        changed: u32,
     },
     /// Another of the inode's own rows.
     Part,
@@ -47,6 +50,9 @@ pub(super) enum Says {
     Orphaned,
     /// It is gone, and the last of its rows are on their way.
     Purged,
+    /// Work that has begun, and is wrong only if it never ends.
+    Unfinished(String),
+    Transaction(TxnId),
     /// Wrong whatever else is so.
     Wrong(String),
 }
@@ -71,8 +77,8 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Inode(ino) => (ino, Says::Place(decode(value)?)),
         Key::Counts(ino) => {
-            let Counts { links, entries, .. } = decode::<StoredCounts>(value)?.into();
-            (ino, Says::Counts { links, entries })
+            let Counts { links, entries, ctime, .. } = decode::<StoredCounts>(value)?.into();
+            (ino, Says::Counts { links, entries, changed: ctime.nanos ^ ctime.seconds as u32 })
         }
         Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
@@ -84,18 +90,16 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
         Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),
         Key::Export(dir) | Key::Sweep(dir) => {
-            (dir, Says::Wrong(format!("has not finished leaving rank {rank}")))
+            (dir, Says::Unfinished(format!("has not finished leaving rank {rank}")))
         }
-        Key::Arrival(dir) => (dir, Says::Wrong("was imported, and has no name yet".into())),
+        Key::Arrival(dir) => (dir, Says::Unfinished("was imported, and has no name yet".into())),
         Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
             Purge::Remains(ino, _) => (ino, Says::Purged),
             Purge::Stub(..) | Purge::Cut(_) | Purge::Blocks(_) => return Some(Facts::new()),
         },
         Key::Session(..) => return Some(Facts::new()),
-        Key::Transaction(txn) => {
-            (Ino(0), Says::Wrong(format!("rank {rank} has a leftover transaction, {txn}")))
-        }
+        Key::Transaction(txn) => (Ino(0), Says::Transaction(txn)),
     };
     Some(smallvec![fact])
 }

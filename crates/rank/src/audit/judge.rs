@@ -1,11 +1,22 @@
 //! The rules for one inode.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+};
 
 use rankfs_proto::{Handle, Ino, Kind, Name, RankId, control::RankMap};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
-use super::facts::{Fact, Says};
-use crate::rows::{Directory, Inode, Place, Shadow};
+use super::{
+    Damage,
+    facts::{Fact, Says},
+};
+use crate::{
+    TxnId,
+    rows::{Directory, Inode, Place, Shadow, encode},
+};
 
 /// All that the rows say of one inode.
 #[derive(Default)]
@@ -26,18 +37,24 @@ pub struct Dossier {
     shadow_names: Vec<(RankId, Ino, Name)>,
     orphaned: bool,
     purged: bool,
+    named_in: SmallVec<[Ino; 2]>,
+    evidence: u64,
+    transactions: Vec<(RankId, TxnId)>,
+    unfinished: Vec<String>,
     wrong: Vec<String>,
 }
 
 impl Dossier {
-    pub fn add(&mut self, Fact { rank, says }: Fact) {
+    pub fn add(&mut self, fact: Fact) {
+        self.evidence = self.evidence.wrapping_add(FxBuildHasher.hash_one(encode(&fact)));
+        let Fact { rank, says } = fact;
         if matches!(says, Says::Counts { .. } | Says::Part | Says::Chunk { .. } | Says::Holds { .. }) {
             self.rows_on.insert(rank);
         }
         match says {
             Says::Place(Place::Here(inode)) => self.owners.push((rank, inode)),
             Says::Place(Place::Moved { to, .. }) => self.stubs.push((rank, to)),
-            Says::Counts { links, entries } => self.counts = Some((links, entries)),
+            Says::Counts { links, entries, .. } => self.counts = Some((links, entries)),
             Says::Part => {}
             Says::Chunk { end } => self.contents_end = self.contents_end.max(end),
             Says::Holds { subdirectory } => {
@@ -46,6 +63,9 @@ impl Dossier {
             }
             Says::Named { dir, name, kind, at } => {
                 self.names += 1;
+                if self.named_in.last() != Some(&dir) {
+                    self.named_in.push(dir);
+                }
                 self.last_name = Some((dir, name));
                 self.named_as.insert((kind, at));
             }
@@ -53,6 +73,8 @@ impl Dossier {
             Says::ShadowName { dir, name } => self.shadow_names.push((rank, dir, name)),
             Says::Orphaned => self.orphaned = true,
             Says::Purged => self.purged = true,
+            Says::Unfinished(what) => self.unfinished.push(what),
+            Says::Transaction(txn) => self.transactions.push((rank, txn)),
             Says::Wrong(what) => self.wrong.push(what),
         }
     }
@@ -61,11 +83,19 @@ impl Dossier {
         !self.owners.is_empty()
     }
 
-    pub fn parent_if_interior(&self) -> Option<Ino> {
-        self.last_name.as_ref().filter(|_| self.subdirectories > 0).map(|&(parent, _)| parent)
+    pub fn is_moving(&self) -> bool {
+        self.exists() && !self.unfinished.is_empty()
     }
 
-    pub fn judge(mut self, ino: Ino, map: &RankMap) -> Vec<String> {
+    /// With the evidence.
+    pub fn parent_if_interior(&self) -> Option<(Ino, u64)> {
+        self.last_name
+            .as_ref()
+            .filter(|_| self.subdirectories > 0)
+            .map(|&(parent, _)| (parent, self.evidence))
+    }
+
+    pub fn judge(mut self, ino: Ino, map: &RankMap) -> Vec<Damage> {
         match &std::mem::take(&mut self.owners)[..] {
             [] => {
                 let (names, has_rows) = (self.names, !self.rows_on.is_empty() || !self.shadows.is_empty());
@@ -78,7 +108,19 @@ impl Dossier {
                 self.wrong.push(format!("has more than one owner: ranks {ranks:?}"));
             }
         }
-        self.wrong
+        for (rank, txn) in &self.transactions {
+            let may_end = map.living().any(|rank| rank == txn.coordinator);
+            let findings = if may_end { &mut self.unfinished } else { &mut self.wrong };
+            findings.push(format!("rank {rank} has a leftover transaction, {txn}"));
+        }
+        // What concerns no inode is told by one row each, whatever the others say.
+        let evidence = if ino == Ino(0) { 0 } else { self.evidence };
+        self.named_in.sort_unstable();
+        self.named_in.dedup();
+        let damage =
+            |what, unfinished| Damage { ino, what, evidence, unfinished, named_in: self.named_in.to_vec() };
+        let wrong = self.wrong.into_iter().map(|what| damage(what, false));
+        wrong.chain(self.unfinished.into_iter().map(|what| damage(what, true))).collect()
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) {

@@ -6,6 +6,7 @@
 
 mod facts;
 mod judge;
+mod passes;
 
 use std::{collections::BTreeMap, fmt};
 
@@ -13,12 +14,25 @@ use rankfs_proto::{Ino, RankId, control::RankMap};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use facts::{Fact, facts_of};
+pub use passes::Passes;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Damage {
     /// Zero if it concerns no inode.
     pub ino: Ino,
     pub what: String,
+    /// A digest of all that the rows say of the inode.
+    evidence: u64,
+    /// A migration, an import or a transaction that is under way would explain it.
+    unfinished: bool,
+    /// The directories that have a name for the inode.
+    named_in: Vec<Ino>,
+}
+
+impl Damage {
+    fn new(ino: Ino, what: impl Into<String>, evidence: u64) -> Damage {
+        Damage { ino, what: what.into(), evidence, unfinished: false, named_in: Vec::new() }
+    }
 }
 
 impl fmt::Display for Damage {
@@ -32,8 +46,10 @@ impl fmt::Display for Damage {
 
 pub struct Audit<'a> {
     map: &'a RankMap,
-    /// Only of directories that have subdirectories, since a cycle consists of nothing else.
-    parents: FxHashMap<Ino, Ino>,
+    /// Only of directories that have subdirectories, since a cycle consists of nothing else. With the evidence.
+    parents: FxHashMap<Ino, (Ino, u64)>,
+    /// What is being moved or imported. A directory that is half moved has some of its names on two ranks.
+    moving: FxHashSet<Ino>,
     pub inodes: u64,
     damage: Vec<Damage>,
     has_root: bool,
@@ -44,7 +60,14 @@ const MAX_DAMAGE: usize = 100_000;
 
 impl<'a> Audit<'a> {
     pub fn new(map: &'a RankMap) -> Audit<'a> {
-        Audit { map, parents: FxHashMap::default(), inodes: 0, damage: Vec::new(), has_root: false }
+        Audit {
+            map,
+            parents: FxHashMap::default(),
+            moving: FxHashSet::default(),
+            inodes: 0,
+            damage: Vec::new(),
+            has_root: false,
+        }
     }
 
     /// Takes all the facts about some of the inodes.
@@ -55,7 +78,8 @@ impl<'a> Audit<'a> {
             self.inodes += u64::from(dossier.exists());
             self.has_root |= ino == Ino::ROOT && dossier.exists();
             self.parents.extend(dossier.parent_if_interior().map(|parent| (ino, parent)));
-            dossier.judge(ino, self.map).into_iter().for_each(|what| self.report(ino, what));
+            self.moving.extend(dossier.is_moving().then_some(ino));
+            dossier.judge(ino, self.map).into_iter().for_each(|damage| self.report(damage));
         }
     }
 
@@ -64,33 +88,41 @@ impl<'a> Audit<'a> {
         self.inodes += other.inodes;
         self.has_root |= other.has_root;
         self.parents.extend(other.parents);
-        other.damage.into_iter().for_each(|Damage { ino, what }| self.report(ino, what));
+        self.moving.extend(other.moving);
+        other.damage.into_iter().for_each(|damage| self.report(damage));
     }
 
     pub fn finish(mut self) -> Vec<Damage> {
         if !self.has_root {
-            self.report(Ino::ROOT, "is the root, and is missing".into());
+            self.report(Damage::new(Ino::ROOT, "is the root, and is missing", 0));
         }
         // Each directory is climbed from once: a later climb stops where an earlier one passed.
         let mut parents = std::mem::take(&mut self.parents);
         parents.remove(&Ino::ROOT);
         for start in parents.keys().copied().collect::<Vec<_>>() {
-            let (mut at, mut passed) = (start, FxHashSet::default());
-            while let Some(parent) = parents.remove(&at) {
-                passed.insert(at);
+            let (mut at, mut passed) = (start, FxHashMap::default());
+            while let Some((parent, evidence)) = parents.remove(&at) {
+                passed.insert(at, evidence);
                 at = parent;
             }
-            if passed.contains(&at) {
-                self.report(at, "is its own ancestor, so the root does not lead to it".into());
+            if let Some(&evidence) = passed.get(&at) {
+                self.report(Damage::new(
+                    at,
+                    "is its own ancestor, so the root does not lead to it",
+                    evidence,
+                ));
             }
+        }
+        for Damage { ino, named_in, unfinished, .. } in &mut self.damage {
+            *unfinished |= named_in.iter().chain([&*ino]).any(|ino| self.moving.contains(ino));
         }
         self.damage.sort();
         self.damage
     }
 
-    fn report(&mut self, ino: Ino, what: String) {
+    fn report(&mut self, damage: Damage) {
         if self.damage.len() < MAX_DAMAGE {
-            self.damage.push(Damage { ino, what });
+            self.damage.push(damage);
         }
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use rankfs_database::Value;
-use rankfs_proto::{Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, control::RankMap};
+use rankfs_proto::{Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp, control::RankMap};
 use serde::Serialize;
 
+use super::{Damage, Passes};
 use crate::{
     TxnId,
     rows::{Directory, Inode, Key, Place, Shadow, StoredCounts, encode},
@@ -63,13 +64,13 @@ impl Rows {
         self.0.remove(&(dir.rank, Key::Entry(dir.ino, Name::new(name))));
     }
 
-    fn damage(&self) -> String {
+    fn pass(&self) -> Vec<Damage> {
         let rows: Vec<_> = self.0.iter().map(|((rank, key), value)| (*rank, key.encode(), value)).collect();
-        let damage = super::check(
-            rows.iter().map(|(rank, key, value)| (*rank, &key[..], &value[..])),
-            &RankMap::default(),
-        );
-        damage.iter().map(|damage| format!("{damage}\n")).collect()
+        super::check(rows.iter().map(|(rank, key, value)| (*rank, &key[..], &value[..])), &RankMap::default())
+    }
+
+    fn damage(&self) -> String {
+        self.pass().iter().map(|damage| format!("{damage}\n")).collect()
     }
 }
 
@@ -159,4 +160,53 @@ fn leftovers_and_garbage() {
     finds("rank 0 has a leftover transaction, 1.2.3", |rows| rows.put(0, Key::Transaction(txn), &()));
     finds("has not finished leaving rank 0", |rows| rows.put(0, Key::Sweep(A.ino), &()));
     finds("rank 1 has an unreadable row", |rows| rows.put(1, Key::Inode(FILE.ino), &u8::MAX));
+}
+
+/// The damaged inodes and the number of unverified ones, if each pass reads what `plant` makes of its number.
+fn verdict(plant: impl Fn(&mut Rows, u32)) -> (Vec<Ino>, usize) {
+    let mut found = (0..).map(|number| {
+        let mut rows = Rows::sound();
+        plant(&mut rows, number);
+        rows.pass()
+    });
+    let mut passes = Passes::new(found.next().unwrap());
+    while passes.needs_another() {
+        passes.add(&found.next().unwrap());
+    }
+    let mut damaged: Vec<_> = passes.damage().map(|damage| damage.ino).collect();
+    damaged.dedup();
+    (damaged, passes.unverified())
+}
+
+#[test]
+fn a_link_that_is_made_during_every_pass_is_no_damage_and_hides_none() {
+    let busy = |rows: &mut Rows, nanos| {
+        let counts = Counts { links: 3, ctime: Timestamp { seconds: 0, nanos }, ..Counts::default() };
+        rows.put(FILE.rank, Key::Counts(FILE.ino), &StoredCounts::from(counts));
+    };
+    assert_eq!(verdict(busy), (vec![], 1));
+    assert_eq!(verdict(|rows, _| busy(rows, 0)), (vec![FILE.ino], 0));
+    let beside_damage = |rows: &mut Rows, number| {
+        busy(rows, number);
+        rows.counts(A, 3, 7);
+    };
+    assert_eq!(verdict(beside_damage), (vec![A.ino], 1));
+}
+
+#[test]
+fn a_half_moved_directory_is_damage_only_if_no_migration_gets_further() {
+    let half_moved = |rows: &mut Rows, copies| {
+        rows.put(0, Key::Sweep(B.ino), &());
+        rows.name(Handle { rank: 0, ..B }, "file", FILE, Kind::File);
+        for number in 0..copies {
+            rows.name(
+                Handle { rank: 0, ..B },
+                &format!("f{number}"),
+                Handle { ino: Ino(99), rank: 1 },
+                Kind::File,
+            );
+        }
+    };
+    assert_eq!(verdict(half_moved).0, []);
+    assert_eq!(verdict(|rows, _| half_moved(rows, 0)).0, [B.ino, FILE.ino]);
 }

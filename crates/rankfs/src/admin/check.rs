@@ -3,7 +3,6 @@
 //! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
 
 use std::{
-    collections::BTreeSet,
     fs::File,
     io::{BufWriter, Read, Seek},
     sync::Arc,
@@ -24,7 +23,7 @@ use rankfs_proto::{
     time::{CACHE_LEASE, EVICT_AFTER},
 };
 use rankfs_rank::{
-    audit::{Audit, Damage, Fact, facts_of},
+    audit::{Audit, Damage, Fact, Passes, facts_of},
     rows::Key,
 };
 use tokio::task::spawn_blocking;
@@ -35,42 +34,35 @@ use crate::output::progress;
 /// About 400 MB of memory to judge.
 const INODES_PER_FILE: u64 = 1 << 20;
 const MAX_JUDGES: usize = 8;
-/// A change between two pages of rows looks like damage, but not the same damage every time.
-const PASSES: usize = 4;
 const BETWEEN_PASSES: Duration = Duration::from_secs(1);
+/// A dead client can hold up a migration or a transaction until its eviction. One that outlasts that is reported.
+const PATIENCE: Duration = EVICT_AFTER.saturating_add(CACHE_LEASE);
 
 pub struct Verdict {
     pub inodes: u64,
-    /// What every pass found.
+    /// What every pass found, in inodes that did not change meanwhile.
     pub damage: Vec<Damage>,
-    /// Inodes that looked wrong in every pass, each time differently, because they kept changing.
+    /// Inodes that looked wrong in every pass, but kept changing.
     pub unverified: usize,
 }
 
 /// Needs an administrator's client.
 pub async fn check(client: &Client) -> Result<Verdict> {
-    await_migrations(client).await?;
-    let (mut inodes, mut lasting) = pass(client).await?;
-    let mut suspects: BTreeSet<Ino> = lasting.iter().map(|damage| damage.ino).collect();
-    for _ in 1..PASSES {
-        if suspects.is_empty() {
-            break;
-        }
+    let give_up_at = Instant::now() + PATIENCE;
+    await_migrations(client, give_up_at).await?;
+    let (mut inodes, found) = pass(client).await?;
+    let mut passes = Passes::new(found);
+    while passes.needs_another() || (passes.saw_work_stand_still() && Instant::now() < give_up_at) {
         tokio::time::sleep(BETWEEN_PASSES).await;
-        let again;
-        (inodes, again) = pass(client).await?;
-        lasting.retain(|damage| again.binary_search(damage).is_ok());
-        suspects.retain(|&ino| again.binary_search_by_key(&ino, |damage| damage.ino).is_ok());
+        let found;
+        (inodes, found) = pass(client).await?;
+        passes.add(&found);
     }
-    lasting.iter().for_each(|damage| _ = suspects.remove(&damage.ino));
-    suspects.remove(&Ino(0));
-    Ok(Verdict { inodes, damage: lasting, unverified: suspects.len() })
+    Ok(Verdict { inodes, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
 }
 
-/// A migration that is under way is no damage, and a dead client can hold it up until its eviction.
-/// One that outlasts that is reported.
-async fn await_migrations(client: &Client) -> Result<()> {
-    let give_up_at = Instant::now() + EVICT_AFTER + CACHE_LEASE;
+/// What is being moved cannot be verified.
+async fn await_migrations(client: &Client, give_up_at: Instant) -> Result<()> {
     while client.usage(&Caller::root()).await?.exporting && Instant::now() < give_up_at {
         tokio::time::sleep(BETWEEN_PASSES / 4).await;
     }
