@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use rankfs_proto::{
     content::{CHUNK_BYTES, Data, Extent, by_chunk, inline_bytes, within},
+    mark,
     ops::Seen,
 };
 
@@ -98,6 +99,8 @@ impl Commit {
             && (piece.chunk == LAST_CHUNK, piece.late) == (self.appends(), self.late)
             && session.zip(self.session).is_none_or(|(one, other)| one == other);
         if self.pieces > 0 && !fits {
+            mark!("contents: a commit leaves pieces for the next");
+
             return false;
         }
         (self.pieces, self.session, self.late) = (self.pieces + 1, self.session.or(session), piece.late);
@@ -121,6 +124,15 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    /// Its pieces are numbered after `serial`.
+    pub fn after(serial: u64) -> Backlog {
+        Backlog { last_serial: serial, ..Backlog::default() }
+    }
+
+    pub fn last_serial(&self) -> u64 {
+        self.last_serial
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pieces.is_empty() && self.buffers.is_empty()
     }

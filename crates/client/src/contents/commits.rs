@@ -9,6 +9,7 @@
 use rankfs_proto::{
     Errno, Ino,
     content::CHUNK_BYTES,
+    mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
     probe::Breach,
 };
@@ -79,12 +80,16 @@ impl Contents {
         let attr = match new_attr(answer) {
             Ok(attr) => attr,
             Err(Errno::Again) => {
+                mark!("contents: a commit was overtaken");
+
                 file.backlog.cancel_commit();
                 (file.committer, file.overtaken) = (Committer::Asking, file.overtaken.saturating_add(1));
                 let (caller, node) = (file.writer.clone(), file.handle);
                 return self.outbox.read(Purpose::Overtaken(ino), &caller, Read::Core { node });
             }
             Err(Errno::Fragmented) => {
+                mark!("contents: a commit waits for a compaction");
+
                 file.backlog.cancel_commit();
                 return file.compactor.need(commit.loads.into_keys());
             }
@@ -161,6 +166,7 @@ impl Contents {
 
     fn report_loss(&mut self, ino: Ino, writers: &Writers, errno: Errno) {
         tracing::warn!(%ino, "writes to a file were lost: {errno}");
+        mark!("contents: writes were lost");
         self.losses += 1;
         // The kernel would take ESTALE as a reason to look the name up again.
         let errno = match errno {

@@ -12,6 +12,7 @@ use std::{
 use rankfs_proto::{
     Core, Errno, Ino, RankId,
     content::{CHUNK_BYTES, Data, Extent, within},
+    mark,
     ops::{Change, SetTime, Write, WriteKind},
 };
 
@@ -81,6 +82,7 @@ impl Compactor {
         if added.extents >= settings.runs_in_a_commit()
             || added.inline_bytes >= settings.room.inline_bytes as usize / 2
         {
+            mark!("contents: a chunk is compacted before it is full");
             self.advised.insert(chunk);
         } else {
             self.added.insert(chunk, added);

@@ -9,6 +9,7 @@ use rankfs_proto::{
     BlockId, Ino,
     block::Block,
     content::{Data, Extent},
+    mark,
 };
 
 use super::{
@@ -150,6 +151,8 @@ impl Fetcher {
             while at < end {
                 self.start_fetches(outbox);
                 if !self.running.admits(share) {
+                    mark!("contents: reading ahead stops at its share");
+
                     return Some(extent.offset + u64::from(at - skip));
                 }
                 at = self.entry_for(&block, at..end, self.settings.fetch_step_bytes as u32, share).end;
@@ -243,6 +246,7 @@ impl Fetcher {
         while self.cached > self.settings.cache_bytes
             && let Some((oldest, cost)) = self.by_age.pop_lru()
         {
+            mark!("contents: bytes leave the cache");
             self.entries.remove(&oldest);
             self.cached -= cost;
         }

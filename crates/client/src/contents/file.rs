@@ -49,11 +49,11 @@ pub enum Committer {
 }
 
 impl File {
-    pub fn new(handle: Handle, caller: Caller) -> File {
+    pub fn new(handle: Handle, caller: Caller, backlog: Backlog) -> File {
         File {
             handle,
             openings: BTreeSet::new(),
-            backlog: Backlog::default(),
+            backlog,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
             written: Timestamp::default(),
@@ -106,8 +106,9 @@ impl File {
     /// The attributes as they will be once the backlog is committed.
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
         let mut attr = self.newest(attr);
-        if let Committer::Sent(_, seen) = self.committer {
-            attr.core.size = attr.core.size.max(self.backlog.size_after_commit(seen.size));
+        if let Committer::Sent(commit, seen) = &self.committer {
+            let before = if commit.appends() { seen.size } else { attr.core.size };
+            attr.core.size = attr.core.size.max(self.backlog.size_after_commit(before));
         }
         attr.core.size = self.backlog.size_after_unsent(attr.core.size);
         if !self.backlog.is_empty() {

@@ -6,6 +6,7 @@ use lru::LruCache;
 use rankfs_proto::{
     Core, Ino,
     content::{CHUNK_BYTES, Extent, inline_bytes, within},
+    mark,
 };
 
 use crate::Extents;
@@ -57,6 +58,7 @@ impl Layouts {
         while self.bytes > self.most_bytes
             && let Some((oldest, cost)) = self.by_age.pop_lru()
         {
+            mark!("contents: extents leave the cache");
             self.windows.remove(&oldest);
             self.bytes -= cost;
         }

@@ -37,6 +37,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, Instant, Now, RankId};
 
 use self::{
+    backlog::Backlog,
     buffer::Writers,
     fetcher::{Fetcher, Reader},
     file::{File, Opening},
@@ -70,6 +71,9 @@ pub struct Contents {
     files: BTreeMap<Ino, File>,
     openings: BTreeMap<OpeningId, Opening>,
     last_opening: u64,
+    /// The highest serial of any file that has been forgotten. An upload or a sync may still name it when the
+    /// file is opened again.
+    retired_serial: u64,
     ops: BTreeMap<OpId, Running>,
     /// What the next poll must look at.
     woken_ops: BTreeSet<OpId>,
@@ -109,6 +113,7 @@ impl Contents {
             files: BTreeMap::new(),
             openings: BTreeMap::new(),
             last_opening: 0,
+            retired_serial: 0,
             ops: BTreeMap::new(),
             woken_ops: BTreeSet::new(),
             woken_files: BTreeSet::new(),
@@ -135,7 +140,7 @@ impl Contents {
         let id = OpeningId(self.last_opening);
         let file = self.files.entry(handle.ino).or_insert_with(|| {
             client.hold(handle.ino);
-            File::new(handle, caller.clone())
+            File::new(handle, caller.clone(), Backlog::after(self.retired_serial))
         });
         file.openings.insert(id);
         let opening =
@@ -310,6 +315,7 @@ impl Contents {
             self.written.remove(&ino);
         }
         if self.files[&ino].is_unused() {
+            self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.files.remove(&ino);
             self.layouts.forget(ino);
             client.let_go(ino);

@@ -8,6 +8,7 @@ use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Ino,
     attr::{SET_GID, SET_UID},
     content::{CHUNK_BYTES, MAX_FILE_BYTES},
+    mark,
     ops::{Change, SetAttr, SetTime, Write, WriteKind},
     probe::Breach,
 };
@@ -60,6 +61,8 @@ enum Progress {
     /// A write has had its turn for room in the buffers.
     Admitted,
     Buffered,
+    /// A change has been refused for lack of room in a chunk.
+    Compacting,
     /// A change has been sent.
     Sent,
     /// The sync that it asked for has ended, and covered this call and those before it.
@@ -221,6 +224,8 @@ impl Contents {
         let ino = run.file().ino;
         let is_admitted = std::mem::replace(&mut run.progress, Progress::Begun) == Progress::Admitted;
         while self.files[&ino].backlog.is_full(&self.settings) {
+            mark!("contents: a write waits because its file has too many pieces");
+
             self.committed(run)?;
             run.barriers = None;
         }
@@ -228,6 +233,7 @@ impl Contents {
         if self.buffers.admits(share) && (is_admitted || self.writers.front(share).is_none()) {
             return Ok(());
         }
+        mark!("contents: a write waits for room in the buffers");
         self.writers.push(share, run.id);
         run.parked = true;
         Err(Stop::Wait)
@@ -294,7 +300,8 @@ impl Contents {
                     file.waiting.insert(run.id);
                     return Err(Stop::Wait);
                 }
-                if let Some(errno) = file.compactor.failure().filter(|_| run.overtaken > 0) {
+                if let Some(errno) = file.compactor.failure().filter(|_| run.progress == Progress::Compacting)
+                {
                     return Err(errno.into());
                 }
             }
@@ -305,7 +312,7 @@ impl Contents {
                 Err(Stop::Fail(Errno::Fragmented)) => {
                     let now = self.now.wall;
                     let file = self.woken(ino);
-                    file.written = now;
+                    (file.written, run.progress) = (now, Progress::Compacting);
                     file.compactor.need([zero.start / CHUNK_BYTES]);
                 }
                 outcome => return outcome.map(drop),

@@ -11,6 +11,7 @@ use std::{
 use rankfs_proto::{
     BlockId, Caller, Errno, Instant, RankId,
     block::BlockName,
+    mark,
     ops::{Change, Outcome},
     probe::Breach,
 };
@@ -88,6 +89,7 @@ impl Reservations {
         }
         let for_writers = most - self.settings.compactions;
         if supply.taken + count > if taker == Taker::Writer { for_writers } else { most } {
+            mark!("contents: an upload waits because its session may hold no more block ids");
             return if Breach::ReservationsFail.planted() { Err(Errno::TooBig) } else { Ok(None) };
         }
         let reserved = supply.session.filter(|_| supply.free.len() >= count).map(|session| {
@@ -140,6 +142,7 @@ impl Reservations {
 
     /// For ids that no commit will name. The rank deletes their blocks, and does so anyway if the session has ended.
     pub fn release(&mut self, outbox: &mut Outbox, Reserved { session, names, .. }: Reserved) {
+        mark!("contents: block ids are released");
         let change =
             Change::ReleaseBlocks { rank: session.rank, ids: names.iter().map(|name| name.id).collect() };
         outbox.change(

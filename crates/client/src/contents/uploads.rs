@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent};
+use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent, mark};
 
 use super::{
     Contents, OpeningId, Output, Parts, Transfer,
@@ -82,6 +82,7 @@ impl Contents {
                 && gathering > 0
                 && 2 * gathering >= self.buffers.used_by(share)
             {
+                mark!("contents: buffers are committed early for a writer who waits");
                 let files = self.due.iter().map(|&(_, ino)| ino).filter(|ino| self.files[ino].share == share);
                 files.collect::<Vec<_>>().into_iter().for_each(|ino| _ = self.hurry(ino));
             }
@@ -107,9 +108,11 @@ impl Contents {
 
     /// False if the share must wait, or has nothing to upload.
     fn start_next_upload(&mut self, client: &mut ClientMachine, share: Share) -> bool {
-        let Some(&ino) = self.uploaders.front(share).filter(|_| self.uploads.admits(share)) else {
+        let Some(&ino) = self.uploaders.front(share) else { return false };
+        if !self.uploads.admits(share) {
+            mark!("contents: an upload waits for room");
             return false;
-        };
+        }
         if let Some(file) = self.files.get_mut(&ino) {
             if let Some(count) = file.backlog.next_upload() {
                 let taken = self.reservations.take(

@@ -83,7 +83,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         };
         if length(&laid) < length(&offered) {
             require(late.is_some(), Errno::Again)?;
-            mark!("rank: lays a late write beneath a later one");
+            mark!("contents: the rank lays a late write beneath a later one");
         }
         laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), version));
         open.lay(&offered, laid, write.room)?;
@@ -111,7 +111,7 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
         && file.inode.cuts.truncated_since(seen).is_some_and(|size| size <= seen.size)
     {
         require(seen.late, Errno::Again)?;
-        mark!("rank: a late append was truncated away");
+        mark!("contents: a late append was truncated away");
         blocks_in(&write.extents).iter().for_each(|block| view.part(file.rank).free(block));
         return Ok(());
     }
@@ -150,7 +150,7 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
         let span = extent.offset..extent.end().min(file.core().size);
         let changed = differences(&open.chunk.extents, read, span.clone());
         if !changed.is_empty() {
-            mark!("rank: a compaction spares what was written meanwhile");
+            mark!("contents: a compaction spares what was written meanwhile");
         }
         laid.extend(extent.clip(span.start, span.end).iter().flat_map(|extent| outside(extent, &changed)));
     }

@@ -132,7 +132,7 @@ impl View<'_> {
         for neighbour in index.checked_sub(1).into_iter().chain([index + 1]) {
             let chunk: Option<Chunk> = self.get(file.rank, Key::Chunk(file.ino, neighbour))?;
             if chunk.is_some_and(|chunk| chunk.shared.contains(&block.name.id)) {
-                mark!("rank: keeps a block that the next chunk shares");
+                mark!("contents: the rank keeps a block that the next chunk shares");
                 return Ok(true);
             }
         }
@@ -162,7 +162,7 @@ impl View<'_> {
         require(file.inode.cuts.add(cut, version), Errno::Again)?;
         self.sweep(file, rows_end)?;
         if was_swept && file.inode.cuts.unswept().is_some() {
-            mark!("rank: leaves cut chunks to be swept later");
+            mark!("contents: the rank leaves cut chunks to be swept later");
             self.plan.local.purges.push(Purge::Cut(file.ino));
         }
         Ok(())
