@@ -15,6 +15,7 @@ use crate::{
     answer::Answered,
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
+    ops::Source,
     serve::{IfKilled, Shared},
 };
 
@@ -27,7 +28,7 @@ const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time.
-const CAPABILITIES: [InitFlags; 9] = [
+const CAPABILITIES: [InitFlags; 11] = [
     InitFlags::FUSE_POSIX_LOCKS,
     InitFlags::FUSE_FLOCK_LOCKS,
     InitFlags::FUSE_ATOMIC_O_TRUNC,
@@ -35,6 +36,9 @@ const CAPABILITIES: [InitFlags; 9] = [
     InitFlags::FUSE_READDIRPLUS_AUTO,
     InitFlags::FUSE_PARALLEL_DIROPS,
     InitFlags::FUSE_CACHE_SYMLINKS,
+    // Appenders go round the page cache, and may still map their file.
+    InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
+    InitFlags::FUSE_HAS_SYNCFS,
     // The rank clears set-id bits, and the second form spares each write a look for capabilities.
     InitFlags::FUSE_HANDLE_KILLPRIV,
     InitFlags::FUSE_HANDLE_KILLPRIV_V2,
@@ -194,11 +198,9 @@ impl fuser::Filesystem for Filesystem {
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
              flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
-        // A mapped page goes back where it came from, whatever the file was opened for, and whoever sends it.
-        let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let appends = flags.0 & libc::O_APPEND != 0 && !is_mapped;
-        let if_killed = if is_mapped { IfKilled::Finish } else { IfKilled::Abandon };
-        self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, appends, data.to_vec()));
+        let (source, data) = (Source::of(how, flags), Bytes::copy_from_slice(data));
+        let if_killed = if source == Source::Mapping { IfKilled::Finish } else { IfKilled::Abandon };
+        self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, source, data));
     }
 
     fn fallocate(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,

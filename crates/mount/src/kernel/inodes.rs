@@ -18,6 +18,7 @@ use super::{
 };
 
 const SHARDS: usize = 64;
+const MAX_LOGGED_DEPTH: usize = 64;
 
 pub(super) struct Inodes {
     root: Ino,
@@ -31,6 +32,8 @@ pub(super) struct Known {
     pub attr: Attr,
     /// When a look-up last led here.
     pub found_at: Instant,
+    /// The directory and name of that look-up, for the log.
+    found_as: (INodeNo, Name),
     pub pages: Pages,
     pub size: Size,
     pub links: Links,
@@ -47,9 +50,23 @@ impl Kernel {
         self.inodes.with(id, |known| Some(known.attr.handle)).ok_or(Errno::Stale)
     }
 
+    /// The way by which the kernel last found an inode, for the log.
+    pub fn path(&self, id: INodeNo) -> String {
+        let (mut names, mut at) = (Vec::new(), id);
+        while at != INodeNo::ROOT
+            && names.len() < MAX_LOGGED_DEPTH
+            && let Some((dir, name)) = self.inodes.with(at, |known| Some(known.found_as.clone()))
+        {
+            names.push(format!("/{}", name.escape_ascii()));
+            at = dir;
+        }
+        names.into_iter().rev().collect()
+    }
+
     /// Counts a lookup that is about to be answered, and returns the node id and the counts to answer it with.
     pub fn remember(&self, found: Found) -> (INodeNo, Counts) {
         let Found { dir, name, handle, core, counts, node } = found;
+        let found_as = (dir, name.clone());
         let mut directories = self.inodes.directories.lock();
         let id = match node {
             Node::HelperDirectory => helper::DIRECTORY,
@@ -64,7 +81,7 @@ impl Kernel {
         let counts = if node == Node::StandIn {
             Counts::default()
         } else {
-            self.inodes.count(id, handle, core, counts)
+            self.inodes.count(id, found_as, handle, core, counts)
         };
         (id, with_spare_link(counts))
     }
@@ -126,7 +143,13 @@ impl Inodes {
     pub fn new(root: Handle) -> Inodes {
         let shards = std::array::from_fn(|_| Mutex::default());
         let inodes = Inodes { root: root.ino, shards, directories: Mutex::default() };
-        inodes.count(INodeNo::ROOT, root, Core::new(Kind::Directory, 0), None);
+        inodes.count(
+            INodeNo::ROOT,
+            (INodeNo::ROOT, Name::default()),
+            root,
+            Core::new(Kind::Directory, 0),
+            None,
+        );
         inodes
     }
 
@@ -135,11 +158,19 @@ impl Inodes {
         self.shard(id).lock().get_mut(&id).map(act).unwrap_or_default()
     }
 
-    fn count(&self, id: INodeNo, handle: Handle, core: Core, counts: Option<Counts>) -> Counts {
+    fn count(
+        &self,
+        id: INodeNo,
+        found_as: (INodeNo, Name),
+        handle: Handle,
+        core: Core,
+        counts: Option<Counts>,
+    ) -> Counts {
         let (mut shard, now) = (self.shard(id).lock(), Instant::now());
         let known = shard.entry(id).or_insert_with(|| Known {
             attr: Attr { handle, core, counts: Counts::default() },
             found_at: now,
+            found_as: (INodeNo::ROOT, Name::default()),
             pages: Pages::default(),
             size: Size::new(core.size),
             links: Links::default(),
@@ -147,7 +178,7 @@ impl Inodes {
             renewing: None,
         });
         known.lookups += 1;
-        known.found_at = now;
+        (known.found_at, known.found_as) = (now, found_as);
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
         known.attr.counts
     }

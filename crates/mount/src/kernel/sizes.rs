@@ -30,6 +30,11 @@ impl Kernel {
         self.inodes.with(id, |known| known.size.is(size))
     }
 
+    /// Whether every size that the kernel may have is above `offset`, so that a write there is no append.
+    pub fn surely_ends_after(&self, id: INodeNo, offset: u64) -> bool {
+        self.inodes.with(id, |known| known.size.sure.is_some_and(|size| size > offset && known.size.is(size)))
+    }
+
     /// The caller has the file's [turn](Kernel::turn_to_renew). `size` may be out of date by now: that costs another
     /// renewal at worst.
     pub async fn renew_size(&self, id: INodeNo, size: u64) {

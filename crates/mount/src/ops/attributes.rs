@@ -79,7 +79,12 @@ impl Call {
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,
             _ => XattrMode::Any,
         };
-        self.mount.client.setxattr(&self.caller, self.handle(id)?, supported(&name)?, value, mode).await?;
+        let handle = self.handle(id)?;
+        if name.starts_with(b"security.") {
+            // A commit takes a file's capabilities, so earlier writes must come first.
+            self.mount.files.commit(handle.ino).await;
+        }
+        self.mount.client.setxattr(&self.caller, handle, supported(&name)?, value, mode).await?;
         Ok(())
     }
 }

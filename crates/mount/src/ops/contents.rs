@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo};
+use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
@@ -15,22 +15,47 @@ use crate::{
 /// Linux sets this among the flags when `execve` opens a program.
 const FMODE_EXEC: i32 = 0x20;
 
+/// Where a write comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Writer,
+    Appender,
+    /// A page goes back where it came from, whatever the file was opened for, and whoever sends it.
+    Mapping,
+}
+
+impl Source {
+    pub fn of(how: WriteFlags, flags: OpenFlags) -> Source {
+        match (how.contains(WriteFlags::FUSE_WRITE_CACHE), flags.0 & libc::O_APPEND != 0) {
+            (true, _) => Source::Mapping,
+            (false, true) => Source::Appender,
+            (false, false) => Source::Writer,
+        }
+    }
+}
+
 pub struct OpenFile {
     pub(super) file: File,
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
     version: Version,
+    appends: bool,
 }
 
 impl OpenFile {
-    fn new(mount: &Shared, file: File, version: Version) -> OpenFile {
+    fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
         let id = mount.kernel.id(file.handle().ino);
-        OpenFile { id, file, version }
+        OpenFile { id, file, version, appends: flags & libc::O_APPEND != 0 }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
         let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
-        if unchanged { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, unchanged);
+        // Through its cache the kernel would cut an append in two where a page ends, and would keep the bytes at
+        // its own guess of their place.
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.appends);
+        flags
     }
 
     /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
@@ -46,7 +71,7 @@ impl Call {
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => Ok((
                 Found::new(dir, name, attr),
-                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }),
+                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }, flags),
             )),
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
@@ -58,7 +83,7 @@ impl Call {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         let losses = self.mount.files.losses();
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version });
+        let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version }, flags);
         if access.truncate {
             self.mount.kernel.note_emptied(id);
         } else if access.read {
@@ -70,7 +95,10 @@ impl Call {
     pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
-        let bytes = open.file.read(offset, length as usize).await?;
+        let bytes = open.file.read(offset, length as usize).await.inspect_err(|errno| {
+            let (path, ino) = (self.mount.kernel.path(open.id), open.file.handle().ino);
+            tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
+        })?;
         if bytes.len() < length as usize {
             self.mount.kernel.note_short_read(open.id, offset + bytes.len() as u64);
         }
@@ -78,15 +106,24 @@ impl Call {
     }
 
     /// For an append, `offset` is only where the kernel believes that the file ends.
-    pub async fn write(self, file: FileHandle, offset: u64, appends: bool, data: Vec<u8>) -> Result<u32> {
-        let open = self.mount.open_files.get(file)?;
-        if appends {
-            open.file.append(&data).await?;
-        } else {
-            open.file.write(offset, &data).await?;
+    pub async fn write(self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
+        let (open, length) = (self.mount.open_files.get(file)?, data.len());
+        match source {
+            // `RWF_NOAPPEND` shows only in this way.
+            Source::Appender if !self.mount.kernel.surely_ends_after(open.id, offset) => {
+                open.file.write_as(Some(&self.caller), None, data).await?;
+            }
+            Source::Appender | Source::Writer => {
+                open.file.write_as(Some(&self.caller), Some(offset), data).await?
+            }
+            // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
+            Source::Mapping => {
+                open.file.write_as(None, Some(offset), data).await?;
+                open.file.flush().await?;
+            }
         }
-        self.mount.kernel.note_write(open.id, self.pid, offset + data.len() as u64);
-        Ok(data.len() as u32)
+        self.mount.kernel.note_write(open.id, self.pid, offset + length as u64);
+        Ok(length as u32)
     }
 
     /// It sets no space aside: blocks are never written in place.

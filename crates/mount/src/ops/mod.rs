@@ -9,7 +9,7 @@ mod refresh;
 mod removals;
 
 pub use attributes::Xattr;
-pub use contents::OpenFile;
+pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};
 pub use locks::{LockWaits, Locked};
 pub use removals::Unlinked;
