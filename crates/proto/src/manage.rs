@@ -4,8 +4,13 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manage {
-    Clients,
+    /// A page of the sessions numbered above `after`, in order. It is empty after the last.
+    Clients {
+        after: u64,
+    },
     Blocked,
+    /// Takes up again the background tasks that were set aside. `status` shows when that is done.
+    Resume,
     /// Cuts the client's session off, and evicts it once its cache lease has ended. A takeover in between
     /// forgets this, so repeat it until the answer, a list of clients, is empty.
     Evict {
@@ -20,8 +25,10 @@ pub enum Report {
     Clients(Vec<ClientInfo>),
     /// The oldest first, and no more than [`MAX_BLOCKED`].
     Blocked(Vec<BlockedRequest>),
+    Done,
 }
 
+pub const MAX_CLIENTS_PER_PAGE: usize = 4096;
 pub const MAX_BLOCKED: usize = 1000;
 pub const MAX_LABEL_BYTES: usize = 128;
 

@@ -32,15 +32,23 @@ macro_rules! mark {
     }};
 }
 
-/// `RANKFS_DIE_AT` names a mark at which a real process crashes.
+/// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT` and `RANKFS_HANG_AT` are alike.
 #[cfg(debug_assertions)]
 #[doc(hidden)]
 pub fn die_if_asked(mark: &str) {
-    static FATAL: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("RANKFS_DIE_AT").ok());
-    if FATAL.as_deref() == Some(mark) {
+    static FATAL: std::sync::LazyLock<[Option<String>; 3]> = std::sync::LazyLock::new(|| {
+        ["RANKFS_DIE_AT", "RANKFS_PANIC_AT", "RANKFS_HANG_AT"].map(|name| std::env::var(name).ok())
+    });
+    let [dies, panics, hangs] = FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
+    if dies {
         eprintln!("dying, as asked, at: {mark}");
         std::process::abort();
+    }
+    assert!(!panics, "panicking, as asked, at: {mark}");
+    if hangs {
+        loop {
+            std::thread::park();
+        }
     }
 }
 

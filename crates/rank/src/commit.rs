@@ -20,7 +20,12 @@ pub struct Proposal {
 
 impl Rank {
     pub(crate) fn propose(&mut self, task: Task, proposal: Proposal) {
-        if !proposal.plan.remote.is_empty() {
+        let crosses_ranks = !proposal.plan.remote.is_empty();
+        let is_replay = matches!(&task.goal, Goal::Change(change) if change.replay.is_some());
+        if !is_replay && let Err(stop) = self.give_way(&proposal.plan, crosses_ranks.then_some(task.born)) {
+            return self.suspend(task, stop);
+        }
+        if crosses_ranks {
             return self.begin_transaction(task, proposal);
         }
         match proposal.plan.local.rows(&mut self.db) {
@@ -34,6 +39,7 @@ impl Rank {
         match goal {
             Goal::Change(change) => self.conclude_change(change, proposal, rows),
             Goal::Chore(chore) => {
+                self.chores.committed(&chore, self.now.instant);
                 if let Some(dir) = proposal.plan.vacates {
                     self.counters.directories_exported_total += 1;
                     self.vacating.has_left(dir);

@@ -13,6 +13,7 @@
 //! | [`sessions`] | what each client may do |
 //! | [`rows`], [`ledger`] | what is stored: in tables, and wholly in memory |
 //! | [`chores`], [`import`] | migration, purging, draining, balancing and bulk loading |
+//! | [`quarantine`] | background tasks in which holders hung or died |
 //! | [`audit`] | the rules that stored rows must keep |
 
 pub mod audit;
@@ -25,6 +26,7 @@ mod lease;
 mod ledger;
 mod namespace;
 mod outbox;
+pub mod quarantine;
 mod queries;
 mod rank;
 pub mod rows;

@@ -36,6 +36,9 @@ use crate::{
     work::Owner,
 };
 
+/// Twice what a rank's budget lets one task write, and well within what the store takes in one append.
+const MAX_RECORD_BYTES: usize = 16 << 20;
+
 pub struct Database<L: Ledger> {
     objects: Objects,
     tuning: Tuning,
@@ -56,6 +59,7 @@ pub struct Database<L: Ledger> {
     last_id: Id,
     sealed_at: Option<Instant>,
     handing_over: bool,
+    largest_record: usize,
     /// One for each lane of jobs.
     backoffs: [Backoff; Lane::ALL.len()],
     throttled_since: Option<Instant>,
@@ -131,6 +135,7 @@ impl<L: Ledger> Database<L> {
             last_id: Id { epoch: guard.epoch, number: 0 },
             sealed_at: (!no_lease).then_some(end.sealed_at),
             handing_over: false,
+            largest_record: 0,
             backoffs: Default::default(),
             throttled_since: None,
             last_poll: end.sealed_at,
@@ -162,6 +167,7 @@ impl<L: Ledger> Database<L> {
         rows: impl IntoIterator<Item = (Key, Option<Value>)>,
         notes: impl IntoIterator<Item = L::Note>,
     ) -> Seq {
+        let start = self.journal.unsent.bytes();
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
             self.journal.unsent.put_row(Row { key: &key, value });
@@ -179,10 +185,18 @@ impl<L: Ledger> Database<L> {
             self.ledger.apply(note);
         }
         self.journal.unsent.end_record();
+        self.largest_record = self.largest_record.max(self.journal.unsent.bytes() - start);
+        // Nothing of it has been sent, so a successor finds the journal sound.
+        assert!(self.largest_record <= MAX_RECORD_BYTES, "a record of {} bytes", self.largest_record);
         if self.memtable.bytes() >= self.tuning.memtable_bytes {
             self.freeze_memtable();
         }
         self.journal.unsent.last()
+    }
+
+    /// In bytes, of those that this holder has committed.
+    pub fn largest_record(&self) -> usize {
+        self.largest_record
     }
 
     pub fn ledger(&self) -> &L {

@@ -75,6 +75,8 @@ impl Puppet {
         (self.next_beacon, self.announced) = (now + BEACON_EVERY, Some(self.standing.clone()));
         self.serial += 1;
         let status = |phase| RankStatus {
+            stuck: Vec::new(),
+            set_aside: Vec::new(),
             hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, 7)],

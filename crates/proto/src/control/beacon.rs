@@ -46,7 +46,9 @@ impl Beacon {
         }
         if let Some(status) = &mut self.status {
             status.hot_subtrees.clear();
-            shorten_all(&mut status.waiting_for);
+            [&mut status.waiting_for, &mut status.stuck, &mut status.set_aside]
+                .into_iter()
+                .for_each(shorten_all);
         }
         if let Duty::Released { why: Release::Damaged(damage), .. } = &mut self.standing.duty {
             shorten(damage);

@@ -33,6 +33,10 @@ pub struct RankStatus {
     pub phase_micros: Vec<(Phase, u64)>,
     /// In words: what the phase, or the locks that it left behind, are waiting for.
     pub waiting_for: Vec<String>,
+    /// In words: background work that has made no progress for a while.
+    pub stuck: Vec<String>,
+    /// The background tasks that are not run, because holders in turn hung or died in them.
+    pub set_aside: Vec<String>,
     pub counters: RankCounters,
     /// Where most of the last few seconds' requests went, the busiest first.
     pub hot_subtrees: Vec<HotSubtree>,

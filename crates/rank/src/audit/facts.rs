@@ -89,7 +89,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
         Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),
-        Key::Export(dir) | Key::Sweep(dir) => {
+        Key::Export(dir) | Key::Gather(dir) | Key::Sweep(dir) => {
             (dir, Says::Unfinished(format!("has not finished leaving rank {rank}")))
         }
         Key::Arrival(dir) => (dir, Says::Unfinished("was imported, and has no name yet".into())),

@@ -19,6 +19,10 @@ pub fn start_move(view: &mut View, dir: Ino, to: RankId, pinned: bool) -> Step<O
     let parent = view.node(dir.parent())?.handle();
     shadows::settle(view, &mut dir, parent)?;
     view.put(dir.rank, Key::Export(dir.ino), &Export::new(to, true))?;
+    // The ranks that have parts of the subtree are those that keep a shadow of its top.
+    for &rank in dir.directory()?.shadows.iter().filter(|&&rank| pinned && rank != to) {
+        view.put(rank, Key::Gather(dir.ino), &Export::new(to, false))?;
+    }
     Ok(Outcome::Done)
 }
 

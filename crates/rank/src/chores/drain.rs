@@ -5,11 +5,12 @@ use std::{collections::BTreeSet, time::Duration};
 use rankfs_database::Key as RawKey;
 use rankfs_proto::{Handle, Ino, Instant, RankId, control::Service, mark, session::ToClient};
 
-use super::{Chore, patrol::Patrol};
+use super::{Chore, STUCK_AFTER, patrol::Patrol};
 use crate::{
     Rank,
     ledger::Tombstone,
     namespace::{Step, Stop, View},
+    quarantine::TaskName,
     rows::{self, Export, Key, Place, Purge, SessionNo},
     tasks::Goal,
 };
@@ -41,6 +42,10 @@ pub struct Drain {
     /// Nothing was written during this pass.
     quiet_since: rankfs_database::Seq,
     reopen: bool,
+    /// When it last moved anything, or reached a stage for the first time.
+    pub(super) progressed_at: Option<Instant>,
+    furthest: Option<Stage>,
+    last_pass_ended: Instant,
     /// When its clients were first asked to leave.
     closed_at: Option<Instant>,
     /// The tombstones that the heir has been sent. A successor sends them all again.
@@ -55,6 +60,9 @@ impl Drain {
             stage: Stage::Imports,
             quiet_since: 0,
             reopen: false,
+            progressed_at: None,
+            furthest: None,
+            last_pass_ended: now,
             closed_at: None,
             bequeathed: BTreeSet::new(),
         }
@@ -111,6 +119,22 @@ impl Rank {
             others => format!(" and {others} more"),
         };
         Some(format!("{oldest}{others} to leave, which none does while it holds a file lock taken there"))
+    }
+
+    /// Says so if pass after pass has changed nothing, and no client is to blame.
+    pub(super) fn stuck_drain(&self) -> Option<String> {
+        let drain = &self.chores.drain;
+        let stalled = drain.last_pass_ended - drain.progressed_at?;
+        let left = match drain.stage {
+            Stage::Imports => "an import to finish",
+            Stage::Directories => "directories to move",
+            Stage::Files | Stage::Stubs => "files, shadows or transactions to go",
+            Stage::Leftovers => "deleted files or transactions to go",
+            Stage::Drained => return None,
+        };
+        (stalled >= STUCK_AFTER && self.drain_waits_for().is_none()).then(|| {
+            format!("the drain has made no progress for {} s, and waits for {left}", stalled.as_secs())
+        })
     }
 
     /// For a migration that set out for this rank before the drain. Its directory cannot change until it
@@ -179,6 +203,10 @@ impl Rank {
             }
             stage => stage,
         };
+        if drain.furthest < Some(drain.stage) {
+            (drain.furthest, drain.progressed_at) = (Some(drain.stage), Some(self.now.instant));
+        }
+        drain.last_pass_ended = self.now.instant;
         drain.quiet_since = self.db.submitted();
         drain.patrol.restart(self.now.instant + REST);
         self.chores.shadows.hurry(self.now.instant);
@@ -198,7 +226,9 @@ pub fn evacuate(view: &mut View, inodes: &[Ino], heir: RankId) -> Step<usize> {
         if done > 0 && !view.has_room() {
             return Ok(done);
         }
-        if view.closed { pass_on_stub(view, ino, heir) } else { send_off(view, ino, heir) }?;
+        if view.quarantine.begin(TaskName("the drain of", Some(ino))) {
+            if view.closed { pass_on_stub(view, ino, heir) } else { send_off(view, ino, heir) }?;
+        }
     }
     Ok(inodes.len())
 }

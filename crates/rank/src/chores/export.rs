@@ -1,11 +1,11 @@
 //! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over
 //! about a thousand names, so nothing is frozen for longer than a commit, and every name always has one owner.
 
-use rankfs_proto::{Entry, Ino, Kind, Name, RankId, Topic, control::Service, mark};
+use rankfs_proto::{Entry, Errno, Ino, Kind, Name, RankId, Topic, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, shadows},
-    rows::{Export, Key, Purge, Table},
+    rows::{self, Export, Key, Purge, Shadow, Table},
 };
 
 /// About what it costs to move a name and its small file.
@@ -125,6 +125,34 @@ fn hand_over(view: &mut View, mut dir: Node, to: RankId, last_names: Vec<Name>) 
     view.move_directory(&mut dir, to)?;
     shadows::settle(view, &mut dir, parent.handle())?;
     view.set_entry(&parent, &dir.directory()?.name, Some(dir.entry()))
+}
+
+/// Orders the moves of this rank's subtrees below a directory, a level at a time. Its shadows lead to them all.
+/// What an administrator has placed, by a pin or by spreading a directory, stays.
+pub fn gather(view: &mut View, dir: Ino) -> Step<()> {
+    let (here, key) = (view.rank, Key::Gather(dir));
+    let Some(order) = view.get::<Export>(here, key.clone())? else { return Ok(()) };
+    if view.peek::<Shadow>(here, &Key::Shadow(dir))?.is_none_or(|shadow| shadow.spread) {
+        return view.delete(here, key);
+    }
+    let mut from = Key::ShadowName(dir, order.copied_through.clone()).encode();
+    from.push(0);
+    let limit = view.budget.step() / WORK_PER_NAME;
+    let found = view.scan_fully(&from, &Table::ShadowNames.end_of(dir.0), limit)?;
+    for (_, value) in &found.rows {
+        let child = rows::decode(value).ok_or(Errno::Io)?;
+        let shadow = view.get::<Shadow>(here, Key::Shadow(child))?;
+        let Some(shadow) = shadow.filter(|shadow| !shadow.pinned) else { continue };
+        view.put(here, Key::Gather(child), &Export::new(order.to, false))?;
+        if shadow.handle.rank == here && view.get_raw(here, Key::Export(child))?.is_none() {
+            mark!("rank: gives up a part of a subtree that is pinned elsewhere");
+            view.put(here, Key::Export(child), &Export::new(order.to, false))?;
+        }
+    }
+    match found.resume.and(found.rows.last()) {
+        Some((last, _)) => view.put(here, key, &Export { copied_through: Name::new(last.name()), ..order }),
+        None => view.delete(here, key),
+    }
 }
 
 /// Deletes some of the rows that a large directory or file left behind.

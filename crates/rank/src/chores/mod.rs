@@ -34,8 +34,9 @@ use crate::{
     import,
     ledger::Ledger,
     namespace::{FileLocks, RemoteRows, Step},
+    quarantine::TaskName,
     rows::{Key, SessionNo, Table},
-    tasks::{Goal, Wait},
+    tasks::{Goal, Task, Wait},
 };
 
 const ROWS_PER_LOOK: usize = 64;
@@ -43,10 +44,16 @@ const ROWS_PER_LOOK: usize = 64;
 const EXPORTS_AT_ONCE: usize = 1024;
 const EXPORT_REST: Duration = Duration::from_millis(100);
 const SHADOW_REST: Duration = Duration::from_secs(20);
+/// Longer than a dead client's cache lease, which a step may have to wait out.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+
+const DRAIN: TaskName = TaskName("the drain", None);
+const PURGE: TaskName = TaskName("the purge of deleted files", None);
 
 /// One bounded step, which commits like a client's change. Some note how far they got, for the next.
 pub enum Chore {
     Export(Ino),
+    Gather(Ino),
     Sweep(Ino),
     Attach(Ino),
     /// Drops shadows from `dir` upwards, and leaves off at `next`.
@@ -73,6 +80,21 @@ pub enum Chore {
 impl Chore {
     pub fn sheds_load(&self) -> bool {
         matches!(self, Chore::Export(_) | Chore::Survey(_))
+    }
+
+    pub fn name(&self) -> TaskName {
+        match self {
+            &Chore::Export(ino) => TaskName("the migration of", Some(ino)),
+            &Chore::Gather(dir) => TaskName("the search for subtrees to move below", Some(dir)),
+            &Chore::Sweep(ino) => TaskName("the sweep after the migration of", Some(ino)),
+            &Chore::Attach(dir) => TaskName("the import of", Some(dir)),
+            &Chore::Unshadow { dir, .. } => TaskName("the dropping of the shadow of", Some(dir)),
+            &Chore::SweepLocks(file) => TaskName("the sweep of the file locks of", Some(file)),
+            Chore::Cast(cast) => TaskName("the casting of shadows above", Some(cast.dir())),
+            Chore::Evacuate { .. } | Chore::Bequeath(_) | Chore::PassOnWatched(_) => DRAIN,
+            Chore::Survey(_) => TaskName("the balancer's survey", None),
+            Chore::Purge(_) => PURGE,
+        }
     }
 
     pub fn builds_on_its_last_step(&self) -> bool {
@@ -129,9 +151,17 @@ impl Chores {
         self.exports.hurry(now);
     }
 
+    pub fn committed(&mut self, chore: &Chore, now: Instant) {
+        // A purge may only be queueing the same items again.
+        if !matches!(chore, Chore::Purge(_)) {
+            self.drain.progressed_at = Some(now);
+        }
+    }
+
     fn finished(&mut self, chore: &Chore) {
         let patrol = match chore {
             &Chore::Export(dir) => return self.export_finished(&Key::Export(dir)),
+            &Chore::Gather(dir) => return self.export_finished(&Key::Gather(dir)),
             &Chore::Sweep(dir) => return self.export_finished(&Key::Sweep(dir)),
             &Chore::Attach(dir) => return self.export_finished(&Key::Arrival(dir)),
             &Chore::SweepLocks(file) => return self.lock_sweeps.extend([(file, true)]),
@@ -156,25 +186,62 @@ impl Chores {
 impl Rank {
     /// Returns when there is more to look for.
     pub(crate) fn look_for_chores(&mut self) -> Instant {
-        self.look_for_exports();
-        self.look_for_stale_shadows();
         self.chores.lock_sweeps.retain(|&file, &mut done| {
             if done {
                 self.tasks.wake(Wait::LockSweep(file));
             }
             !done
         });
-        self.drain();
-        self.purge();
+        let looks: [(_, fn(&mut Rank)); _] = [
+            (TaskName("the search for migrations", None), Rank::look_for_exports),
+            (TaskName("the search for unused shadows", None), Rank::look_for_stale_shadows),
+            (DRAIN, Rank::drain),
+            (PURGE, Rank::purge),
+            (TaskName("the balancer", None), Rank::balance),
+        ];
+        for (name, look) in looks {
+            if self.quarantine.begin(name) {
+                look(self);
+            }
+        }
         let draining = self.heir().is_some();
-        let collecting = self.chores.collector.poll(self.now.instant, &mut self.db, draining, |job| {
-            self.out.push(Effect::Run(job.map(RankDone::Blocks)))
-        });
-        self.balance();
+        let collecting = self.quarantine.begin(TaskName("the deletion of unused blocks", None))
+            && self.chores.collector.poll(self.now.instant, &mut self.db, draining, |job| {
+                self.out.push(Effect::Run(job.map(RankDone::Blocks)))
+            });
+        self.quarantine.end();
         let vacating_due = self.vacate();
         let Chores { exports, shadows, drain, purge, .. } = &self.chores;
         let busy = [exports, shadows, &drain.patrol, &purge.patrol].into_iter().any(Patrol::is_in_stride);
         if busy || collecting { self.now.instant } else { vacating_due }
+    }
+
+    /// For a chore that is in quarantine.
+    pub(crate) fn skip_chore(&mut self, task: Task) {
+        match &task.goal {
+            // Its patrol would wait for it, and comes round to it again anyway.
+            Goal::Chore(chore @ Chore::Unshadow { .. }) => self.chores.finished(chore),
+            _ => self.tasks.park(Wait::Quarantine, task),
+        }
+    }
+
+    /// In words, the background work that has long made no progress.
+    pub(crate) fn stuck_work(&self) -> Vec<String> {
+        let on_peers = self.txns.awaiting_peers().map(|(rank, task)| (Wait::Peer(rank), task));
+        let stuck = self.tasks.parked().chain(on_peers).filter_map(|(wait, task)| {
+            let (Goal::Chore(chore), waited) = (&task.goal, self.now.instant - task.began) else {
+                return None;
+            };
+            (waited >= STUCK_AFTER && wait != Wait::Quarantine).then(|| (waited, chore.name(), wait))
+        });
+        let longest = stuck.max_by_key(|&(waited, ..)| waited).map(|(waited, name, wait)| {
+            format!(
+                "{name} has made no progress for {} s, and waits for {}",
+                waited.as_secs(),
+                self.explain(wait)
+            )
+        });
+        longest.into_iter().chain(self.stuck_drain()).collect()
     }
 
     pub(crate) fn sweep_locks(&mut self, file: Ino) {
@@ -192,6 +259,7 @@ impl Rank {
         for (key, _) in rows {
             let chore = match key {
                 Key::Export(dir) => Chore::Export(dir),
+                Key::Gather(dir) => Chore::Gather(dir),
                 Key::Sweep(dir) => Chore::Sweep(dir),
                 Key::Arrival(dir) => Chore::Attach(dir),
                 _ => continue,
@@ -244,6 +312,7 @@ impl Rank {
         match chore {
             Chore::Survey(survey) => hottest = Some(survey.run(&mut view)?),
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
+            Chore::Gather(dir) => export::gather(&mut view, *dir)?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
             Chore::SweepLocks(file) => FileLocks::open(&mut view, *file)?.sweep()?,
             Chore::Attach(dir) => import::attach(&mut view, *dir)?,
@@ -260,6 +329,8 @@ impl Rank {
             }
             Chore::Purge(purging) => purging.run(&mut view, heir.is_some())?,
         }
+        // A chore may have shown each of its items under a name of its own.
+        _ = view.quarantine.begin(chore.name());
         view.count_plan()?;
         let plan = view.plan;
         if let Some(hottest) = hottest {

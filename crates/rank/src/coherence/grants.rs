@@ -124,7 +124,10 @@ impl Rank {
         let grants = self.db.ledger().write_grants.iter();
         let idle = grants.filter(|&(dir, &session)| !self.inherited.contains(session) && !in_use(dir));
         notes.extend(idle.map(|(&dir, _)| Note::DropWriteGrant { dir }));
+        // The rest are still idle at the next upkeep.
+        notes.truncate(self.budget.limits().step);
         if !notes.is_empty() {
+            self.budget.count_entries(notes.len());
             self.db.commit([], notes);
         }
     }

@@ -13,6 +13,7 @@ use super::{Claim, Mode, Part, Plan, Step, Stop, shadows};
 use crate::{
     coherence::{Capabilities, Grant, Inherited, Portion, Undurable, Vacating},
     ledger::Ledger,
+    quarantine::Quarantine,
     rows::{self, Key, Place, SessionNo, Table},
     tasks::{Budget, Wait, cost_of_row},
     txn::Locks,
@@ -48,6 +49,7 @@ pub struct View<'a> {
     pub inherited: &'a Inherited,
     pub capabilities: &'a mut Capabilities,
     pub vacating: &'a mut Vacating,
+    pub quarantine: &'a Quarantine,
     pub budget: &'a mut Budget,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
@@ -309,6 +311,7 @@ impl View<'_> {
             | Key::Lock(ino, _)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
             Key::Sweep(_)
+            | Key::Gather(_)
             | Key::Arrival(_)
             | Key::Session(..)
             | Key::Purge(..)

@@ -1,13 +1,17 @@
 //! An administrator's view of the sessions, and of why requests wait.
 
+use std::{fmt::Debug, io::Write};
+
+use itertools::Itertools;
 use rankfs_proto::{
-    manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, Manage, Report},
+    manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, MAX_CLIENTS_PER_PAGE, Manage, Report},
     time::EVICT_AFTER,
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
     Rank,
+    ledger::SessionRecord,
     rows::SessionNo,
     tasks::{Goal, Task, Wait},
 };
@@ -19,26 +23,38 @@ const LONG_WAIT_MS: u64 = 5000;
 impl Rank {
     pub(super) fn manage(&mut self, request: Manage) -> Report {
         match request {
-            Manage::Clients => Report::Clients(self.clients()),
-            Manage::Blocked => Report::Blocked(self.blocked()),
+            Manage::Clients { after } => Report::Clients(self.clients(|no, _| no > after)),
+            Manage::Resume => {
+                self.quarantine.resume();
+                Report::Done
+            }
+            Manage::Blocked => {
+                let blocked = self.blocked();
+                self.budget.count(blocked.len());
+                Report::Blocked(blocked)
+            }
             Manage::Evict { client, up_to_session } => {
-                let mut doomed = self.clients();
-                doomed.retain(|info| info.client == client && info.session <= up_to_session);
-                self.expel_where(|_, no, _| doomed.iter().any(|info| info.session == no));
-                Report::Clients(doomed)
+                let doomed = |no, record: &SessionRecord| record.client == client && no <= up_to_session;
+                let report = self.clients(doomed);
+                self.expel_where(|_, no, record| doomed(no, record));
+                Report::Clients(report)
             }
         }
     }
 
-    fn clients(&self) -> Vec<ClientInfo> {
+    fn clients(&mut self, wanted: impl Fn(SessionNo, &SessionRecord) -> bool) -> Vec<ClientInfo> {
         let ledger = self.db.ledger();
+        let chosen = ledger.sessions.iter().filter(|(no, record)| wanted(**no, record));
+        let page: Vec<_> = chosen.map(|(no, _)| no).k_smallest(MAX_CLIENTS_PER_PAGE).collect();
+        self.budget.count_entries(ledger.sessions.len() + ledger.write_grants.len());
+        self.budget.count(page.len());
         let mut write_grants = FxHashMap::<SessionNo, u64>::default();
         let sharers = ledger.prefix_grants.values().flat_map(|sharers| sharers.sessions());
         for no in ledger.write_grants.values().copied().chain(sharers) {
             *write_grants.entry(no).or_default() += 1;
         }
-        let clients = self.sessions.iter().filter_map(|(no, session)| {
-            let record = ledger.sessions.get(no)?;
+        let clients = page.into_iter().filter_map(|no| {
+            let (session, record) = (self.sessions.get(no)?, ledger.sessions.get(no)?);
             Some(ClientInfo {
                 session: *no,
                 client: record.client,
@@ -69,15 +85,14 @@ impl Rank {
     }
 
     fn blocked(&self) -> Vec<BlockedRequest> {
-        let mut waiting: Vec<_> = self.waiting_requests().collect();
-        waiting.sort_by_key(|(_, task)| task.born);
-        waiting.into_iter().filter_map(|(wait, task)| self.describe(wait, task)).take(MAX_BLOCKED).collect()
+        let oldest = self.waiting_requests().k_smallest_by_key(MAX_BLOCKED, |(_, task)| task.born);
+        oldest.filter_map(|(wait, task)| self.describe(wait, task)).collect()
     }
 
     fn describe(&self, wait: Wait, task: &Task) -> Option<BlockedRequest> {
         let (session, request) = match &task.goal {
-            Goal::Query(query) => (query.session, format!("{:?}", query.query)),
-            Goal::Change(change) => (change.session, format!("{:?}", change.request.change)),
+            Goal::Query(query) => (query.session, beginning_of(&query.query)),
+            Goal::Change(change) => (change.session, beginning_of(&change.request.change)),
             _ => return None,
         };
         let (now, born) = (self.now.wall, task.born);
@@ -85,13 +100,13 @@ impl Rank {
             (now.seconds - born.seconds) * 1000 + (i64::from(now.nanos) - i64::from(born.nanos)) / 1_000_000;
         Some(BlockedRequest {
             from: self.name_of(session),
-            request: request.chars().take(MAX_DESCRIPTION).collect(),
+            request,
             waited_ms: waited_ms.max(0) as u64,
             waits_for: self.explain(wait),
         })
     }
 
-    fn explain(&self, wait: Wait) -> String {
+    pub(crate) fn explain(&self, wait: Wait) -> String {
         match wait {
             Wait::Block(_) => "a read from the object store".into(),
             Wait::Unlock(topic) => match self.locks.holder(topic) {
@@ -118,9 +133,10 @@ impl Rank {
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Peer(rank) => format!("rank {rank}"),
+            Wait::Quarantine => "`rankfs rank resume`".into(),
             Wait::Throttle => "the journal and the tables to catch up".into(),
             Wait::LockSweep(_) => "the file locks of ended sessions to be dropped".into(),
-            Wait::Until(_) => "another try, after another rank refused the last".into(),
+            Wait::Until(_) => "another try, after the last was refused".into(),
         }
     }
 
@@ -130,4 +146,13 @@ impl Rank {
             format!("client {:016x} ({})", record.client, record.label)
         })
     }
+}
+
+/// A request can be megabytes long, so the rest of it is never even formatted.
+fn beginning_of(request: &impl Debug) -> String {
+    let mut text = [0; MAX_DESCRIPTION];
+    let mut room = &mut text[..];
+    _ = write!(room, "{request:?}");
+    let length = MAX_DESCRIPTION - room.len();
+    String::from_utf8_lossy(&text[..length]).into_owned()
 }

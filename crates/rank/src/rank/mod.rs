@@ -23,6 +23,7 @@ use crate::{
     lease::Lease,
     ledger::{Ledger, Note},
     outbox::Outbox,
+    quarantine::{Incidents, Quarantine},
     rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
     sessions::{Accounts, Session},
     takeover::Takeover,
@@ -44,6 +45,7 @@ pub struct Setup {
     pub map: Arc<RankMap>,
     pub key: ClusterKey,
     pub limits: Limits,
+    pub quarantine: Quarantine,
     pub replay_took: Duration,
     /// The rank numbers the connections that it dials from here up.
     pub first_dial: u64,
@@ -52,6 +54,7 @@ pub struct Setup {
 pub enum RankDone {
     Database(Done<Ledger>),
     Blocks(Collected),
+    Incidents(Incidents),
 }
 
 pub struct Rank {
@@ -72,6 +75,7 @@ pub struct Rank {
     pub(crate) hears_monitors: bool,
     pub(crate) tasks: Tasks,
     pub(crate) budget: Budget,
+    pub(crate) quarantine: Quarantine,
     pub(crate) chores: Chores,
     pub(crate) outbox: Outbox,
     pub(crate) lease: Lease,
@@ -106,7 +110,8 @@ enum Handover {
 
 impl Rank {
     pub fn new(now: Now, setup: Setup) -> Rank {
-        let Setup { rank, epoch, database, data, map, key, limits, replay_took, first_dial } = setup;
+        let Setup { rank, epoch, database, data, map, key, limits, quarantine, replay_took, first_dial } =
+            setup;
         let inherited = || database.ledger().sessions.keys().copied();
         let mut capabilities = Capabilities::new(key.hash_seed());
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
@@ -127,6 +132,7 @@ impl Rank {
             hears_monitors: true,
             tasks: Tasks::default(),
             budget: Budget::new(limits),
+            quarantine,
             chores: Chores::new(now.instant, epoch, data, database.ledger()),
             outbox: Outbox::default(),
             lease: Lease::default(),
@@ -230,6 +236,7 @@ impl Rank {
         self.capabilities.sweep(self.now.instant);
         self.vacating.sweep(self.now.instant);
         self.locks.sweep(self.now.instant);
+        self.txns.priorities.sweep(self.now.instant, self.db.durable());
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.remind(None);
             self.judge_silence();
@@ -248,6 +255,9 @@ impl Rank {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        self.out.extend(
+            self.quarantine.poll(self.now.instant).map(|job| Effect::Run(job.map(RankDone::Incidents))),
+        );
         self.tasks.ring_alarms(self.now.instant);
         self.notice_database();
         self.advance_takeover();
@@ -255,7 +265,11 @@ impl Rank {
         self.flush_all_revokes();
         let phase_ends = self.advance_takeover();
         let active = self.takeover.phase == Phase::Active;
-        let chores_due = if active && self.is_serving() { self.look_for_chores() } else { Instant::NEVER };
+        let chores_due = if active && self.is_serving() && self.quarantine.is_ready(self.now.instant) {
+            self.look_for_chores()
+        } else {
+            Instant::NEVER
+        };
         if active && self.handover == Handover::Wanted {
             self.handover = Handover::Begun;
             self.db.hand_over();
@@ -278,6 +292,10 @@ impl Machine for Rank {
             _ if self.has_stopped() => {}
             Event::Done(RankDone::Blocks(collected)) => {
                 self.chores.collector.finish(now.instant, &mut self.db, collected)
+            }
+            Event::Done(RankDone::Incidents(incidents)) => {
+                self.quarantine.learn(now.instant, incidents);
+                self.tasks.wake(Wait::Quarantine);
             }
             Event::Message { conn, message } => {
                 self.message(conn, message).unwrap_or_else(|why| self.reject(conn, why))

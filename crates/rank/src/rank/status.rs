@@ -26,13 +26,15 @@ impl Rank {
             phase: self.takeover.phase,
             phase_micros,
             waiting_for: self.waiting_for(),
+            stuck: self.stuck_work(),
+            set_aside: self.quarantine.set_aside(),
             counters,
             hot_subtrees: self.chores.balancer.hottest.clone(),
         }
     }
 
     pub fn peaks(&self) -> Peaks {
-        self.budget.peaks()
+        Peaks { record_bytes: self.db.largest_record(), ..self.budget.peaks() }
     }
 
     pub fn phase(&self) -> Phase {

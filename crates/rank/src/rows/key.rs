@@ -34,6 +34,8 @@ pub enum Key {
     Export(Ino),
     /// The inode has left, and its old entries or bulk rows are still to be deleted, from this key on if any.
     Sweep(Ino),
+    /// An [`Export`](super::Export) of all the subtrees that this rank has below the directory, wherever that is.
+    Gather(Ino),
     /// An [`Arrival`](super::Arrival).
     Arrival(Ino),
     /// Empty. It exists while the session does, which is what keeps its file locks alive.
@@ -102,6 +104,7 @@ impl Key {
             Key::Export(dir) => Table::Exports.key(dir.0, &[0], &[]),
             Key::Sweep(dir) => Table::Exports.key(dir.0, &[1], &[]),
             Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
+            Key::Gather(dir) => Table::Exports.key(dir.0, &[3], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
             Key::Freed(seq, at) => Table::Freed.key(*seq, &[], &at.to_be_bytes()),
@@ -130,6 +133,7 @@ impl Key {
             (5, [0]) => Key::Export(ino),
             (5, [1]) => Key::Sweep(ino),
             (5, [2]) => Key::Arrival(ino),
+            (5, [3]) => Key::Gather(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
             (8, rest) => Key::Freed(number, index(rest)?),
@@ -202,6 +206,7 @@ mod tests {
             Key::Export(ino),
             Key::Sweep(ino),
             Key::Arrival(ino),
+            Key::Gather(ino),
             Key::Session(3, 9),
             Key::Purge(5, 6),
             Key::Freed(5, 6),

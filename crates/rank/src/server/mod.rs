@@ -19,7 +19,7 @@ use rankfs_proto::{
 use rankfs_store::{SharedStore, Watch};
 
 use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probes};
-use crate::{Ledger, Limits, Rank, RankDone};
+use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
 const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
@@ -109,6 +109,11 @@ impl Server {
             serial: 0,
             announced: None,
         }
+    }
+
+    /// For a watchdog on another thread, which must work while this machine hangs.
+    pub fn activity(&self) -> Activity {
+        self.post.activity.clone()
     }
 
     /// Starts a graceful exit. Keep driving the machine until [`Server::is_stopped`].

@@ -14,7 +14,10 @@ use rankfs_proto::{
 use rankfs_store::SharedStore;
 
 use super::{Done, Out, ServerDone, lobby::Seat, monitors::DIALS_PER_TERM};
-use crate::{Ledger, Limits, Rank, RankDone, Setup};
+use crate::{
+    Ledger, Limits, Rank, RankDone, Setup,
+    quarantine::{Activity, Quarantine},
+};
 
 /// A standby that has found damage reports it for this long, then reads the rank afresh.
 const REREAD_AFTER: Duration = Duration::from_secs(10);
@@ -40,6 +43,7 @@ pub struct Post {
     data: SharedStore,
     tuning: Tuning,
     limits: Limits,
+    pub activity: Activity,
     map: Arc<RankMap>,
     key: ClusterKey,
     state: State,
@@ -55,6 +59,7 @@ impl Post {
             data,
             tuning,
             limits,
+            activity: Activity::default(),
             map: Arc::default(),
             key: ClusterKey::default(),
             state: State::Idle,
@@ -230,6 +235,7 @@ impl Post {
             map: self.map.clone(),
             key: self.key,
             limits: self.limits,
+            quarantine: Quarantine::new(self.metadata.clone(), seat, self.activity.clone()),
             replay_took: now.instant - since,
             first_dial: self.term * DIALS_PER_TERM,
         };
@@ -281,6 +287,8 @@ impl Post {
     pub fn status(&self, now: Instant) -> Option<RankStatus> {
         match &self.state {
             State::Replaying { follower, since, .. } => Some(RankStatus {
+                stuck: Vec::new(),
+                set_aside: Vec::new(),
                 hot_subtrees: Vec::new(),
                 phase: Phase::Replay,
                 phase_micros: vec![(Phase::Replay, (now - *since).as_micros() as u64)],

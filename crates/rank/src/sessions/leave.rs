@@ -62,6 +62,12 @@ impl Rank {
 
     /// Its cache is gone by now: it said so, or its lease has ended.
     fn end_session(&mut self, no: SessionNo, tombstone: bool) -> Seq {
+        // Its grants and tasks are found by looking through everybody's.
+        let ledger = self.db.ledger();
+        let others = ledger.write_grants.len() + ledger.prefix_grants.len() + self.tasks.waits();
+        let own =
+            ledger.sessions.get(&no).map_or(0, |record| record.read_grants.len() + record.results.len());
+        self.budget.count_entries(own + others);
         self.detach(no);
         self.flush_revokes(no);
         self.revokes_answered(no, u64::MAX);

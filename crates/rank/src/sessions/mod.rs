@@ -59,6 +59,7 @@ pub struct Session {
     pub last_early: Seq,
     /// It is to be evicted as soon as its lease has ended.
     pub expelled: bool,
+    eviction_queued: bool,
 }
 
 pub enum Stage {
@@ -97,6 +98,7 @@ impl Session {
             range_journaled: 0,
             last_early: 0,
             expelled: false,
+            eviction_queued: false,
         }
     }
 

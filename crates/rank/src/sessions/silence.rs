@@ -13,7 +13,7 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::Session;
-use crate::{Rank, ledger::Note, rows::SessionNo};
+use crate::{Rank, ledger::Note, namespace::Step, rows::SessionNo, tasks::Goal};
 
 /// A client that is heard after this much silence may have been waiting in a queue, with others behind it.
 const STRAGGLING: Duration = Duration::from_secs(10);
@@ -56,6 +56,16 @@ impl Session {
         let step = JOURNAL_WHILE_BEHIND.max((now - self.heard) / 2);
         let due = self.inherited_silence.is_some() && absence.total >= journaled.total + step;
         due.then_some(Absence { total: absence.total, ..journaled })
+    }
+
+    fn is_overdue(&self, now: Instant, caught_up: bool) -> bool {
+        let Absence { proven, total } = self.absence(now);
+        if !caught_up && proven >= EVICT_AFTER {
+            mark!("rank: puts off an eviction while stragglers arrive");
+        }
+        let too_long = (caught_up && proven >= EVICT_AFTER) || total >= EVICT_REGARDLESS_AFTER;
+        self.lease_end <= now && (self.expelled || too_long)
+            || Breach::HastyEviction.planted() && (now - self.heard).as_secs() > 0
     }
 
     /// Returns whether it is a straggler, as each is that follows a takeover.
@@ -101,20 +111,33 @@ impl Rank {
         }
     }
 
+    fn is_caught_up(&self) -> bool {
+        self.now.instant - self.last_straggler >= AFTER_STRAGGLER
+    }
+
+    /// Each eviction is a task, so that thousands of them take their turns with the living clients' work.
     pub(crate) fn judge_silence(&mut self) {
-        let now = self.now.instant;
-        let caught_up = now - self.last_straggler >= AFTER_STRAGGLER;
-        let overdue = self.sessions.iter().filter(|(_, session)| {
-            let Absence { proven, total } = session.absence(now);
-            if !caught_up && proven >= EVICT_AFTER {
-                mark!("rank: puts off an eviction while stragglers arrive");
+        let (now, caught_up) = (self.now.instant, self.is_caught_up());
+        let mut overdue = Vec::new();
+        for (&no, session) in &mut self.sessions {
+            if session.is_overdue(now, caught_up) && !std::mem::replace(&mut session.eviction_queued, true) {
+                overdue.push(no);
             }
-            let too_long = (caught_up && proven >= EVICT_AFTER) || total >= EVICT_REGARDLESS_AFTER;
-            session.lease_end <= now && (session.expelled || too_long)
-                || Breach::HastyEviction.planted() && (now - session.heard).as_secs() > 0
-        });
-        overdue.map(|(&no, _)| no).collect::<Vec<_>>().into_iter().for_each(|no| self.evict(no));
+        }
+        overdue.into_iter().for_each(|no| self.spawn(Goal::Evict(no)));
         self.journal_absences(caught_up);
+    }
+
+    /// The client may have been heard while the task waited.
+    pub(crate) fn evict_if_overdue(&mut self, no: SessionNo) -> Step<()> {
+        self.admit()?;
+        let (now, caught_up) = (self.now.instant, self.is_caught_up());
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        session.eviction_queued = false;
+        if session.is_overdue(now, caught_up) {
+            self.evict(no);
+        }
+        Ok(())
     }
 
     /// Only of sessions with no connection, since those cannot come back without a hello.

@@ -9,6 +9,7 @@ use crate::{
 };
 
 const BYTES_PER_UNIT: usize = 128;
+const ENTRIES_PER_UNIT: usize = 32;
 
 /// In units of work. None is part of a stored format, but a cluster's servers should agree on them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,7 @@ pub fn cost_of_row(bytes: usize) -> usize {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Peaks {
     pub turn: usize,
+    pub record_bytes: usize,
     /// Tasks that had to be stopped. Correct code heeds [`Budget::has_room`] well before that.
     pub overruns: u64,
 }
@@ -127,6 +129,11 @@ impl Budget {
     /// Counts work that cannot be refused.
     pub fn count(&mut self, work: usize) {
         self.spent += work;
+    }
+
+    /// Counts a pass over a table in memory.
+    pub fn count_entries(&mut self, entries: usize) {
+        self.count(entries / ENTRIES_PER_UNIT);
     }
 
     pub fn spend(&mut self, work: usize) -> Step<()> {

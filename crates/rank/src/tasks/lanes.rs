@@ -13,6 +13,7 @@ pub enum Lane {
     Peers,
     /// At the head of the peers' lane.
     First,
+    /// Evictions too, since they also free a rank of load.
     Migration,
 }
 

@@ -40,6 +40,8 @@ pub enum Wait {
     /// For a chore to cast the shadows of this directory.
     Shadows(Ino),
     Peer(RankId),
+    /// For a chore to be let out of quarantine.
+    Quarantine,
     Throttle,
     Until(Instant),
 }
@@ -48,6 +50,7 @@ pub enum Goal {
     Query(QueryTask),
     Change(ChangeTask),
     Welcome(SessionNo, Conn),
+    Evict(SessionNo),
     Chore(Chore),
     PeerRead(PeerRead),
     Prepare(TxnId),
@@ -61,6 +64,8 @@ pub struct Task {
     pub remote: RemoteRows,
     /// Kept across retries. Of two transactions in each other's way, the older waits and the younger gives up.
     pub born: Timestamp,
+    /// The same by the monotonic clock.
+    pub began: Instant,
     pub retries: u32,
     /// How often it has waited for a block.
     pub misses: u32,
@@ -90,6 +95,7 @@ impl Tasks {
             }
             Goal::Welcome(session, _) => Lane::Sessions(Tenant::default(), Some(*session)),
             Goal::Chore(chore) if chore.sheds_load() => Lane::Migration,
+            Goal::Evict(_) => Lane::Migration,
             Goal::Chore(_) => Lane::Sessions(Tenant::default(), None),
             Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers,
         };
@@ -140,6 +146,11 @@ impl Tasks {
             tasks.retain(|task| wanted(&task.goal));
             !tasks.is_empty()
         });
+    }
+
+    /// How many different things are waited for.
+    pub fn waits(&self) -> usize {
+        self.parked.len()
     }
 
     pub fn parked(&self) -> impl Iterator<Item = (Wait, &Task)> {

@@ -23,6 +23,7 @@ impl Rank {
             goal,
             remote: RemoteRows::default(),
             born: self.now.wall,
+            began: self.now.instant,
             retries: 0,
             misses: 0,
             queued_for: None,
@@ -39,7 +40,14 @@ impl Rank {
                 return;
             };
             self.budget.begin_task();
-            self.run(task);
+            match &task.goal {
+                Goal::Chore(chore) if self.quarantine.begin(chore.name()) => {
+                    self.run(task);
+                    self.quarantine.end();
+                }
+                Goal::Chore(_) => self.skip_chore(task),
+                _ => self.run(task),
+            }
             self.tasks.ready.charge(self.budget.spent_in_turn());
         }
     }
@@ -68,6 +76,7 @@ impl Rank {
             Goal::Chore(chore) => self.attempt_chore(chore, remote),
             Goal::Query(query) => self.answer(query, remote).map(|()| None),
             Goal::Welcome(session, conn) => return self.settle_session(*session, *conn),
+            Goal::Evict(session) => self.evict_if_overdue(*session).map(|()| None),
             Goal::Acknowledge(txn) => return self.acknowledge(*txn),
             Goal::PeerRead(read) => self.serve_rows(read, remote).map(|()| None),
             Goal::Prepare(txn) => self.prepare(*txn, remote).map(|()| None),
@@ -164,6 +173,7 @@ impl Rank {
             undurable: &self.undurable,
             inherited: &self.inherited,
             capabilities: &mut self.capabilities,
+            quarantine: &self.quarantine,
             vacating: &mut self.vacating,
             budget: &mut self.budget,
             remote,

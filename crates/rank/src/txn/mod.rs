@@ -13,6 +13,7 @@ mod fetch;
 mod locks;
 mod participant;
 mod peers;
+mod priority;
 mod replies;
 mod veil;
 
@@ -127,6 +128,7 @@ pub struct Transactions {
     withheld: BTreeMap<(SessionNo, RequestId), Option<Conn>>,
     /// As participant, not yet voted on.
     incoming: BTreeMap<TxnId, participant::Incoming>,
+    pub priorities: priority::Priorities,
 }
 
 impl Transactions {

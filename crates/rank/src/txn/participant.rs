@@ -83,6 +83,11 @@ impl Rank {
         }
         let mut view = self.view(None, remote);
         view.budget.allow_repetition();
+        if let Some(topic) = find_changed_read(&mut view, &incoming.part)? {
+            drop(view);
+            self.txns.priorities.lost(topic, incoming.born, self.now.instant, self.db.submitted());
+            return Err(Stop::Retry);
+        }
         stage(&mut view, &incoming.part)?;
         let acknowledged_durably = counts_a_popular_file(&mut view, &incoming.part)?;
         let mut plan: Plan = view.plan;
@@ -90,7 +95,13 @@ impl Rank {
         if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
             return Err(Wait::Unlock(topic).into());
         }
+        self.give_way(&plan, Some(incoming.born))?;
         self.clear_caches(&plan, None, false)?;
+        for key in incoming.part.reads.keys() {
+            if self.txns.priorities.won(key.topic(), incoming.born) {
+                self.tasks.wake(Wait::Unlock(key.topic()));
+            }
+        }
 
         self.update_write_grants(None, &mut plan);
         self.locks.take((incoming.born, txn), &locks);
@@ -181,25 +192,32 @@ fn counts_a_popular_file(view: &mut View, part: &Part) -> Step<bool> {
     Ok(false)
 }
 
-/// Goes through the part as if the operation ran here, which claims all that it touches.
+/// Claims the rows that the coordinator has read, up to the first that is no longer as it was.
+fn find_changed_read(view: &mut View, part: &Part) -> Step<Option<Topic>> {
+    // Many inodes arrive at once in a migration, and each is looked for first.
+    for key in part.writes.keys().filter(|key| matches!(key, Key::Inode(_))) {
+        view.prefetch(view.rank, key.clone());
+    }
+    for (key, expected) in &part.reads {
+        if view.get_raw(view.rank, key.clone())? != *expected {
+            return Ok(Some(key.topic()));
+        }
+    }
+    Ok(None)
+}
+
+/// Goes through the part's changes as if the operation ran here, which claims all that it touches.
 fn stage(view: &mut View, part: &Part) -> Step<()> {
     let rank = view.rank;
     if view.closed && !part.changes_nothing() {
         return Err(Stop::Retry);
     }
-    // Many inodes arrive at once in a migration, and each is looked for first.
-    for key in part.writes.keys().filter(|key| matches!(key, Key::Inode(_))) {
-        view.prefetch(rank, key.clone());
+    for key in part.writes.keys() {
         // A file that has left in steps must not come back among the rows that it left behind.
         if let (&Key::Inode(ino), Some(Service::Draining { .. })) = (key, view.map.service(rank))
             && view.scope(key)?.is_none()
             && view.peek_raw(rank, &Key::Sweep(ino))?.is_some()
         {
-            return Err(Stop::Retry);
-        }
-    }
-    for (key, expected) in &part.reads {
-        if view.get_raw(rank, key.clone())? != *expected {
             return Err(Stop::Retry);
         }
     }

@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use rankfs_client::{Client, Paths};
 use rankfs_proto::{
-    Errno, Handle, Kind, RankId,
+    Errno, Handle, Kind, Name, RankId,
     ops::{Answer, Change, Query},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const POLL_PAUSE: Duration = Duration::from_millis(10);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 /// How often to start a move that the ranks then give up, as they do when one of them fails.
 const MOVE_ATTEMPTS: usize = 20;
 
-/// Moves a directory and all below it, and returns once `rank` owns them.
+/// Moves a directory and all below it that is not pinned or spread, and returns once `rank` owns them.
 pub async fn pin(paths: &Paths, path: impl AsRef<[u8]>, rank: RankId) -> Result<()> {
     let client = paths.client();
     let mut dir = directory(paths, path.as_ref()).await?;
@@ -32,16 +34,35 @@ pub async fn pin(paths: &Paths, path: impl AsRef<[u8]>, rank: RankId) -> Result<
             }
             Err(error) => return Err(error.into()),
         }
-        while let Answer::Usage { exporting: true, .. } = client.query(source.rank, Query::Usage).await? {
-            sleep(POLL_PAUSE).await;
-        }
+        await_moves(client, source.rank).await?;
         dir = locate(client, source).await?;
         if dir.rank == rank {
-            return Ok(());
+            return await_parts(client, dir).await;
         }
         sleep(POLL_PAUSE).await;
     }
     bail!("the directory is still on rank {}: see `rankfs status`", dir.rank)
+}
+
+async fn await_moves(client: &Client, from: RankId) -> Result<()> {
+    while let Answer::Usage { exporting: true, .. } = client.query(from, Query::Usage).await? {
+        sleep(POLL_PAUSE).await;
+    }
+    Ok(())
+}
+
+/// Waits for the other ranks that had parts of a subtree, which are those that keep a shadow of its top.
+async fn await_parts(client: &Client, dir: Handle) -> Result<()> {
+    let map = client.map();
+    let waits = map.living().filter(|&rank| rank != dir.rank).map(async |rank| {
+        let shadow = Query::Shadow { dir: dir.ino, name: Name::default() };
+        // One that is down has no part, or the move could not have begun without it.
+        match timeout(ANSWER_PATIENCE, client.query(rank, shadow)).await {
+            Ok(Ok(Answer::Lookup { .. })) => await_moves(client, rank).await,
+            _ => Ok(()),
+        }
+    });
+    try_join_all(waits).await.map(drop)
 }
 
 /// Sets whether each new child directory goes to a rank chosen by its name.

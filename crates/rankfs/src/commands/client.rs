@@ -32,7 +32,7 @@ pub enum Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     session::as_admin(dir, async |paths| {
-        let mut survey = survey::ask_all(paths.client(), Manage::Clients, clients).await?;
+        let mut survey = survey::ask_all(paths.client(), Manage::Clients { after: 0 }, clients).await?;
         survey.found.sort_by_key(|at| (at.item.label.clone(), at.item.client, at.rank));
         match args {
             Args::List(Format { json: true }) => say(as_json(&survey)?),

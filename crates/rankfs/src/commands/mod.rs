@@ -24,6 +24,7 @@ mod status;
 mod survey;
 mod top;
 mod up;
+mod watchdog;
 
 use std::{
     io::{self, IsTerminal},

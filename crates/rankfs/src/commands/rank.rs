@@ -1,4 +1,4 @@
-//! `rankfs rank`: adds, drains, hands over and fails ranks.
+//! `rankfs rank`: adds, drains, hands over and fails ranks, and resumes their background tasks.
 
 use std::{path::Path, time::Duration};
 
@@ -6,8 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rankfs_proto::{
     Epoch, RankId,
     control::{Action, ClusterStatus, Phase, RankInfo, Service},
+    manage::Manage,
 };
 
+use super::{session, survey};
 use crate::{admin::Admin, output::say};
 
 const TAKEOVER_PATIENCE: Duration = Duration::from_secs(120);
@@ -30,6 +32,8 @@ pub enum Args {
     Handover { rank: RankId },
     /// Move a rank to a standby as if its holder had died, or give a damaged rank another try
     Fail { rank: RankId },
+    /// Take up again the background tasks that a rank has set aside, once their cause is mended
+    Resume { rank: RankId },
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
@@ -38,6 +42,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     match args {
         Args::Add { count } => add(&admin, &status, count).await,
         Args::Drain { rank, to } => drain(&admin, rank, to).await,
+        Args::Resume { rank } => resume(dir, &admin, find(&status, rank)?).await,
         Args::Handover { rank } => {
             let epoch = find(&status, rank)?.epoch;
             admin.act(Action::HandOver { rank, epoch }).await?;
@@ -75,6 +80,23 @@ async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {
     let retired = |status: &ClusterStatus| Ok(find(status, rank)?.service.is_retired().then_some(()));
     admin.wait_for(Duration::MAX, retired).await?;
     say(format_args!("rank {rank} has retired"))
+}
+
+async fn resume(dir: &Path, admin: &Admin, before: &RankInfo) -> Result<()> {
+    let (rank, epoch) = (before.rank, before.epoch);
+    let set_aside = |info: &RankInfo| info.status.as_ref().map(|status| status.set_aside.clone());
+    let tasks =
+        set_aside(before).with_context(|| format!("rank {rank} has no holder: see `rankfs status`"))?;
+    ensure!(!tasks.is_empty(), "rank {rank} has set no task aside");
+    session::as_admin(dir, async |paths| survey::ask(paths.client(), rank, Manage::Resume).await.map(drop))
+        .await?;
+    let resumed = |status: &ClusterStatus| {
+        let now = find(status, rank)?;
+        ensure!(now.epoch == epoch, "rank {rank} has lost its holder again: see `rankfs status`");
+        Ok(set_aside(now).filter(Vec::is_empty))
+    };
+    admin.wait_for(TAKEOVER_PATIENCE, resumed).await?;
+    tasks.iter().try_for_each(|task| say(format_args!("rank {rank} has taken up {task} again")))
 }
 
 async fn await_successor(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {

@@ -57,10 +57,11 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         tuning: database_tuning(&tuning),
         limits: Default::default(),
     };
+    let server = Server::new(config, metadata.clone(), data);
+    super::watchdog::start(server.activity(), metadata);
     block_on(async {
         let mut stop = StopRequests::new()?;
-        let driver =
-            Driver::start_on(threads, Server::new(config, metadata, data), credential, Some(listener));
+        let driver = Driver::start_on(threads, server, credential, Some(listener));
         stop.next().await;
         select! {
             () = hand_over(&driver) => {}

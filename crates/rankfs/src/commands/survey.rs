@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rankfs_client::Client;
 use rankfs_proto::{
     RankId,
-    manage::{Manage, Report},
+    manage::{MAX_CLIENTS_PER_PAGE, Manage, Report},
     ops::{Answer, Query},
 };
 use serde::Serialize;
@@ -37,6 +37,19 @@ pub async fn ask(client: &Client, rank: RankId, question: Manage) -> Result<Repo
     }
 }
 
+/// Like `ask`, but it follows a list of clients through all its pages.
+async fn ask_in_full(client: &Client, rank: RankId, question: Manage) -> Result<Report> {
+    let mut report = ask(client, rank, question).await?;
+    while let Report::Clients(all) = &mut report
+        && let Some(last) = all.last().filter(|_| all.len().is_multiple_of(MAX_CLIENTS_PER_PAGE))
+        && let Report::Clients(more) = ask(client, rank, Manage::Clients { after: last.session }).await?
+        && !more.is_empty()
+    {
+        all.extend(more);
+    }
+    Ok(report)
+}
+
 pub async fn ask_all<T>(
     client: &Client,
     question: Manage,
@@ -44,7 +57,8 @@ pub async fn ask_all<T>(
 ) -> Result<Survey<T>> {
     let map = client.map();
     let ranks = map.living();
-    let answers = ranks.map(async |rank| (rank, timeout(PATIENCE, ask(client, rank, question)).await));
+    let answers =
+        ranks.map(async |rank| (rank, timeout(PATIENCE, ask_in_full(client, rank, question)).await));
     let mut survey = Survey { found: Vec::new(), silent_ranks: Vec::new() };
     for (rank, answer) in join_all(answers).await {
         let Ok(report) = answer else {

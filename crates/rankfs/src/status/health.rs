@@ -76,7 +76,18 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
     };
     let waits = status.waiting_for.iter();
     let waits = waits.map(|what| warning("rank_waiting", format!("rank {rank} waits for {what}"), remedy));
-    recovering.into_iter().chain(waits).collect()
+    let stuck = status.stuck.iter().map(|what| {
+        let remedy = "It goes on by itself once that wait ends. If no other warning says why it has not, see the holder's log.";
+        warning("background_stuck", format!("on rank {rank}, {what}"), remedy)
+    });
+    let set_aside = status.set_aside.iter().map(|task| {
+        let cause = format!("rank {rank} has set aside {task}, because two holders hung or crashed in it");
+        let remedy = format!(
+            "Report it with those servers' logs. Once it is mended, run `rankfs rank resume {rank}`."
+        );
+        warning("task_set_aside", cause, remedy)
+    });
+    recovering.into_iter().chain(waits).chain(stuck).chain(set_aside).collect()
 }
 
 fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {

@@ -18,6 +18,7 @@ mod monitors;
 mod mount;
 mod operating;
 mod package;
+mod quarantine;
 mod rados;
 mod ranks;
 mod takeover;

@@ -55,6 +55,8 @@ pub struct Wiretap {
     pub client_secrets: FxHashMap<NodeId, u64>,
     /// When each object was deleted.
     pub deleted: BTreeMap<String, Instant>,
+    /// In bytes, of the kinds that tasks send.
+    pub largest_message: usize,
     /// For each rank, the newest epoch that has written its journal or manifest.
     writers: FxHashMap<RankId, Epoch>,
     /// By connection.
@@ -86,6 +88,11 @@ impl Wiretap {
 
 impl Watcher for Wiretap {
     fn sent(&mut self, _: Instant, route: Route, message: &Message) {
+        self.largest_message = self.largest_message.max(match message {
+            Message::Peer(bytes) => bytes.len(),
+            Message::ToClient(answer @ ToClient::Answer { .. }) => rankfs_rank::rows::encode(answer).len(),
+            _ => 0,
+        });
         match message {
             Message::ToRank(ToRank::Hello(hello)) => {
                 self.sessions.insert(route.2, (hello.rank, hello.token));

@@ -105,6 +105,8 @@ impl Cluster {
         let Some(peaks) = self.world.machine(node).and_then(Server::rank).map(Rank::peaks) else { return };
         let limits = self.shape.limits;
         promise!(peaks.overruns == 0, "a task of rank {rank} did not keep within its budget, {limits:?}");
+        let largest = peaks.record_bytes.max(self.world.watcher.largest_message);
+        promise!(largest <= limits.task_bytes(), "a record or a message of {largest} bytes was written");
         promise!(peaks.turn <= limits.turn + limits.task, "rank {rank} did {} work in one turn", peaks.turn);
     }
 

@@ -4,6 +4,7 @@ mod bystander;
 mod calls;
 mod importer;
 mod known;
+pub mod large;
 mod plan;
 mod storm;
 mod workload;
@@ -34,6 +35,7 @@ const RETURN: Duration = seconds(15);
 /// Panics if a promise is broken.
 pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
     let mut dice = Dice::new(seed);
+    let jobs = if jobs == Jobs::Mixed && seed % 10 == 9 { Jobs::Large } else { jobs };
     let plan = Plan::draw(&mut dice, jobs);
     trace.line(Instant(0), "plan", format_args!("{plan:?}"));
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);

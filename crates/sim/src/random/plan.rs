@@ -17,7 +17,7 @@ use crate::{
 /// The kinds of workload. A seed draws the same cluster under each, and the same kinds of fault or more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Jobs {
-    /// Any call, anywhere
+    /// Any call, anywhere. Every tenth seed is as under `large`
     #[default]
     Mixed,
     /// Every worker mostly keeps to files of its own in a shared directory, and so earns prefix grants
@@ -26,6 +26,8 @@ pub enum Jobs {
     Outages,
     /// Any call, on a store that is slow, fills up, or hangs on some of its objects
     StoreLimits,
+    /// Any call, among deep trees and large files that are often pinned and drained
+    Large,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +73,15 @@ impl Plan {
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
             Jobs::StoreLimits => plan.store_limits(dice),
+            Jobs::Large => plan.large(dice),
         }
+    }
+
+    fn large(mut self, dice: &mut Dice) -> Plan {
+        self.shape.limits = Limits::tiny();
+        self.blows.extend(swarm(dice, Blow::AMONG_LARGE_THINGS));
+        self.calls.extend(swarm(dice, &[(Kind::Write, 20), (Kind::Lock, 10), (Kind::MoveDirectory, 10)]));
+        Plan { jobs: Jobs::Large, ..self }
     }
 
     fn store_limits(mut self, dice: &mut Dice) -> Plan {

@@ -110,6 +110,9 @@ impl Workload {
             workload.shared.keep(dir, Some(file));
             parent = workload.dice.one_of(&[Handle::ROOT, parent, dir]);
         }
+        if plan.jobs == Jobs::Large {
+            super::large::set_up(cluster, &mut workload.shared, &mut workload.dice);
+        }
         if plan.jobs == Jobs::Sharing {
             let dir = workload.shared.any_dir(&mut workload.dice);
             workload.workers.iter_mut().for_each(|worker| worker.own.keep(dir, None));

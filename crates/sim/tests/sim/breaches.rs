@@ -9,7 +9,7 @@ use rankfs_sim::{
     world::Trace,
 };
 
-use crate::{absent_clients, cross_rank, exactly_once, fencing, garbage};
+use crate::{absent_clients, bounds, cross_rank, exactly_once, fencing, garbage};
 
 const MOST_SEEDS: u64 = 2000;
 
@@ -76,4 +76,9 @@ fn no_sweep() {
     Breach::plant(Some(Breach::NoSweep));
     let failure = catch(garbage::upload_long_after_an_eviction).expect_err("the script passed");
     assert!(failure.contains("broken promise"), "{failure}");
+}
+
+#[test]
+fn unbounded_survey() {
+    is_noticed(Breach::UnboundedSurvey, bounds::work_at_the_bottom_of_a_runaway_tree);
 }

@@ -3,6 +3,7 @@
 
 mod absent_clients;
 mod balancer;
+mod bounds;
 mod breaches;
 mod broken_paths;
 mod checker;

@@ -61,6 +61,7 @@ impl Survey {
     /// Takes a step. The last orders the moves, and returns the hottest subtrees.
     pub fn run(&mut self, view: &mut View) -> Step<Vec<HotSubtree>> {
         if !self.unread.is_empty() {
+            mark!("rank: surveys its load");
             self.read_tree(view)?;
             self.unnamed = self.tree.hottest().into_iter().rev().collect();
             self.moves = self.tree.choose(self.offers.clone(), |samples| self.rate(samples));
@@ -103,12 +104,13 @@ impl Survey {
             }
             self.unread.pop_front();
         }
-        for (dir, _) in self.unread.drain(..) {
+        for (dir, _) in self.unread.drain(..).filter(|&(_, samples)| samples == 0) {
             mark!("rank: a survey stops short of the top of a deep tree");
             // It might be pinned, or lie inside a pinned directory.
             self.tree.dirs.entry(dir).or_insert(Branch { pinned: true, ..Branch::default() });
         }
-        view.budget.count(self.tree.dirs.len());
+        // Once to join it up, and once to choose from it.
+        view.budget.count(2 * self.tree.dirs.len());
         self.tree.join_up();
         Ok(())
     }

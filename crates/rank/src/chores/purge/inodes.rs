@@ -7,6 +7,7 @@ use rankfs_proto::{Errno, Ino, RankId, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
+    quarantine::TaskName,
     rows::{self, Key, Place, Purge, Stamp, Table},
 };
 
@@ -56,6 +57,12 @@ impl Purging {
             let rest = match *purge {
                 // A rank that is draining passes its stubs to its heir.
                 Purge::Stub(..) if draining => None,
+                Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
+                    if !view.quarantine.begin(TaskName("the purge of", Some(ino))) =>
+                {
+                    view.plan.local.purges.push(purge.clone());
+                    None
+                }
                 _ if *held => {
                     mark!("rank: keeps an inode or a stub that is still open");
                     view.plan.local.purges.push(purge.clone());

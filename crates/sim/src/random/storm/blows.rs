@@ -148,6 +148,9 @@ impl Blow {
         (Blow::Admin(ByAdmin::Evict), 10),
     ];
 
+    /// Only a drain moves a large file.
+    pub const AMONG_LARGE_THINGS: &[(Blow, u32)] = &[(Blow::Admin(ByAdmin::Drain), 100)];
+
     /// Besides the first.
     pub const AT_STORE_LIMITS: &[(Blow, u32)] = &[
         (Blow::Store(ToStore::Hang), 60),

@@ -1,0 +1,203 @@
+//! Keeps a successor from dying as its predecessors did.
+//!
+//! A successor finds the same background work in the same rows, so a task that hangs or crashes one holder would
+//! use up every standby. A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
+//! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
+//! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rankfs_proto::{Epoch, Ino, Instant, RankId, machine::Job};
+use rankfs_store::{SharedStore, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::rows;
+
+/// One holder may stall for a reason of its own, such as swapping. So it takes two, this many epochs apart at most.
+const EPOCHS_APART: Epoch = 4;
+/// The second report may still be on its way when a successor starts, so a task with one is held for this long.
+/// No other task waits longer than this for the reports to be read at all.
+const HOLD: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const MAX_INCIDENTS: usize = 256;
+const MAX_SHOWN: usize = 8;
+
+/// What a background task is called. Every holder gives the same work the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskName(pub &'static str, pub Option<Ino>);
+
+impl fmt::Display for TaskName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)?;
+        self.1.map_or(Ok(()), |ino| write!(f, " inode {ino}"))
+    }
+}
+
+/// One run of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Running {
+    pub rank: RankId,
+    pub epoch: Epoch,
+    pub task: TaskName,
+    /// Tells this run from the next one of the same task.
+    pub serial: u64,
+}
+
+/// Shows other threads the background task that a server is in.
+#[derive(Clone, Default)]
+pub struct Activity(Arc<Mutex<(u64, Option<Running>)>>);
+
+impl Activity {
+    pub fn running(&self) -> Option<Running> {
+        self.0.lock().1
+    }
+}
+
+/// The stored reports of one rank: a task's name, and the epoch of a holder that stuck in it.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Incidents(Vec<(String, Epoch)>);
+
+/// Records that a holder has stuck in a task. It tries until the store has taken that.
+pub async fn report(store: SharedStore, Running { rank, epoch, task, .. }: Running) {
+    let incident = (task.to_string(), epoch);
+    let add = |Incidents(all): &mut Incidents| {
+        all.extend((!all.contains(&incident)).then(|| incident.clone()));
+        all.drain(..all.len().saturating_sub(MAX_INCIDENTS));
+    };
+    update(store, rank, add).await;
+}
+
+/// Reads a rank's reports, and stores them again if `change` has changed them.
+async fn update(store: SharedStore, rank: RankId, change: impl Fn(&mut Incidents)) -> Incidents {
+    let name = format!("incidents.{rank}");
+    let encode = |incidents: &Incidents| Bytes::copy_from_slice(&rows::encode(incidents));
+    let attempt = async || {
+        let (mut incidents, guard) = match store.load(&name).await {
+            // A damaged list costs two more holders at worst, which is no reason to stop this one.
+            Ok((stored, guard)) => (rows::decode(&stored).unwrap_or_default(), Some(guard)),
+            Err(StoreError::Missing) => (Incidents::default(), None),
+            Err(error) => return Err(error),
+        };
+        let before = encode(&incidents);
+        change(&mut incidents);
+        match (encode(&incidents), guard) {
+            (after, _) if after == before => {}
+            (after, Some(guard)) => store.swap(&name, guard, after).await?,
+            (after, None) => store.create(&name, 0, after).await?,
+        }
+        Ok(incidents)
+    };
+    loop {
+        match attempt().await {
+            Ok(incidents) => return incidents,
+            Err(StoreError::Refused | StoreError::Exists) => {}
+            Err(_) => store.pause(RETRY_AFTER).await,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    /// Until the reports have been read again.
+    Held,
+    SetAside,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    NotBegun,
+    First {
+        began: Instant,
+    },
+    SecondDue {
+        at: Instant,
+    },
+    /// The last reading has been started, and may be over.
+    Last,
+}
+
+pub struct Quarantine {
+    store: SharedStore,
+    rank: RankId,
+    epoch: Epoch,
+    activity: Activity,
+    verdicts: BTreeMap<String, Verdict>,
+    reading: Reading,
+    /// One job runs at a time, so that an older answer cannot undo a newer one.
+    busy: bool,
+    resume_wanted: bool,
+}
+
+impl Quarantine {
+    pub fn new(store: SharedStore, (rank, epoch): (RankId, Epoch), activity: Activity) -> Quarantine {
+        let (verdicts, reading) = (BTreeMap::new(), Reading::NotBegun);
+        Quarantine { store, rank, epoch, activity, verdicts, reading, busy: false, resume_wanted: false }
+    }
+
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<Job<Incidents>> {
+        self.reading = match self.reading {
+            _ if self.busy => return None,
+            Reading::NotBegun => Reading::First { began: now },
+            Reading::SecondDue { at } if at <= now => Reading::Last,
+            _ if self.resume_wanted => Reading::Last,
+            _ => return None,
+        };
+        self.busy = true;
+        let resume = std::mem::take(&mut self.resume_wanted);
+        let change = move |Incidents(all): &mut Incidents| all.retain(|_| !resume);
+        Some(Job::light(update(self.store.clone(), self.rank, change)))
+    }
+
+    pub(crate) fn learn(&mut self, now: Instant, Incidents(all): Incidents) {
+        let is_first = matches!(self.reading, Reading::First { .. });
+        let verdict = |epochs: &[Epoch]| {
+            if epochs.iter().tuple_combinations().any(|(one, other)| one.abs_diff(*other) <= EPOCHS_APART) {
+                return Some(Verdict::SetAside);
+            }
+            let recent = epochs.iter().any(|epoch| epoch.abs_diff(self.epoch) <= EPOCHS_APART);
+            (is_first && recent).then_some(Verdict::Held)
+        };
+        let by_task = all.into_iter().into_group_map().into_iter();
+        self.verdicts = by_task.filter_map(|(task, epochs)| Some((task, verdict(&epochs)?))).collect();
+        self.busy = false;
+        let holds_any = self.verdicts.values().any(|&verdict| verdict == Verdict::Held);
+        self.reading = if holds_any { Reading::SecondDue { at: now + HOLD } } else { Reading::Last };
+    }
+
+    /// Whether it is known which background work is safe to look for, or too late to wait for that.
+    pub(crate) fn is_ready(&self, now: Instant) -> bool {
+        match self.reading {
+            Reading::NotBegun => false,
+            Reading::First { began } => now - began >= HOLD,
+            Reading::SecondDue { .. } | Reading::Last => true,
+        }
+    }
+
+    /// Says whether the task may run, and if so shows it as running until the next `begin` or `end`.
+    #[must_use]
+    pub(crate) fn begin(&self, task: TaskName) -> bool {
+        if !self.verdicts.is_empty() && self.verdicts.contains_key(&task.to_string()) {
+            return false;
+        }
+        let (serial, running) = &mut *self.activity.0.lock();
+        *serial += 1;
+        *running = Some(Running { rank: self.rank, epoch: self.epoch, task, serial: *serial });
+        true
+    }
+
+    pub(crate) fn end(&self) {
+        self.activity.0.lock().1 = None;
+    }
+
+    pub(crate) fn resume(&mut self) {
+        self.resume_wanted = true;
+    }
+
+    pub(crate) fn set_aside(&self) -> Vec<String> {
+        let set_aside = self.verdicts.iter().filter(|(_, verdict)| **verdict == Verdict::SetAside);
+        set_aside.map(|(task, _)| task.clone()).take(MAX_SHOWN).collect()
+    }
+}

@@ -1,0 +1,50 @@
+//! Tells a server's successors which background task it hung or panicked in: see `rankfs_rank::quarantine`.
+
+use std::{thread, time::Duration};
+
+use futures::FutureExt;
+use rankfs_rank::quarantine::{self, Activity};
+use rankfs_store::SharedStore;
+
+use crate::runtime::{block_on, exit};
+
+/// The watchdog counts its own looks, not the time, so a pause of the whole process is held against no task.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// No sound task takes a tenth as long, and the monitors are about to replace the holder.
+const LOOKS_BEFORE_REPORT: u32 = 10;
+/// A server that hangs is no use as a standby either, so it makes way for a fresh one.
+const LOOKS_BEFORE_EXIT: u32 = 50;
+
+pub fn start(activity: Activity, metadata: SharedStore) {
+    let (watched, die) = (activity.clone(), std::panic::take_hook());
+    std::panic::set_hook(Box::new(move |panic| {
+        // To the watchdog this is a hang, which it has time to report.
+        if watched.running().is_some() {
+            thread::sleep(2 * LOOKS_BEFORE_REPORT * LOOK_EVERY);
+        }
+        die(panic);
+    }));
+    thread::spawn(move || watch(&activity, &metadata));
+}
+
+fn watch(activity: &Activity, metadata: &SharedStore) -> ! {
+    let (mut last, mut looks) = (None, 0);
+    loop {
+        thread::sleep(LOOK_EVERY);
+        let running = activity.running();
+        looks = if std::mem::replace(&mut last, running) == running { looks + 1 } else { 0 };
+        match running {
+            Some(running) if looks == LOOKS_BEFORE_REPORT => {
+                tracing::error!(rank = running.rank, "this holder is stuck in {}", running.task);
+                let report = quarantine::report(metadata.clone(), running);
+                thread::spawn(|| block_on(report.map(Ok)));
+            }
+            Some(running) if looks == LOOKS_BEFORE_EXIT => {
+                tracing::error!(rank = running.rank, "exiting, since {} does not end", running.task);
+                exit(1);
+            }
+            Some(_) => {}
+            None => looks = 0,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! A background task that hangs or crashes each holder is set aside, and the rank serves.
+
+#![cfg(debug_assertions)]
+
+use rankfs::cluster::Plan;
+
+use crate::harness::{Harness, eventually, small_plan};
+
+const IN_THE_SURVEY: &str = "rank: surveys its load";
+
+async fn a_bad_survey_is_set_aside(fault: &str) {
+    let mut cluster = Harness::start(Plan { standbys: 2, ..small_plan() }).await;
+    let servers: Vec<_> = cluster.nodes().into_iter().filter(|name| name.starts_with('s')).collect();
+    for name in &servers {
+        cluster.kill(name).await;
+    }
+    cluster.launch.environment.push((fault.into(), IN_THE_SURVEY.into()));
+    cluster.heal().await;
+    cluster.launch.environment.pop();
+
+    // A holder surveys its load only if it has some.
+    eventually("the survey is set aside", async || {
+        cluster.run("fs ls /");
+        cluster.status().await.is_ok_and(|status| {
+            status.ranks[0].status.as_ref().is_some_and(|rank| rank.set_aside == ["the balancer's survey"])
+        })
+    })
+    .await;
+    cluster.run("fs mkdir /served");
+    assert!(cluster.run("status --json").contains("rank 0 has set aside the balancer's survey"));
+
+    // Servers without the fault take over, as after an upgrade.
+    let survivor = cluster.holder(0).await.unwrap();
+    let others = || servers.iter().filter(|name| **name != survivor);
+    eventually("the stuck servers exit", async || others().all(|name| cluster.pid(name).is_none())).await;
+    for log in others().map(|name| cluster.log(name)) {
+        assert!(std::fs::read_to_string(&log).unwrap().contains("stuck in the balancer's survey"));
+        // The harness would take the planted panic for a real one.
+        std::fs::remove_file(log).unwrap();
+    }
+    cluster.heal().await;
+    cluster.run("rank handover 0");
+    eventually("the successor knows", async || cluster.run("status --json").contains("task_set_aside")).await;
+    assert_eq!(cluster.run("rank resume 0"), "rank 0 has taken up the balancer's survey again\n");
+    cluster.refuses("rank resume 0", "has set no task aside");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_hangs_each_holder_is_set_aside() {
+    a_bad_survey_is_set_aside("RANKFS_HANG_AT").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_panics_in_each_holder_is_set_aside() {
+    a_bad_survey_is_set_aside("RANKFS_PANIC_AT").await;
+}

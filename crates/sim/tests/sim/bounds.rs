@@ -1,0 +1,211 @@
+//! No tree, file or backlog is too large for a rank, and no task of its own stops it.
+//! The cluster checks after every step that each turn, record and message has kept within the limits.
+
+use futures::FutureExt;
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Handle, Kind, RankId,
+    control::{Action, RankStatus},
+    manage::Manage,
+    ops::{Change, Outcome, Query},
+};
+use rankfs_rank::{
+    Limits,
+    quarantine::{self, Running, TaskName},
+    server::Server,
+};
+use rankfs_sim::{
+    cluster::{Cluster, Shape, make},
+    dice::{millis, seconds},
+    random::large::{deep_directory, large_file, runaway_tree, write_bytes},
+};
+
+use crate::scene::*;
+
+fn tiny_scene(ranks: RankId) -> Scene {
+    Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(ranks, 1) }, 0)
+}
+
+fn status(cluster: &Cluster, rank: RankId) -> RankStatus {
+    let holder = cluster.world.machine::<Server>(cluster.holder(rank).unwrap()).unwrap();
+    holder.status().status.unwrap()
+}
+
+fn has_retired(cluster: &Cluster, rank: RankId) -> bool {
+    !cluster.live_ranks().contains(&rank)
+}
+
+fn rank_of(scene: &mut Scene, node: Handle) -> RankId {
+    let Ok(Value::Attr(attr)) = scene.by(C).read(Read::GetAttr { node }) else { panic!("{node:?} is gone") };
+    attr.handle.rank
+}
+
+#[test]
+pub fn work_at_the_bottom_of_a_runaway_tree() {
+    let mut scene = tiny_scene(1);
+    let dir = runaway_tree(&mut scene, 0, 0);
+    for _ in 0..50 {
+        scene.by(C).lookup(dir, "absent");
+        scene.run_for(millis(100));
+    }
+    let hottest = status(&scene, 0).hot_subtrees.remove(0).path;
+    assert!(hottest.starts_with(".../d/d/") && hottest.ends_with("/d/bottom"), "{hottest}");
+    scene.end();
+}
+
+#[test]
+fn a_drain_moves_a_directory_from_deeper_than_any_request_may_walk() {
+    let mut scene = tiny_scene(3);
+    let bottom = runaway_tree(&mut scene, 1, 2);
+    scene.order(Action::Drain { rank: 2, heir: 0 });
+    scene.expect("the drain ends", seconds(20), |cluster| has_retired(cluster, 2));
+    assert_eq!(rank_of(&mut scene, bottom), 0);
+    scene.end();
+}
+
+#[test]
+fn a_rename_waits_for_shadows_that_are_cast_in_steps() {
+    let mut scene = tiny_scene(2);
+    let (top, other) = (scene.dirs[0], scene.dirs[1]);
+    let bottom = deep_directory(&mut scene, top, 25);
+    scene.by(A).make(other, "x", Kind::Directory);
+    assert_eq!(scene.by(B).change(rename((other, "x"), (bottom, "x"))), Outcome::Done);
+    scene.end();
+}
+
+#[test]
+fn a_drain_moves_a_large_file_that_is_being_written_through_a_takeover() {
+    let mut scene = tiny_scene(2);
+    let dir = scene.dirs[1];
+    let file = large_file(&mut scene, dir, "large", 1000);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    let mut writes = 0u64;
+    while !has_retired(&scene, 1) {
+        writes += 1;
+        assert!(writes < 2000, "the drain does not end\n{}", scene.situation());
+        // One row has been copied already, and the other has not.
+        scene.by(B).change(write_bytes(file, &[writes % 10, 999 - writes % 10], writes as u8));
+        scene.run_for(millis(10));
+        if writes == 60 {
+            assert_eq!(rank_of(&mut scene, file), 1, "it has moved too soon for this test");
+            scene.fail_over(1);
+        }
+    }
+    let mut next = Some(0);
+    while let Some(first_chunk) = next {
+        let read = scene.by(C).read(Read::Extents { file, first_chunk });
+        let Ok(Value::Extents(page)) = read else { panic!("{read:?}") };
+        next = page.next_chunk;
+    }
+    scene.end();
+}
+
+#[test]
+fn a_pin_brings_in_parts_from_other_ranks_unless_they_are_pinned() {
+    let mut scene = tiny_scene(3);
+    let top = scene.by(A).make(Handle::ROOT, "top", Kind::Directory);
+    let (inner, (one, two)) = (deep_directory(&mut scene, top, 2), (scene.dirs[1], scene.dirs[2]));
+    let mut parts = Vec::new();
+    for (from, name) in [(one, "a"), (one, "b"), (one, "c"), (two, "e")] {
+        let part = scene.by(A).make(from, name, Kind::Directory);
+        parts.extend([part, scene.by(A).make(part, "below", Kind::Directory)]);
+        scene.by(A).change(rename((from, name), (inner, name)));
+    }
+    let pinned = scene.by(A).mkdir_on(inner, "pinned", 1);
+    scene.by(A).change(Change::Move { dir: top, to: 0, pinned: true });
+    parts.into_iter().for_each(|part| _ = scene.by(A).await_move(part, 0));
+    assert_eq!(rank_of(&mut scene, pinned), 1);
+    scene.end();
+}
+
+#[test]
+fn a_file_that_is_written_without_pause_can_be_linked_from_another_rank() {
+    let mut scene = Scene::new(2, 0);
+    let (here, there) = (scene.dirs[0], scene.dirs[1]);
+    let log = scene.by(A).make(there, "log", Kind::File);
+    let mut writes = std::collections::VecDeque::new();
+    let mut write_for = |scene: &mut Scene, steps: usize| {
+        for _ in 0..steps {
+            writes.retain(|&write| !scene.is_answered(write));
+            if writes.is_empty() {
+                writes.push_back(scene.begin(A, write_bytes(log, &[0], 1)));
+            }
+            scene.run_for(millis(1) / 10);
+        }
+    };
+    write_for(&mut scene, 200);
+    let linking = scene.begin(B, link(log, here, "log"));
+    write_for(&mut scene, 2000);
+    assert!(scene.is_answered(linking), "the link has waited for 200 ms");
+    scene.end();
+}
+
+#[test]
+fn many_dead_clients_are_evicted_a_few_at_a_time() {
+    let limits = Limits { turn: 4, ..Limits::tiny() };
+    let mut scene = Scene::with(Shape { limits, ..Shape::new(1, 0) }, 0);
+    let dir = scene.dirs[0];
+    let clients: Vec<_> = (0..15).map(|_| scene.add_client(0)).collect();
+    clients.iter().for_each(|&client| _ = scene.by(client).lookup(dir, "absent"));
+    let cuts: Vec<_> = clients.iter().map(|&client| scene.cut_off(client)).collect();
+    let (mut evicted, mut most_at_once) = (0, 0);
+    scene.expect("they are evicted", seconds(90), |cluster| {
+        let holder = cluster.world.machine::<Server>(cluster.holder(0).unwrap()).unwrap();
+        let total = holder.rank().unwrap().evictions().0;
+        most_at_once = most_at_once.max(total - std::mem::replace(&mut evicted, total));
+        total == 15
+    });
+    assert!(most_at_once <= limits.turn as u64, "{most_at_once} were evicted in one turn");
+    cuts.into_iter().for_each(|cut| scene.lift(cut));
+    scene.end();
+}
+
+#[test]
+fn a_move_that_waits_for_a_dead_rank_is_reported_as_stuck() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.by(A).make(Handle::ROOT, "job", Kind::Directory);
+    let death = scene.kill(1);
+    let ordering = scene.begin(A, Change::Move { dir, to: 1, pinned: false });
+    scene.finish(ordering);
+    scene.run_for(seconds(15));
+    assert_eq!(status(&scene, 0).stuck, [""; 0]);
+    scene.run_for(seconds(10));
+    let stuck = status(&scene, 0).stuck.concat();
+    assert!(
+        stuck.contains(&format!("migration of inode {}", dir.ino)) && stuck.ends_with("rank 1"),
+        "{stuck}"
+    );
+    scene.lift(death);
+    scene.by(A).await_move(dir, 1);
+    assert_eq!(status(&scene, 0).stuck, [""; 0]);
+    scene.end();
+}
+
+#[test]
+fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
+    let mut scene = Scene::new(2, 3);
+    let [twice, once, never] =
+        ["a", "b", "c"].map(|name| scene.by(A).make(Handle::ROOT, name, Kind::Directory));
+    for (dir, epoch) in [(twice, 1), (once, 1), (twice, 2)] {
+        let running =
+            Running { rank: 0, epoch, task: TaskName("the migration of", Some(dir.ino)), serial: 0 };
+        quarantine::report(std::sync::Arc::new(scene.metadata.clone()), running).now_or_never().unwrap();
+    }
+    scene.fail_over(0);
+    for dir in [twice, once, never] {
+        scene.by(A).change(Change::Move { dir, to: 1, pinned: true });
+    }
+    [never, once].into_iter().for_each(|dir| _ = scene.by(A).await_move(dir, 1));
+    scene.fail_over(0);
+    scene.run_for(seconds(30));
+    assert!(matches!(scene.by(A).change(make(twice, "served", Kind::File)), Outcome::Node(_)));
+    assert_eq!(rank_of(&mut scene, twice), 0);
+    assert_eq!(status(&scene, 0).set_aside, [format!("the migration of inode {}", twice.ino)]);
+
+    _ = scene.by(A).read(Read::Raw { rank: 0, query: Query::Manage(Manage::Resume) });
+    scene.by(A).await_move(twice, 1);
+    scene.fail_over(0);
+    scene.run_for(seconds(1));
+    assert_eq!(status(&scene, 0).set_aside, [""; 0]);
+    scene.end();
+}
