@@ -21,41 +21,67 @@ pub struct Kills(Mutex<Watched>);
 struct Watched {
     threads: FxHashMap<u32, Look>,
     swept_at: Instant,
+    latest_death: Option<Instant>,
 }
 
-/// The latest look at a thread or, before the first, the start of its first wait.
 #[derive(Clone, Copy)]
 struct Look {
-    at: Instant,
-    is_dying: bool,
+    due_at: Instant,
+    was_dying: bool,
 }
 
 impl Kills {
     pub fn new() -> Kills {
-        Kills(Mutex::new(Watched { threads: FxHashMap::default(), swept_at: Instant::now() }))
+        Kills(Mutex::new(Watched {
+            threads: FxHashMap::default(),
+            swept_at: Instant::now(),
+            latest_death: None,
+        }))
     }
 
     /// Returns only if the thread is being killed.
     pub async fn until_dying(&self, pid: u32) {
         loop {
-            let last = self.last_look(pid);
-            if !last.is_dying {
-                sleep_until(last.at + LOOK_EVERY).await;
+            let look = self.0.lock().next_look(pid, Instant::now());
+            // Even a sleep that is over may take a millisecond.
+            if look.due_at > Instant::now() {
+                sleep_until(look.due_at).await;
             }
-            let is_dying = process::is_dying(pid, last.is_dying).await;
-            self.0.lock().threads.insert(pid, Look { at: Instant::now(), is_dying });
+            let is_dying = process::is_dying(pid, look.was_dying).await;
+            self.0.lock().note_look(pid, Instant::now(), is_dying);
             if is_dying {
                 return;
             }
         }
     }
+}
 
-    fn last_look(&self, pid: u32) -> Look {
-        let (mut watched, now) = (self.0.lock(), Instant::now());
-        if now - watched.swept_at > FORGOTTEN_AFTER {
-            watched.threads.retain(|_, look| now - look.at < FORGOTTEN_AFTER);
-            watched.swept_at = now;
+impl Watched {
+    fn next_look(&mut self, pid: u32, now: Instant) -> Look {
+        if now - self.swept_at > FORGOTTEN_AFTER {
+            self.threads.retain(|_, look| now < look.due_at + FORGOTTEN_AFTER);
+            self.swept_at = now;
         }
-        *watched.threads.entry(pid).or_insert(Look { at: now, is_dying: false })
+        // The kernel may let a killed job's processes close the log that they share only one at a time.
+        let others_are_dying = self.latest_death.is_some_and(|at| now - at < LOOK_EVERY);
+        let due_at = if others_are_dying { now } else { now + LOOK_EVERY };
+        *self.threads.entry(pid).or_insert(Look { due_at, was_dying: false })
     }
+
+    fn note_look(&mut self, pid: u32, now: Instant, is_dying: bool) {
+        let due_at = if is_dying { *self.latest_death.insert(now) } else { now + LOOK_EVERY };
+        self.threads.insert(pid, Look { due_at, was_dying: is_dying });
+    }
+}
+
+#[test]
+fn a_job_waits_for_one_look_however_many_calls_and_processes_it_has() {
+    let (mut watched, start) = (Kills::new().0.into_inner(), Instant::now());
+    let due_at = start + LOOK_EVERY;
+    assert_eq!(watched.next_look(7, start).due_at, due_at);
+    assert_eq!(watched.next_look(7, start + LOOK_EVERY / 2).due_at, due_at);
+    watched.note_look(7, due_at, true);
+    assert_eq!([7, 8].map(|pid| watched.next_look(pid, due_at).due_at), [due_at; 2]);
+    watched.note_look(8, due_at, false);
+    assert_eq!(watched.next_look(8, due_at).due_at, due_at + LOOK_EVERY);
 }

@@ -4,7 +4,7 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are read on threads that serve no requests.
 
-use std::{fs::File, io::Read, time::Duration};
+use std::{fs::File, io::Read, path::Path, time::Duration};
 
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -29,7 +29,7 @@ fn groups_in(status: &str, uid: u32, gid: u32) -> Option<Vec<u32>> {
 }
 
 pub fn exists(pid: u32) -> bool {
-    !read(pid, "status").is_empty()
+    Path::new(&format!("/proc/{pid}")).exists()
 }
 
 /// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.

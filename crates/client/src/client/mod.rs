@@ -167,7 +167,7 @@ pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
     room: Arc<Semaphore>,
-    last_statfs: tokio::sync::Mutex<Option<(std::time::Instant, StatFs)>>,
+    last_statfs: parking_lot::Mutex<Option<(std::time::Instant, StatFs)>>,
 }
 
 impl Client {

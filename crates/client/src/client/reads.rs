@@ -13,6 +13,8 @@ use super::Client;
 use crate::{Extents, Page, PageEntry, Read, Result, Step, Usage, Value, machine::Call};
 
 const SPACE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long `statfs` waits for new figures if it has old ones.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(100);
 const STATFS_KEPT_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,12 +127,25 @@ impl Client {
     /// The figures may be a few seconds old, or older while the store gives none, and are zero until it
     /// first has. Programs call this for the longest name too, so it must be cheap and must not fail.
     pub async fn statfs(&self, caller: &Caller) -> Result<StatFs> {
-        let mut last = self.0.last_statfs.lock().await;
-        if let Some((_, recent)) = last.filter(|(at, _)| at.elapsed() < STATFS_KEPT_FOR) {
-            return Ok(recent);
+        let last = *self.0.last_statfs.lock();
+        let Some((asked_at, old)) = last else { return self.ask_statfs(caller).await };
+        if asked_at.elapsed() < STATFS_KEPT_FOR {
+            return Ok(old);
         }
+        *self.0.last_statfs.lock() = Some((Instant::now(), old));
+        // It asks every rank, and the caller may have no other use for one that is down.
+        let (client, caller) = (self.clone(), caller.clone());
+        let asking = tokio::spawn(async move { client.ask_statfs(&caller).await });
+        match tokio::time::timeout(RENEWAL_PATIENCE, asking).await {
+            Ok(Ok(new)) => new,
+            _ => Ok(old),
+        }
+    }
+
+    async fn ask_statfs(&self, caller: &Caller) -> Result<StatFs> {
         let space = async { self.data_store().await.ok()?.space().await.ok() };
         let (usage, space) = tokio::join!(self.usage(caller), tokio::time::timeout(SPACE_PATIENCE, space));
+        let mut last = self.0.last_statfs.lock();
         let mut stat = StatFs { inodes: usage?.inodes, ..last.map(|(_, stat)| stat).unwrap_or_default() };
         if let Ok(Some(space)) = space {
             (stat.total_bytes, stat.free_bytes) = (space.total_bytes, space.free_bytes);
