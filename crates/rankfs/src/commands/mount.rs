@@ -31,7 +31,7 @@ pub struct Args {
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
-    /// As for mount(8): ro, noexec, suid, dev, sync, default_permissions, allow_other (which is
+    /// As for mount(8): ro, noexec, suid, sync, default_permissions, dev (which implies that), allow_other (which is
     /// root's default) or noallow_other, root=DIRECTORY, credential=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
