@@ -2,7 +2,8 @@
  *
  * Each function is like the system call of the same name, but takes a client first and returns a
  * negated error number, such as -ENOENT, on failure. No umask is applied. Any thread may use a client.
- * Calls wait through a takeover and take effect exactly once. A client does not survive fork().
+ * Calls wait through a takeover and take effect exactly once. A client does not survive fork(): in the
+ * child its calls fail with -ENOTCONN, and the child may connect for itself.
  *
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect

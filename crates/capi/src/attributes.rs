@@ -7,7 +7,7 @@ use rankfs_proto::{
 
 use crate::{
     Result,
-    client::{Fs, paths},
+    client::{Fs, connected, paths},
     count,
     pointers::{Input, Out, Output, Text, empty_stat, given},
     status,
@@ -38,21 +38,21 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_stat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
     status(async {
-        fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.stat(path.bytes()?).await?).await)
+        fill_stat(out, connected(fs)?.files.with_own_writes(paths(fs)?.stat(path.bytes()?).await?).await)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_lstat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
     status(async {
-        fill_stat(out, given(fs)?.files.with_own_writes(paths(fs)?.lstat(path.bytes()?).await?).await)
+        fill_stat(out, connected(fs)?.files.with_own_writes(paths(fs)?.lstat(path.bytes()?).await?).await)
     })
 }
 
 async fn setattr(fs: Fs<'_>, path: Text, set: SetAttr) -> Result<Attr> {
     let paths = paths(fs)?;
     let node = paths.resolve(path.bytes()?, true).await?.handle;
-    Ok(given(fs)?.files.setattr(paths.caller(), node, set).await?)
+    Ok(connected(fs)?.files.setattr(paths.caller(), node, set).await?)
 }
 
 #[unsafe(no_mangle)]

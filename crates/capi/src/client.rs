@@ -26,12 +26,19 @@ pub struct Rankfs {
     pub files: Files,
     pub descriptors: Descriptors,
     paths: Mutex<Paths>,
+    /// The process that connected. A forked child has none of the threads that serve this client.
+    process: u32,
 }
 
 pub type Fs<'a> = Option<&'a Rankfs>;
 
+/// A client that this process may use.
+pub fn connected<'a>(fs: Fs<'a>) -> Result<&'a Rankfs> {
+    Some(given(fs)?).filter(|fs| fs.process == std::process::id()).ok_or(Failure(libc::ENOTCONN))
+}
+
 pub fn paths(fs: Fs) -> Result<Paths> {
-    Ok(given(fs)?.paths.lock().clone())
+    Ok(connected(fs)?.paths.lock().clone())
 }
 
 thread_local! {
@@ -42,6 +49,8 @@ thread_local! {
 extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs>>) -> i32 {
     status(async {
         let fs = given(fs)?;
+        // A forked child would otherwise draw the same numbers as its parent, and so the same keys for blocks.
+        rand::rng().reseed().map_err(|_| Errno::Io)?;
         let dir = match cluster.bytes() {
             Ok(dir) => OsStr::from_bytes(dir).to_owned(),
             Err(_) => env::var_os("RANKFS_CLUSTER").unwrap_or(".rankfs".into()),
@@ -56,7 +65,8 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         })?;
         let caller = current_user();
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
-        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors: Descriptors::default(), paths })))
+        let (descriptors, process) = (Descriptors::default(), std::process::id());
+        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))
     })
 }
 
@@ -69,6 +79,11 @@ extern "C" fn rankfs_connect_error() -> *const c_char {
 extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
     status(async {
         let fs = given(fs)?;
+        if let Err(failure) = connected(Some(&fs)) {
+            // Dropping it would write to the parent's sockets.
+            std::mem::forget(fs);
+            return Err(failure);
+        }
         let flushed = fs.descriptors.close_all().await;
         fs.client.close().await?;
         flushed
@@ -77,7 +92,7 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_sync(fs: Fs) -> i32 {
-    status(async { Ok(given(fs)?.files.sync().await?) })
+    status(async { Ok(connected(fs)?.files.sync().await?) })
 }
 
 #[unsafe(no_mangle)]
@@ -88,7 +103,7 @@ extern "C" fn rankfs_chdir(fs: Fs, path: Text) -> i32 {
         if entry.kind != Kind::Directory {
             return Err(Errno::NotDirectory.into());
         }
-        *given(fs)?.paths.lock() = paths.at(entry.handle);
+        *connected(fs)?.paths.lock() = paths.at(entry.handle);
         Ok(())
     })
 }
@@ -97,7 +112,7 @@ extern "C" fn rankfs_chdir(fs: Fs, path: Text) -> i32 {
 extern "C" fn rankfs_statfs(fs: Fs, out: Out<libc::statvfs>) -> i32 {
     const BLOCK: u64 = 4096;
     status(async {
-        let fs = given(fs)?;
+        let fs = connected(fs)?;
         let stat = fs.client.statfs(&fs.caller).await?;
         let (out, free) = (given(out)?.write(empty_statvfs()), stat.free_bytes / BLOCK);
         (out.f_bsize, out.f_frsize, out.f_namemax) = (BLOCK, BLOCK, MAX_NAME as u64);

@@ -13,9 +13,9 @@ use slab::Slab;
 use crate::{
     Failure, Result,
     attributes::{fill_stat, permissions, truncation},
-    client::{Fs, paths},
+    client::{Fs, connected, paths},
     count,
-    pointers::{Input, Out, Output, Text, given},
+    pointers::{Input, Out, Output, Text},
     status,
 };
 
@@ -37,7 +37,7 @@ impl Open {
     }
 
     async fn attr(&self, fs: Fs<'_>) -> Result<Attr> {
-        let fs = given(fs)?;
+        let fs = connected(fs)?;
         Ok(fs.files.getattr(&fs.caller, self.file.handle()).await?)
     }
 
@@ -65,7 +65,7 @@ impl Descriptors {
 }
 
 fn opened(fs: Fs, fd: i32) -> Result<Arc<Open>> {
-    given(fs)?.descriptors.0.lock().get(fd as usize).cloned().ok_or(BAD_DESCRIPTOR)
+    connected(fs)?.descriptors.0.lock().get(fd as usize).cloned().ok_or(BAD_DESCRIPTOR)
 }
 
 fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>> {
@@ -73,7 +73,7 @@ fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>>
 }
 
 async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<File> {
-    let (paths, files, access) = (paths(fs)?, &given(fs)?.files, Access::from_flags(flags));
+    let (paths, files, access) = (paths(fs)?, &connected(fs)?.files, Access::from_flags(flags));
     if flags & libc::O_CREAT != 0 {
         let place = paths.resolve_parent(path).await?;
         if path.ends_with(b"/") || matches!(place.1, b"." | b"..") {
@@ -97,7 +97,7 @@ async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<Fil
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_open(fs: Fs, path: Text, flags: i32, mode: u32) -> i32 {
     count(async {
-        let descriptors = &given(fs)?.descriptors.0;
+        let descriptors = &connected(fs)?.descriptors.0;
         if descriptors.lock().len() >= MAX_DESCRIPTORS {
             return Err(Failure(libc::EMFILE));
         }
@@ -109,7 +109,7 @@ extern "C" fn rankfs_open(fs: Fs, path: Text, flags: i32, mode: u32) -> i32 {
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_close(fs: Fs, fd: i32) -> i32 {
     status(async {
-        let open = given(fs)?.descriptors.0.lock().try_remove(fd as usize).ok_or(BAD_DESCRIPTOR)?;
+        let open = connected(fs)?.descriptors.0.lock().try_remove(fd as usize).ok_or(BAD_DESCRIPTOR)?;
         open.close().await
     })
 }
@@ -177,7 +177,7 @@ extern "C" fn rankfs_fstat(fs: Fs, fd: i32, out: Out<libc::stat>) -> i32 {
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_ftruncate(fs: Fs, fd: i32, size: i64) -> i32 {
     status(async {
-        let (open, fs) = (opened_for(fs, fd, |access| access.write)?, given(fs)?);
+        let (open, fs) = (opened_for(fs, fd, |access| access.write)?, connected(fs)?);
         Ok(fs.files.setattr(&fs.caller, open.file.handle(), truncation(size, true)?).await?)
     })
 }

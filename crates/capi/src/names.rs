@@ -4,9 +4,9 @@ use rankfs_proto::ops::RenameMode;
 
 use crate::{
     attributes::permissions,
-    client::{Fs, paths},
+    client::{Fs, connected, paths},
     count,
-    pointers::{Output, Text, given},
+    pointers::{Output, Text},
     status,
 };
 
@@ -34,7 +34,7 @@ extern "C" fn rankfs_unlink(fs: Fs, path: Text) -> i32 {
 extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
     status(async {
         let (paths, from) = (paths(fs)?, from.bytes()?);
-        given(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(from).await?).await;
+        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(from).await?).await;
         Ok(paths.rename(from, to.bytes()?, RenameMode::Replace).await?)
     })
 }
@@ -43,7 +43,7 @@ extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
 extern "C" fn rankfs_link(fs: Fs, existing: Text, path: Text) -> i32 {
     status(async {
         let (paths, existing) = (paths(fs)?, existing.bytes()?);
-        given(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(existing).await?).await;
+        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(existing).await?).await;
         Ok(paths.link(existing, path.bytes()?).await?)
     })
 }

@@ -3,13 +3,12 @@
 
 use std::{
     pin::pin,
-    sync::LazyLock,
     thread::{self, available_parallelism},
     time::Duration,
 };
 
 use futures::FutureExt;
-use rankfs_net::{Threads, Vigil};
+use rankfs_net::{PerProcess, Threads, Vigil};
 use tokio::runtime::Handle;
 
 const CORES_PER_READER: usize = 4;
@@ -17,11 +16,11 @@ const MAX_READERS: usize = 8;
 /// Enough for a rank nearby to answer.
 const VIGIL: Duration = Duration::from_micros(150);
 
-static READERS: LazyLock<Threads> = LazyLock::new(|| {
+static READERS: PerProcess<Threads> = PerProcess::new(|| {
     Threads::start(available_parallelism().map_or(1, |cores| cores.get() / CORES_PER_READER).min(MAX_READERS))
 });
 /// For timers and for transfers of contents.
-static CHORES: LazyLock<Handle> = LazyLock::new(|| READERS.next().clone());
+static CHORES: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().clone());
 
 thread_local! {
     static REPLIES: Vigil = const { Vigil::new(VIGIL) };
@@ -48,12 +47,13 @@ impl<F: Future> Lent<F> {
 }
 
 fn run_here<T>(call: impl Future<Output = T>) -> T {
-    let (_context, mut call) = (CHORES.enter(), pin!(call));
+    let chores = CHORES.get();
+    let (_context, mut call) = (chores.enter(), pin!(call));
     let mut look = || (&mut call).now_or_never();
-    look().or_else(|| REPLIES.with(|replies| replies.watch(look))).unwrap_or_else(|| CHORES.block_on(call))
+    look().or_else(|| REPLIES.with(|replies| replies.watch(look))).unwrap_or_else(|| chores.block_on(call))
 }
 
 /// A client's sockets are read by the thread that connected it.
 pub async fn on_next_reader<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
-    READERS.next().spawn(work).await.expect("the readers never stop")
+    READERS.get().next().spawn(work).await.expect("the readers never stop")
 }

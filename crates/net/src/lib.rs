@@ -11,6 +11,7 @@ mod vigil;
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError};
 pub use driver::{Driver, Threads, keep_vigil};
+pub use rankfs_store::PerProcess;
 pub use transport::{
     Refusal, frame,
     socket::{listen, raise_descriptor_limit},

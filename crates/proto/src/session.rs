@@ -7,7 +7,7 @@
 //! `Welcome`, starting with those that were never answered. It renews from `Hello` on, every
 //! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives.
 //!
-//! **Changes** are numbered from 0 without gaps, and stay below `acked + WINDOW`. One is forgotten
+//! **Changes** are numbered from 0 without gaps, and at most `WINDOW` are open at once. One is forgotten
 //! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
 //! Each replay gets a safe `Reply` of its own, before the `Welcome`.
 //!
@@ -33,6 +33,34 @@ pub const MAX_CAPABILITIES: usize = 1 << 20;
 
 pub type RequestId = u64;
 
+/// The changes that the client knows to be safe. It never sends them again, so the rank may forget their results.
+/// It lists the exceptions, so that a change which waits for a long time holds up no other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acked {
+    pub below: RequestId,
+    /// In rising order.
+    pub except: Vec<RequestId>,
+}
+
+impl Acked {
+    pub fn covers(&self, id: RequestId) -> bool {
+        id < self.below && self.except.binary_search(&id).is_err()
+    }
+
+    /// Whether a client that has acknowledged this much may have this change open.
+    pub fn admits(&self, id: RequestId) -> bool {
+        !self.covers(id) && id.saturating_sub(self.below) < WINDOW
+    }
+
+    /// Covers from now on all that either did. They may arrive in any order.
+    pub fn merge(&mut self, mut other: Acked) {
+        if other.below > self.below {
+            std::mem::swap(self, &mut other);
+        }
+        self.except.retain(|&id| !other.covers(id));
+    }
+}
+
 /// Chosen at random by the client, anew for each session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionToken(pub u128);
@@ -57,8 +85,7 @@ pub struct Hello {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub id: RequestId,
-    /// Every change below this id is safe, and the rank may forget its result.
-    pub acked: RequestId,
+    pub acked: Acked,
     pub caller: Caller,
     pub change: Change,
     /// Saves the rank revoking these from the sender, which has dropped them and caches none of them
@@ -86,7 +113,7 @@ pub enum ToRank {
     Change(Request),
     Renew {
         sent: Instant,
-        acked: RequestId,
+        acked: Acked,
     },
     /// Answers every `Revoke` up to this serial.
     Revoked {

@@ -12,7 +12,7 @@ use crate::{
     ids::MAX_RANKS,
     name::MAX_NAME,
     ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
-    session::{MAX_TOPICS, Request, ToRank},
+    session::{Acked, MAX_TOPICS, Request, ToRank, WINDOW},
 };
 
 /// Linux's limits.
@@ -54,11 +54,8 @@ impl ToRank {
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
             ToRank::Rejoin(topics) | ToRank::Release(topics) => at_most(topics, MAX_TOPICS, Errno::TooBig),
             ToRank::Holding { open, .. } => Ok(size_of_val(&open[..])),
-            ToRank::Ready
-            | ToRank::Renew { .. }
-            | ToRank::Revoked { .. }
-            | ToRank::Goodbye
-            | ToRank::Flush => Ok(0),
+            ToRank::Renew { acked, .. } => acked.check(),
+            ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),
         }
     }
 }
@@ -67,7 +64,15 @@ impl Request {
     fn check(&self) -> Checked {
         Ok(self.caller.check()?
             + self.change.check()?
+            + self.acked.check()?
             + at_most(&self.released, MAX_RELEASED, Errno::TooBig)?)
+    }
+}
+
+impl Acked {
+    fn check(&self) -> Checked {
+        let in_order = self.except.iter().chain([&self.below]).is_sorted_by(|one, next| one < next);
+        if in_order { at_most(&self.except, WINDOW as usize, Errno::TooBig) } else { Err(Errno::Invalid) }
     }
 }
 

@@ -10,6 +10,7 @@ pub mod conformance;
 mod layer;
 mod local;
 mod memory;
+mod per_process;
 mod pools;
 mod ports;
 mod rados;
@@ -20,10 +21,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
 
 pub use config::StoreConfig;
 pub use local::LocalStore;
 pub use memory::MemoryStore;
+pub use per_process::PerProcess;
 pub use pools::Pools;
 pub use ports::free_port;
 pub use rados::{Login, RadosStore};
@@ -120,14 +123,24 @@ pub struct Space {
     pub free_bytes: u64,
 }
 
-/// Runs `work` on a pool of threads, once the future is polled. It needs no particular executor.
-fn off_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
-) -> Pending<T> {
-    Box::pin(async { blocking::unblock(work).await })
+/// The threads behind [`off_thread`] and [`sleep`], so that a store's futures need no particular executor.
+static THREADS: PerProcess<Runtime> = PerProcess::new(|| {
+    let built = Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_time().build();
+    built.expect("a runtime can be started")
+});
+
+/// Runs `work` on a pool of threads, once the future is polled.
+fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
+    Box::pin(async {
+        let done = THREADS.get().spawn_blocking(work).await;
+        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    })
 }
 
-/// A real pause that needs no particular executor.
 fn sleep(duration: Duration) -> BoxFuture<'static, ()> {
-    Box::pin(async move { futures_timer::Delay::new(duration).await })
+    let begin = move || {
+        let _timers = THREADS.get().enter();
+        tokio::time::sleep(duration)
+    };
+    Box::pin(async move { begin().await })
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use rankfs_net::Threads;
+use rankfs_net::{PerProcess, Threads};
 use rankfs_proto::{Caller, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -15,6 +15,8 @@ use crate::{
 
 /// Each encrypts or verifies about 2 GB a second.
 const TRANSFER_THREADS: usize = 4;
+/// For all clients' uploads and fetches, which would hold up the sockets with their cryptography.
+static TRANSFERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(TRANSFER_THREADS));
 
 pub(super) struct ContentsShell {
     pub machine: Contents,
@@ -23,19 +25,12 @@ pub(super) struct ContentsShell {
     waiters: FxHashMap<OpId, (Instant, oneshot::Sender<Result<Done, Errno>>)>,
     /// Known from the first opening on, and there are no transfers before that.
     client: Weak<Inner>,
-    threads: Option<Arc<Threads>>,
 }
 
 impl Default for ContentsShell {
     fn default() -> ContentsShell {
         let machine = Contents::new(Settings::default(), rand::random());
-        ContentsShell {
-            machine,
-            last_op: 0,
-            waiters: FxHashMap::default(),
-            client: Weak::new(),
-            threads: None,
-        }
+        ContentsShell { machine, last_op: 0, waiters: FxHashMap::default(), client: Weak::new() }
     }
 }
 
@@ -54,8 +49,7 @@ impl ContentsShell {
                 }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
                 Output::Transfer(transfer) => {
-                    let threads = self.threads.as_ref().expect("a file has been opened");
-                    threads.next().spawn(run(self.client.clone(), transfer));
+                    TRANSFERS.get().next().spawn(run(self.client.clone(), transfer));
                 }
             }
         }
@@ -81,12 +75,8 @@ impl Client {
     }
 
     pub(crate) fn open_contents(&self, caller: Caller, handle: Handle) -> OpeningId {
-        let threads = self.0.cluster.transfers.get_or_init(|| Arc::new(Threads::start(TRANSFER_THREADS)));
         self.0.driver.read(|shell, _| {
-            if shell.contents.threads.is_none() {
-                (shell.contents.client, shell.contents.threads) =
-                    (Arc::downgrade(&self.0), Some(threads.clone()));
-            }
+            shell.contents.client = Arc::downgrade(&self.0);
             shell.contents.machine.open(&mut shell.machine, caller, handle)
         })
     }

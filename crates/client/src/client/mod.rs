@@ -8,11 +8,11 @@ mod shell;
 
 use std::{
     path::Path,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
-use rankfs_net::{ClusterConfig, Credential, Driver, Threads};
+use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
@@ -65,8 +65,6 @@ struct Cluster {
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
     data_watch: Watch,
-    /// For uploads and fetches, which would hold up the sockets with their cryptography.
-    transfers: OnceLock<Arc<Threads>>,
 }
 
 impl Cluster {
@@ -106,7 +104,6 @@ impl Connector {
             credential,
             options,
             data: <_>::default(),
-            transfers: <_>::default(),
             data_watch: <_>::default(),
         })))
     }

@@ -38,7 +38,8 @@ impl ClientMachine {
         self.lenders.retain(|lender| *lender != rank);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();
-        let Session { id, window, unsent, new, .. } = *session;
+        let unsent = session.window.take_unsent();
+        let Session { id, window, new, .. } = *session;
         let changes = self.settle_window(id, window, committed);
         self.locks.session_ended(id, |file| self.held.contains_key(&file));
         let failure = match &why {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `monitors` | keeps the rank map fresh |
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
-//! | `session`, `window`, `deferrals` | one rank's requests: joining, sending, sending again, replaying |
+//! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
@@ -29,6 +29,7 @@ mod recent;
 mod routes;
 mod session;
 mod shadows;
+mod shares;
 mod syncs;
 mod tokens;
 mod unmapped;

@@ -1,6 +1,6 @@
 //! A session with one rank: joining its holder, and sending what is waiting.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{mem, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
@@ -20,6 +20,7 @@ use super::{
     env::Env,
     link::Link,
     shadows::Patience,
+    shares::Shares,
     window::{Order, Sent, Window},
 };
 
@@ -58,11 +59,9 @@ pub(super) struct Session {
     pub link: Link,
     pub cache: Table,
     pub window: Window,
-    /// Changes that wait for the welcome, or for room in the window.
-    pub unsent: VecDeque<Order>,
     /// Queries that have been sent. The stamp is also the query's id.
     asked: FxHashMap<Stamp, Asked>,
-    unasked: VecDeque<Asked>,
+    unasked: Shares<Asked>,
     pub deferrals: Deferrals,
     /// When it last went from having nothing open to having something.
     busy_since: Instant,
@@ -84,9 +83,8 @@ impl Session {
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),
             window: Window::default(),
-            unsent: VecDeque::new(),
             asked: FxHashMap::default(),
-            unasked: VecDeque::new(),
+            unasked: Shares::new(WINDOW as usize),
             deferrals: Deferrals::default(),
             busy_since: env.now,
             served_at: env.now,
@@ -95,11 +93,11 @@ impl Session {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.window.is_empty() || !self.unsent.is_empty()
+        !self.window.is_idle()
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.has_changes() && self.asked.is_empty() && self.unasked.is_empty()
+        !self.has_changes() && self.unasked.is_idle()
     }
 
     /// Whether a newer map might help.
@@ -113,14 +111,14 @@ impl Session {
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
         env.waits.sent(asked.ticket, self.id.rank);
-        self.unasked.push_back(asked);
+        self.unasked.push(asked.caller.uid, asked);
         self.send_queries(env);
     }
 
     pub fn order(&mut self, order: Order, env: &mut Env) {
         self.get_busy(env);
         env.waits.sent(order.ticket, self.id.rank);
-        self.unsent.push_back(order);
+        self.window.push(order);
         self.send_changes(env);
     }
 
@@ -137,7 +135,10 @@ impl Session {
         let acked = self.window.acked();
         match request {
             Deferred::Query(id) => {
-                self.asked.remove(&id).into_iter().for_each(|asked| self.unasked.push_front(asked));
+                self.asked
+                    .remove(&id)
+                    .into_iter()
+                    .for_each(|asked| self.unasked.put_back(asked.caller.uid, asked));
                 self.send_queries(env);
             }
             Deferred::Change(id) => {
@@ -167,8 +168,7 @@ impl Session {
             self.link.send(ToRank::Rejoin(topics.to_vec()), env);
         }
         self.link.send(ToRank::Ready, env);
-        let sent = self.take_sent_queries();
-        self.unasked = sent.chain(mem::take(&mut self.unasked)).collect();
+        self.take_back_queries();
         self.deferrals = Deferrals::default();
         self.leaving = false;
     }
@@ -185,7 +185,7 @@ impl Session {
         for (id, sent) in self.window.unanswered() {
             mark!("client: resent an unanswered change");
             sent.stamp = self.cache.stamp();
-            self.link.send(ToRank::Change(sent.request(id, acked)), env);
+            self.link.send(ToRank::Change(sent.request(id, acked.clone())), env);
             env.stats.requests_sent += 1;
         }
         self.send_changes(env);
@@ -197,6 +197,7 @@ impl Session {
     pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
         let asked = self.asked.remove(&id)?;
         self.deferrals.note_progress();
+        self.unasked.release(asked.caller.uid);
         self.served_at = env.now;
         self.cache.learn_answer(env.now, id, &asked.query, answer);
         self.send_queries(env);
@@ -224,12 +225,13 @@ impl Session {
     }
 
     pub fn send_changes(&mut self, env: &mut Env) {
-        while self.link.is_welcomed()
-            && self.window.has_room()
-            && let Some(order) = self.unsent.pop_front()
-        {
+        let mut prepare = |order: Order| {
             let released = self.cache.release_for(&order.change);
-            let request = self.window.open(Sent { order, released, stamp: self.cache.stamp(), early: None });
+            Sent { order, released, stamp: self.cache.stamp(), early: None }
+        };
+        while self.link.is_welcomed()
+            && let Some(request) = self.window.open_next(&mut prepare)
+        {
             self.link.send(ToRank::Change(request), env);
             env.stats.requests_sent += 1;
         }
@@ -241,19 +243,20 @@ impl Session {
     }
 
     pub fn take_queries(&mut self) -> Vec<Asked> {
-        self.take_sent_queries().chain(mem::take(&mut self.unasked)).collect()
+        self.take_back_queries();
+        self.unasked.take_waiting()
     }
 
-    fn take_sent_queries(&mut self) -> impl Iterator<Item = Asked> + use<> {
+    /// Puts the queries that were sent ahead of those that wait, in their old order.
+    fn take_back_queries(&mut self) {
         let mut sent: Vec<_> = self.asked.drain().collect();
         sent.sort_unstable_by_key(|(id, _)| *id);
-        sent.into_iter().map(|(_, asked)| asked)
+        sent.into_iter().rev().for_each(|(_, asked)| self.unasked.put_back(asked.caller.uid, asked));
     }
 
     fn send_queries(&mut self, env: &mut Env) {
         while self.link.is_welcomed()
-            && (self.asked.len() as u64) < WINDOW
-            && let Some(asked) = self.unasked.pop_front()
+            && let Some(asked) = self.unasked.pop()
         {
             let id = self.cache.stamp();
             self.link

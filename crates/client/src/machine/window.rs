@@ -1,17 +1,18 @@
-//! One session's changes, from when they are first sent until they are safe.
+//! One session's changes, from when they are asked for until they are safe.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller,
     ops::{Change, Outcome},
-    session::{Request, RequestId, WINDOW},
+    session::{Acked, Request, RequestId, WINDOW},
     token::Receipt,
 };
 
 use super::{
     SessionId, Ticket,
     cache::{Released, Stamp},
+    shares::Shares,
 };
 
 /// A caller's change. It becomes a new request at each rank that it is sent on to.
@@ -50,46 +51,65 @@ impl Sent {
         self.early.map(|early| early.outcome).filter(|outcome| !matches!(outcome, Outcome::Moved(_)))
     }
 
-    pub fn request(&self, id: RequestId, acked: RequestId) -> Request {
+    pub fn request(&self, id: RequestId, acked: Acked) -> Request {
         let Order { caller, change, .. } = &self.order;
         Request { id, acked, caller: caller.clone(), change: change.clone(), released: self.released.clone() }
     }
 }
 
-#[derive(Default)]
 pub(super) struct Window {
-    /// The id of the first in `sent`. All before it are safe.
-    acked: RequestId,
-    /// None: safe, but behind one that is not.
-    sent: VecDeque<Option<Sent>>,
+    /// Changes that wait for the welcome, or for a place.
+    unsent: Shares<Order>,
+    sent: BTreeMap<RequestId, Sent>,
+    next_id: RequestId,
+    /// One more than the highest id that is safe.
+    safe_end: RequestId,
     /// Those that were answered early, in the order in which the replies arrived.
     early: VecDeque<RequestId>,
     /// One has arrived since the rank was last asked to hurry.
     unflushed: bool,
 }
 
+impl Default for Window {
+    fn default() -> Window {
+        let (unsent, sent, early) = (Shares::new(WINDOW as usize), BTreeMap::new(), VecDeque::new());
+        Window { unsent, sent, next_id: 0, safe_end: 0, early, unflushed: false }
+    }
+}
+
 impl Window {
-    pub fn acked(&self) -> RequestId {
-        self.acked
+    pub fn acked(&self) -> Acked {
+        Acked { below: self.safe_end, except: self.sent.range(..self.safe_end).map(|(&id, _)| id).collect() }
     }
 
+    /// Whether every change that was sent is safe.
     pub fn is_empty(&self) -> bool {
         self.sent.is_empty()
     }
 
-    pub fn has_room(&self) -> bool {
-        (self.sent.len() as u64) < WINDOW
+    pub fn is_idle(&self) -> bool {
+        self.unsent.is_idle()
     }
 
-    pub fn open(&mut self, sent: Sent) -> Request {
-        let request = sent.request(self.acked + self.sent.len() as u64, self.acked);
-        self.sent.push_back(Some(sent));
-        request
+    pub fn push(&mut self, order: Order) {
+        self.unsent.push(order.caller.uid, order);
+    }
+
+    /// Numbers the next change that has a place, if there is one.
+    pub fn open_next(&mut self, prepare: impl FnOnce(Order) -> Sent) -> Option<Request> {
+        let (sent, id) = (prepare(self.unsent.pop()?), self.next_id);
+        let request = sent.request(id, self.acked());
+        self.sent.insert(id, sent);
+        self.next_id += 1;
+        Some(request)
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<Order> {
+        self.unsent.take_waiting()
     }
 
     pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Sent> {
-        let index = self.index(id)?;
-        self.sent.get_mut(index)?.as_mut()
+        self.sent.get_mut(&id)
     }
 
     pub fn answered_early(&mut self, id: RequestId, early: Early) {
@@ -107,17 +127,14 @@ impl Window {
 
     /// Forgets a change that is safe.
     pub fn close(&mut self, id: RequestId) -> Option<Sent> {
-        let index = self.index(id)?;
-        let sent = self.sent.get_mut(index)?.take()?;
+        let sent = self.sent.remove(&id)?;
         if sent.early.is_some()
             && let Some(place) = self.early.iter().position(|&early| early == id)
         {
             self.early.remove(place);
         }
-        while let Some(None) = self.sent.front() {
-            self.sent.pop_front();
-            self.acked += 1;
-        }
+        self.safe_end = self.safe_end.max(id + 1);
+        self.unsent.release(sent.order.caller.uid);
         Some(sent)
     }
 
@@ -133,21 +150,16 @@ impl Window {
     /// In the order of their arrival.
     pub fn early(&self) -> impl Iterator<Item = (RequestId, &Sent, Early)> {
         self.early.iter().filter_map(|&id| {
-            let sent = self.sent.get(self.index(id)?)?.as_ref()?;
+            let sent = self.sent.get(&id)?;
             Some((id, sent, sent.early?))
         })
     }
 
     pub fn unanswered(&mut self) -> impl Iterator<Item = (RequestId, &mut Sent)> {
-        let open = (self.acked..).zip(&mut self.sent).filter_map(|(id, sent)| Some((id, sent.as_mut()?)));
-        open.filter(|(_, sent)| sent.early.is_none())
+        self.sent.iter_mut().map(|(&id, sent)| (id, sent)).filter(|(_, sent)| sent.early.is_none())
     }
 
     pub fn into_open(self) -> impl Iterator<Item = (RequestId, Sent)> {
-        (self.acked..).zip(self.sent).filter_map(|(id, sent)| Some((id, sent?)))
-    }
-
-    fn index(&self, id: RequestId) -> Option<usize> {
-        usize::try_from(id.checked_sub(self.acked)?).ok()
+        self.sent.into_iter()
     }
 }

@@ -2,9 +2,9 @@
 
 use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
-    Errno, Handle, Name,
+    Caller, Errno, Handle, Name,
     ops::{Change, Outcome, XattrMode},
-    session::{Deferred, ToClient, ToRank, WINDOW},
+    session::{Acked, Deferred, ToClient, ToRank, WINDOW},
 };
 
 use crate::stage::*;
@@ -35,8 +35,8 @@ fn a_takeover_replays_early_replies_in_their_order_and_resends_the_rest() {
 
     let resent = stage.requests(0);
     assert_eq!(
-        resent.iter().map(|request| (request.id, request.acked)).collect::<Vec<_>>(),
-        [(1, 1), (4, 1)]
+        resent.iter().map(|request| (request.id, request.acked.clone())).collect::<Vec<_>>(),
+        [1, 4].map(|id| (id, Acked { below: 4, except: vec![1] }))
     );
     assert_eq!(resent[0].change, requests[1].change);
     assert!(tickets.iter().filter(|&&ticket| stage.result(ticket).is_some()).count() == 3);
@@ -52,18 +52,33 @@ fn safe_covers_the_early_replies_that_arrived_before_it() {
 }
 
 #[test]
-fn a_full_window_holds_changes_back_until_its_oldest_is_safe() {
-    let mut stage = Stage::new(1).joined(&[0]);
-    for n in 0..WINDOW + 2 {
+fn a_user_whose_share_of_the_window_is_full_waits_until_one_of_its_changes_is_safe() {
+    let (mut stage, share) = (Stage::new(1).joined(&[0]), WINDOW * 3 / 4);
+    for n in 0..share + 2 {
         stage.change(unlink(&n.to_string()));
     }
-    assert_eq!(stage.requests(0).len() as u64, WINDOW);
-    stage.reply(0, 1, Outcome::Done);
+    assert_eq!(stage.requests(0).len() as u64, share);
     stage.reply_early(0, 0, Outcome::Done);
     assert_eq!(stage.requests(0), []);
     stage.tell(0, ToClient::Safe { through: 0 });
-    let ids: Vec<_> = stage.requests(0).iter().map(|request| (request.id, request.acked)).collect();
-    assert_eq!(ids, [(WINDOW, 2), (WINDOW + 1, 2)]);
+    assert_eq!(stage.request(0).id, share);
+
+    let caller = Caller { uid: 7, ..Caller::root() };
+    stage.call(Call::Change { caller, change: unlink("another user's"), session: None });
+    assert_eq!(stage.request(0).change, unlink("another user's"));
+}
+
+#[test]
+fn a_change_that_waits_holds_only_its_own_place() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.change(unlink("stuck"));
+    stage.request(0);
+    for id in 1..3 * WINDOW {
+        stage.change(unlink("another"));
+        let acked = stage.request(0).acked;
+        assert!(acked.admits(0) && acked.admits(id) && (id == 1 || acked.covers(id - 1)));
+        stage.reply(0, id, Outcome::Done);
+    }
 }
 
 #[test]
@@ -74,7 +89,7 @@ fn an_idle_session_acknowledges_with_its_next_renewal() {
     stage.reply(0, 0, Outcome::Done);
     stage.renewing.clear();
     stage.pass(3000);
-    assert!(matches!(stage.sent(0)[..], [ToRank::Renew { acked: 1, .. }]));
+    assert!(matches!(stage.sent(0)[..], [ToRank::Renew { acked: Acked { below: 1, .. }, .. }]));
 }
 
 #[test]

@@ -90,8 +90,14 @@ impl Rank {
     /// The result goes in the change's own record, with the client's word on which results it no longer needs.
     fn note_result(&self, session: SessionNo, request: &Request, outcome: Outcome, plan: &mut Plan) {
         plan.notes.push(Note::Result { session, request: request.id, outcome });
-        if self.db.ledger().sessions.get(&session).is_some_and(|record| record.acked < request.acked) {
-            plan.notes.push(Note::Ack { session, below: request.acked });
+        if self
+            .db
+            .ledger()
+            .sessions
+            .get(&session)
+            .is_some_and(|record| record.is_worth_noting(&request.acked))
+        {
+            plan.notes.push(Note::Ack { session, acked: request.acked.clone() });
         }
     }
 

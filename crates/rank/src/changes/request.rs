@@ -45,10 +45,10 @@ impl Rank {
             return Ok(());
         };
         let id = request.id;
-        if id < request.acked || id - request.acked >= WINDOW || session.running.len() as u64 > WINDOW {
+        if !request.acked.admits(id) || session.running.len() as u64 > WINDOW {
             return Err(Violation("a change outside the window"));
         }
-        if id < record.acked {
+        if record.acked.covers(id) {
             return Ok(());
         }
         if self.txns.redirect((no, id), conn) {
@@ -86,7 +86,8 @@ impl Rank {
         else {
             return Ok(None);
         };
-        let Some(new_ino) = record.new_ino(self.id, request.id).filter(|_| request.id >= record.acked) else {
+        let Some(new_ino) = record.new_ino(self.id, request.id).filter(|_| !record.acked.covers(request.id))
+        else {
             session.running.remove(&request.id);
             return Ok(None);
         };

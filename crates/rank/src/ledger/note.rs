@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rankfs_proto::{
     BlockId, Ino, Name,
     ops::Outcome,
-    session::{RequestId, SessionToken},
+    session::{Acked, RequestId, SessionToken},
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub enum Note {
     },
     Ack {
         session: SessionNo,
-        below: RequestId,
+        acked: Acked,
     },
     ReadGrant {
         session: SessionNo,
@@ -120,7 +120,7 @@ impl rankfs_database::Ledger for Ledger {
             Note::Result { session, request, outcome } => {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));
             }
-            Note::Ack { session, below } => self.edit(session, |record| record.ack(below)),
+            Note::Ack { session, acked } => self.edit(session, |record| record.ack(acked)),
             Note::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
             Note::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));

@@ -7,16 +7,19 @@ use rankfs_proto::{
     block::Place,
     ops::Outcome,
     probe::Breach,
-    session::{RequestId, SessionToken},
+    session::{Acked, RequestId, SessionToken},
 };
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{RANGE_BITS, number_base};
 use crate::{rows::BlockIds, sessions::Absence};
 
 /// A session is known as the maker of the inodes in this many of its latest ranges.
 const RANGES_KEPT: usize = 16;
+/// An acknowledgement with exceptions may be long, so it is journaled only when it has moved on this far.
+const ACK_STRIDE: u64 = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionRecord {
@@ -24,7 +27,7 @@ pub(crate) struct SessionRecord {
     pub client: u64,
     pub label: String,
     pub credential: String,
-    pub acked: RequestId,
+    pub acked: Acked,
     pub results: BTreeMap<RequestId, Outcome>,
     /// By the high bits of the request ids that they serve.
     ranges: BTreeMap<u64, u64>,
@@ -47,7 +50,7 @@ impl SessionRecord {
             client,
             label,
             credential,
-            acked: 0,
+            acked: Acked::default(),
             results: BTreeMap::new(),
             ranges: BTreeMap::from([(0, first_range)]),
             read_grants: Arc::default(),
@@ -72,18 +75,26 @@ impl SessionRecord {
         self.ranges.values().any(|range| (number_base(rank) >> RANGE_BITS | range) == ino.0 >> RANGE_BITS)
     }
 
-    pub(super) fn ack(&mut self, below: RequestId) {
-        self.acked = self.acked.max(below);
-        while let Some(first) = self.results.first_entry().filter(|first| *first.key() < self.acked) {
-            first.remove();
+    pub fn is_worth_noting(&self, acked: &Acked) -> bool {
+        acked.below.saturating_sub(self.acked.below) >= if acked.except.is_empty() { 1 } else { ACK_STRIDE }
+    }
+
+    pub(super) fn ack(&mut self, acked: Acked) {
+        self.acked.merge(acked);
+        let older = self.results.range(..self.acked.below).map(|(&id, _)| id);
+        for id in older.filter(|&id| self.acked.covers(id)).collect::<SmallVec<[_; 16]>>() {
+            self.results.remove(&id);
         }
     }
 
     /// Old ranges go here, not with an acknowledgement, so that no replay takes a file from under the next.
     pub(super) fn add_range(&mut self, request: RequestId, range: u64) {
         self.ranges.insert(request >> RANGE_BITS, range);
-        if self.ranges.len() > RANGES_KEPT {
-            self.ranges.pop_first();
+        // A change that is still open needs its range, however old.
+        let is_needed = |high: u64| self.acked.except.iter().any(|id| id >> RANGE_BITS == high);
+        let old = self.ranges.keys().rev().skip(RANGES_KEPT).copied().filter(|&high| !is_needed(high));
+        for high in old.collect::<Vec<_>>() {
+            self.ranges.remove(&high);
         }
     }
 }
@@ -102,14 +113,28 @@ impl From<SessionRecord> for Tombstone {
 
 #[cfg(test)]
 mod tests {
-    use crate::PeerMessage;
+    use super::*;
+    use crate::rows;
+
+    #[test]
+    fn a_change_that_millions_have_overtaken_keeps_its_inode_number_and_its_result() {
+        let mut record = SessionRecord::new(SessionToken(1), 1, String::new(), String::new(), 1);
+        let ino = record.new_ino(0, 5);
+        record.results.extend([(5, Outcome::Done), (6, Outcome::Done)]);
+        for range in 1..40 {
+            record.ack(Acked { below: range << RANGE_BITS, except: vec![5] });
+            record.add_range(range << RANGE_BITS, range + 1);
+        }
+        assert_eq!((record.new_ino(0, 5), record.ranges.len()), (ino, RANGES_KEPT + 1));
+        assert_eq!(record.results.keys().collect::<Vec<_>>(), [&5]);
+    }
 
     /// The fuzzer found it. Its grants came out in another order each time that it was encoded.
     #[test]
     fn a_forged_tombstone_loses_its_grants() {
-        let mut forged = b"\x04\x0c\x01\r\0\0\0\0\0\0\0\x01\0\0\0\0\x0c\0\0\x0c\0\0\x080\0'\0\0\x7f".to_vec();
-        forged.resize(42, 0);
-        let Some(PeerMessage::Prepare { part, .. }) = PeerMessage::decode(&forged) else { panic!() };
-        assert!(part.tombstones[0].0.read_grants.is_empty());
+        let mut forged = SessionRecord::new(SessionToken(1), 1, String::new(), String::new(), 1);
+        forged.read_grants = Arc::new([Ino(7), Ino(8)].into_iter().collect());
+        let decoded: Tombstone = rows::decode(&rows::encode(&Tombstone(Arc::new(forged)))).unwrap();
+        assert!(decoded.0.read_grants.is_empty());
     }
 }

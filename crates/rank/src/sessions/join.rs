@@ -166,8 +166,9 @@ impl Rank {
                 return self.spawn(Goal::Welcome(no, conn));
             };
             let record = self.db.ledger().sessions.get(&no);
-            let done = record
-                .is_none_or(|record| request.id < record.acked || record.results.contains_key(&request.id));
+            let done = record.is_none_or(|record| {
+                record.acked.covers(request.id) || record.results.contains_key(&request.id)
+            });
             if done {
                 replays.pop_front();
             } else {

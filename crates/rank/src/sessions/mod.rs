@@ -16,7 +16,7 @@ use rankfs_proto::{
     Identity, Instant, Role, Timestamp,
     machine::Conn,
     mark,
-    session::{Deferred, Request, RequestId, ToClient, ToRank},
+    session::{Acked, Deferred, Request, RequestId, ToClient, ToRank},
     time::{CACHE_LEASE, outwait},
 };
 use rustc_hash::FxHashMap;
@@ -181,7 +181,7 @@ impl Rank {
         }
     }
 
-    fn renew(&mut self, no: SessionNo, conn: Conn, sent: Instant, acked: RequestId) {
+    fn renew(&mut self, no: SessionNo, conn: Conn, sent: Instant, acked: Acked) {
         let lease =
             self.is_serving() && self.sessions.get(&no).is_some_and(|session| session.is_welcomed_on(conn));
         // Without the holder's lease, the census may still be waiting to go out.
@@ -192,11 +192,8 @@ impl Rank {
         if lease {
             self.extend_lease(no);
             let record = self.db.ledger().sessions.get(&no);
-            if record
-                .and_then(|record| record.results.first_key_value())
-                .is_some_and(|(&first, _)| first < acked)
-            {
-                self.db.commit_unhurried([], [Note::Ack { session: no, below: acked }]);
+            if record.is_some_and(|record| record.results.keys().any(|&id| acked.covers(id))) {
+                self.db.commit_unhurried([], [Note::Ack { session: no, acked }]);
             }
             self.send(conn, ToClient::Renewed { sent, lease });
         }

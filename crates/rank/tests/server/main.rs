@@ -42,7 +42,7 @@ fn a_client_that_is_ahead_of_the_map_waits_through_the_replay() {
     rig.stalled = true;
     rig.order("new", 2, |_| {});
     rig.run(40_000);
-    rig.say(client, ToRank::Renew { sent: Instant(5), acked: 0 });
+    rig.say(client, ToRank::Renew { sent: Instant(5), acked: Default::default() });
     assert_eq!(rig.told[&client], [ToClient::Renewed { sent: Instant(5), lease: false }]);
     assert_eq!(rig.beacons.last().unwrap().status.as_ref().unwrap().phase, Phase::Replay);
     rig.stalled = false;
@@ -193,7 +193,8 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_is_evicted_and_holds_up
     for (id, change) in
         (0..).zip([Change::Make { dir, name: name.clone(), node }, Change::Unlink { dir, name }])
     {
-        let request = Request { id, acked: 0, caller: Caller::root(), change, released: <_>::default() };
+        let request =
+            Request { id, acked: <_>::default(), caller: Caller::root(), change, released: <_>::default() };
         rig.say(honest, ToRank::Change(request));
         rig.run(100);
     }
@@ -205,7 +206,7 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_is_evicted_and_holds_up
             }
         }
         for conn in [honest, deaf] {
-            rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: 0 });
+            rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
         }
         rig.run(3000);
         assert!(

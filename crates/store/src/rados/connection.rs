@@ -122,7 +122,7 @@ async fn answers(pool: Arc<Pool>, object: Option<&str>) -> bool {
         Some(name) => !matches!(pool.read(name, 0, 0).await.map_err(translate), Err(StoreError::Unknown(_))),
         None => {
             let ask = move || pool.cluster.command(Service::Monitor, &json!({"prefix": "fsid"})).is_ok();
-            blocking::unblock(ask).await
+            crate::off_thread(ask).await
         }
     }
 }

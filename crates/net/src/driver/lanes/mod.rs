@@ -5,10 +5,7 @@ mod lane;
 mod load;
 
 use std::{
-    sync::{
-        LazyLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread::available_parallelism,
 };
 
@@ -16,6 +13,7 @@ use rankfs_proto::machine::Conn;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::lane::{Lane, Post, keep_vigil, note_work};
+use crate::PerProcess;
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
@@ -87,18 +85,18 @@ fn loads(lanes: &[&Lane]) -> Vec<load::Percent> {
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static LANE: LazyLock<&Lane> = LazyLock::new(|| start_thread("urgent"));
-    &LANE.runtime
+    static LANE: PerProcess<&Lane> = PerProcess::new(|| start_thread("urgent"));
+    &LANE.get().runtime
 }
 
 pub fn heavy() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    static RUNTIME: PerProcess<Runtime> = PerProcess::new(|| {
         let threads = available_parallelism().map_or(2, usize::from).clamp(2, 8);
         // On Linux this affects the calling thread alone.
         let lower = || _ = rustix::process::nice(HEAVY_NICENESS);
         build(Builder::new_multi_thread().worker_threads(threads).on_thread_start(lower), "heavy")
     });
-    RUNTIME.handle()
+    RUNTIME.get().handle()
 }
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first

@@ -76,7 +76,13 @@ impl Raw {
 
     /// It acknowledges nothing, so the rank must keep every result.
     pub fn request(&self, id: RequestId, change: Change) -> Request {
-        Request { id, acked: 0, caller: self.caller.clone(), change, released: Default::default() }
+        Request {
+            id,
+            acked: Default::default(),
+            caller: self.caller.clone(),
+            change,
+            released: Default::default(),
+        }
     }
 
     pub fn send_change(&self, id: RequestId, change: Change) {

@@ -9,6 +9,7 @@ fn the_example_and_every_call_work() {
     assert_eq!(run(&mounts.cluster, "examples/publish.c"), ".\n..\nvariants.tsv\nchr1\t12345\tA\tG\n");
     run(&mounts.cluster, "crates/rankfs/tests/cluster/mount/every_call.c");
     assert_eq!(mounts.sh("cat b/d/left-open"), "kept");
+    run(&mounts.cluster, "crates/rankfs/tests/cluster/mount/forks.c");
 }
 
 pub async fn librados_has_stopped_before_exit_destroys_it(cluster: &mut Harness) {
@@ -16,8 +17,12 @@ pub async fn librados_has_stopped_before_exit_destroys_it(cluster: &mut Harness)
 }
 
 fn run(cluster: &Harness, source: &str) -> String {
-    // Cargo builds the library beside this test, as one of its dependencies.
+    // Cargo builds the library beside this test, as one of its dependencies. Its own search path could lead to an
+    // older one.
     let library = std::env::current_exe().unwrap().with_file_name("");
     let flags = format!("-Wall -Wextra -Werror -I$SOURCE/include -L{0} -Wl,-rpath,{0}", library.display());
-    sh(cluster, &format!("cc $SOURCE/{source} {flags} -lrankfs -o program && ./program"))
+    sh(
+        cluster,
+        &format!("cc $SOURCE/{source} {flags} -lrankfs -o program && env -u LD_LIBRARY_PATH ./program"),
+    )
 }

@@ -1,0 +1,90 @@
+//! A fixed number of places, such as a session's open requests, shared among the users of a node.
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// A user may have this many places for each one that is still free. So a user alone gets three quarters of them,
+/// and however many of its calls are stuck, there are places left for others.
+const PLACES_FOR_EACH_FREE: usize = 3;
+
+/// What waits for a place, in order for each user, and how many places each user has.
+pub(super) struct Shares<T> {
+    free: usize,
+    users: BTreeMap<u32, User<T>>,
+    /// Who was served last, so that users take turns.
+    last: u32,
+}
+
+struct User<T> {
+    places: usize,
+    waiting: VecDeque<T>,
+}
+
+impl<T> Shares<T> {
+    pub fn new(places: usize) -> Shares<T> {
+        Shares { free: places, users: BTreeMap::new(), last: 0 }
+    }
+
+    /// Whether nothing has a place or waits for one.
+    pub fn is_idle(&self) -> bool {
+        self.users.values().all(User::is_idle)
+    }
+
+    pub fn push(&mut self, uid: u32, item: T) {
+        if !self.users.contains_key(&uid) {
+            self.users.retain(|_, user| !user.is_idle());
+        }
+        self.user(uid).waiting.push_back(item);
+    }
+
+    /// Takes an item's place away, and puts it ahead of its user's others.
+    pub fn put_back(&mut self, uid: u32, item: T) {
+        self.release(uid);
+        self.user(uid).waiting.push_front(item);
+    }
+
+    /// The next item that can have a place. It keeps that until its user releases one.
+    pub fn pop(&mut self) -> Option<T> {
+        let may_go =
+            |user: &User<T>| !user.waiting.is_empty() && user.places < PLACES_FOR_EACH_FREE * self.free;
+        let later = self.users.range(self.last..).skip_while(|(uid, _)| **uid == self.last);
+        self.last = *later.chain(self.users.range(..=self.last)).find(|(_, user)| may_go(user))?.0;
+        self.free -= 1;
+        let user = self.user(self.last);
+        user.places += 1;
+        user.waiting.pop_front()
+    }
+
+    pub fn release(&mut self, uid: u32) {
+        self.free += 1;
+        self.user(uid).places -= 1;
+    }
+
+    pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
+        self.users.values_mut().for_each(|user| user.waiting.retain(&wanted));
+    }
+
+    pub fn take_waiting(&mut self) -> Vec<T> {
+        self.users.values_mut().flat_map(|user| user.waiting.drain(..)).collect()
+    }
+
+    fn user(&mut self, uid: u32) -> &mut User<T> {
+        self.users.entry(uid).or_insert_with(|| User { places: 0, waiting: VecDeque::new() })
+    }
+}
+
+impl<T> User<T> {
+    fn is_idle(&self) -> bool {
+        self.places == 0 && self.waiting.is_empty()
+    }
+}
+
+#[test]
+fn users_take_turns_and_none_gets_the_last_places() {
+    let mut shares = Shares::new(8);
+    (0..20).for_each(|n| shares.push(1, (1, n)));
+    assert_eq!(std::iter::from_fn(|| shares.pop()).count(), 6);
+    (0..20).for_each(|n| shares.push(2, (2, n)));
+    assert_eq!(std::iter::from_fn(|| shares.pop()).collect::<Vec<_>>(), [(2, 0), (2, 1)]);
+    (0..6).for_each(|_| shares.release(1));
+    assert_eq!([(); 4].map(|()| shares.pop().unwrap()), [(1, 6), (2, 2), (1, 7), (2, 3)]);
+}
