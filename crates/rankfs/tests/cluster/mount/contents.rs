@@ -2,15 +2,18 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
-    os::unix::fs::FileExt,
+    io::{IoSlice, Write},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     thread,
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rankfs_proto::content::CHUNK_BYTES;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::{ReadWriteFlags, pwritev2},
+};
 
 use super::{Mounts, eventually, noise};
 
@@ -153,4 +156,63 @@ fn attributes_and_names_can_change_while_writes_are_buffered() {
     drop(file);
     let seen = mounts.b.join("one/final").metadata().unwrap();
     assert_eq!((seen.len(), seen.modified().unwrap()), (20_000, std::time::UNIX_EPOCH));
+}
+
+#[test]
+fn appends_are_never_torn_and_a_reader_beside_them_sees_each_once() {
+    let mounts = Mounts::start();
+    let line = |writer: usize, number: usize| format!("{writer} {number:0>2998}\n");
+    let is_sound = |log: &str| {
+        let mut counts = [0; 4];
+        log.split_inclusive('\n').filter(|found| found.ends_with('\n')).all(|found| {
+            let Some(writer) = (0..4).find(|&writer| found == line(writer, counts[writer])) else {
+                return false;
+            };
+            counts[writer] += 1;
+            true
+        })
+    };
+    drop(open(mounts.a.join("log")));
+    thread::scope(|scope| {
+        let append = |(writer, mount): (usize, &PathBuf)| {
+            let path = mount.join("log");
+            scope.spawn(move || {
+                for number in 0..40 {
+                    let mut log = File::options().append(true).open(&path).unwrap();
+                    log.write_all(line(writer, number).as_bytes()).unwrap();
+                }
+            })
+        };
+        let writers: Vec<_> = [&mounts.a, &mounts.b].repeat(2).into_iter().enumerate().map(append).collect();
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            assert!(is_sound(&fs::read_to_string(mounts.a.join("log")).unwrap()));
+        }
+    });
+    let log = fs::read_to_string(mounts.b.join("log")).unwrap();
+    assert!(is_sound(&log) && log.lines().count() == 160);
+}
+
+#[test]
+fn a_write_goes_where_and_when_the_program_made_it() {
+    let mounts = Mounts::start();
+    fs::write(mounts.a.join("f"), "0123456789").unwrap();
+    let file = File::options().append(true).open(mounts.a.join("f")).unwrap();
+    let no_append = ReadWriteFlags::from_bits_retain(0x20);
+    // Linux has known that flag since 6.9.
+    let placed = pwritev2(&file, &[IoSlice::new(b"AB")], 2, no_append).is_ok();
+    (&file).write_all(b"!").unwrap();
+    let times = |seen: fs::Metadata| (seen.modified().unwrap(), seen.ctime(), seen.ctime_nsec());
+    let before = times(file.metadata().unwrap());
+    drop(file);
+    assert_eq!(times(mounts.b.join("f").metadata().unwrap()), before, "closing moves no time");
+    assert_eq!(fs::read(mounts.b.join("f")).unwrap(), if placed { b"01AB456789!" } else { b"0123456789!" });
+}
+
+#[test]
+fn what_is_written_through_a_mapping_after_close_is_seen_once_it_is_unmapped() {
+    let mounts = Mounts::start();
+    mounts.compile("maps", include_str!("maps.c"));
+    for round in 0..3 {
+        mounts.sh(&format!("./maps a/{round} b/{round}"));
+    }
 }

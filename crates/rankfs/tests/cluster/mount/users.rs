@@ -218,3 +218,17 @@ fn a_second_mount_in_one_place_is_refused_even_if_the_first_is_dead() {
     mounts.runtime.block_on(mounts.cluster.kill("mount0"));
     mounts.sh(mount_again);
 }
+
+#[test]
+fn a_strangers_write_takes_a_files_privileges_whoever_opened_it() {
+    let Some(mounts) = as_root() else { return };
+    let (path, capability) = (mounts.a.join("tool"), "security.capability");
+    let mut file = File::create(&path).unwrap();
+    file.write_all(b"root's").unwrap();
+    mounts.sh("chmod 4777 a/tool");
+    let net_raw = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
+    rustix::fs::setxattr(&path, capability, &net_raw, rustix::fs::XattrFlags::empty()).unwrap();
+    as_user(7001, &[], || file.write_all(b" no more").unwrap());
+    assert_eq!(mounts.b.join("tool").metadata().unwrap().mode() & 0o7777, 0o777);
+    assert_eq!(getxattr(mounts.b.join("tool"), capability, &mut [0; 64]), Err(rustix::io::Errno::NODATA));
+}
