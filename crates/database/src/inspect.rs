@@ -35,6 +35,8 @@ pub struct Summary {
     pub epoch: Epoch,
     /// The last record that the tables and the stored ledger hold.
     pub checkpoint: Seq,
+    /// The journal is known to go as far as this object.
+    pub reached_segment: String,
 }
 
 #[derive(Debug)]
@@ -63,7 +65,11 @@ impl Inspector {
     }
 
     pub fn summary(&self) -> Summary {
-        Summary { epoch: self.epoch, checkpoint: self.manifest.checkpoint.position.seq }
+        Summary {
+            epoch: self.epoch,
+            checkpoint: self.manifest.checkpoint.position.seq,
+            reached_segment: self.objects.name(Object::Segment(self.manifest.reached.segment)),
+        }
     }
 
     /// As of the checkpoint.

@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
+use futures::FutureExt;
 use rankfs_proto::{Instant, RankId};
+use rankfs_store::{Guard, Store};
 
 use super::Cluster;
 use crate::{
@@ -62,6 +65,12 @@ pub enum Fault {
         object: String,
         readers: Vec<NodeId>,
     },
+    /// An object goes back to this copy of itself. Lifting it restores the latest, unless it is no longer needed.
+    Older {
+        object: String,
+        copy: (Bytes, Guard),
+        readers: Vec<NodeId>,
+    },
 }
 
 #[derive(Default)]
@@ -74,6 +83,8 @@ pub struct Faults {
     pub(super) expelled: Vec<(NodeId, RankId)>,
     /// What each rotten object holds, and should hold.
     rotten: BTreeMap<FaultId, (Vec<u8>, Vec<u8>)>,
+    /// What each object was before it went back.
+    latest: BTreeMap<FaultId, (Bytes, Guard)>,
 }
 
 #[derive(Default)]
@@ -97,7 +108,7 @@ impl Fault {
                 vec![STORE]
             }
             Fault::StoreSlow(_) => Vec::new(),
-            Fault::Rot { readers, .. } => readers.clone(),
+            Fault::Rot { readers, .. } | Fault::Older { readers, .. } => readers.clone(),
         }
     }
 
@@ -139,7 +150,9 @@ impl Cluster {
     pub fn can_suffer(&self, fault: &Fault) -> bool {
         match fault {
             Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) => self.world.is_up(*node),
-            Fault::Rot { .. } => self.faults.rotten.is_empty(),
+            Fault::Rot { .. } | Fault::Older { .. } => {
+                self.faults.rotten.is_empty() && self.faults.latest.is_empty()
+            }
             _ => true,
         }
     }
@@ -175,6 +188,12 @@ impl Cluster {
             Fault::StoreSlow(by) => self.world.slow_down_store(*by),
             Fault::StoreFills(room) => self.metadata.set_capacity(self.metadata.used_bytes() + room),
             Fault::StoreFull => self.metadata.set_capacity(0),
+            Fault::Older { object, copy, .. } => {
+                if let Some(latest) = self.copy_of(object) {
+                    self.faults.latest.insert(id, latest);
+                    self.metadata.put_back(object, copy.clone());
+                }
+            }
             Fault::Rot { object, .. } => {
                 _ = self.metadata.tamper(object, |bytes| {
                     let (sound, middle) = (bytes.clone(), bytes.len() / 3);
@@ -206,6 +225,14 @@ impl Cluster {
             _ if fault.limits_space() && !self.faults.active.values().any(Fault::limits_space) => {
                 self.metadata.set_capacity(1 << 40);
             }
+            Fault::Older { object, .. } => {
+                if let Some(((bytes, latest), (_, found))) =
+                    self.faults.latest.remove(&id).zip(self.copy_of(&object))
+                {
+                    self.metadata
+                        .put_back(&object, (bytes, Guard { epoch: latest.epoch.max(found.epoch), ..latest }));
+                }
+            }
             Fault::Rot { object, .. } => {
                 let (rotten, sound) = self.faults.rotten.remove(&id).unwrap_or_default();
                 _ = self.metadata.tamper(&object, |bytes| {
@@ -216,6 +243,16 @@ impl Cluster {
             }
             _ => {}
         }
+    }
+
+    /// Of an object of the metadata store, as a backup would take it.
+    pub fn copy_of(&self, object: &str) -> Option<(Bytes, Guard)> {
+        self.metadata.load(object).now_or_never()?.ok()
+    }
+
+    /// The objects of the metadata store whose names begin so.
+    pub fn objects(&self, prefix: &str) -> Vec<String> {
+        self.metadata.list(prefix).now_or_never().and_then(Result::ok).unwrap_or_default()
     }
 
     pub fn heal(&mut self) {

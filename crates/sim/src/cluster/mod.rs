@@ -44,6 +44,8 @@ pub const KEY: ClusterKey = ClusterKey([1; 32]);
 const MONITORS: [&str; 3] = ["mon-a", "mon-b", "mon-c"];
 /// A run that takes more steps than this is spinning.
 const MOST_STEPS: u64 = 20_000_000;
+/// Room for the longest segment of a tiny tuning, which may end with two frames that are both full.
+const TINY_LARGEST_OBJECT: u64 = 16 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -85,6 +87,9 @@ impl Cluster {
     pub fn start(shape: Shape, seed: u64, trace: Trace) -> Cluster {
         let mut dice = Dice::new(seed);
         let mut world = World::new(dice.fork(), shape.weather, Wiretap::default(), trace);
+        if shape.tuning.segment_bytes == Tuning::tiny().segment_bytes {
+            world.largest_object = TINY_LARGEST_OBJECT;
+        }
         let monitors =
             MONITORS.map(|name| world.add_node(Identity::unrestricted(Role::Monitor, name))).into();
         let operator = world.add_node(Identity::unrestricted(Role::Admin, "admin"));

@@ -83,6 +83,8 @@ enum Due {
 pub struct World<W> {
     pub watcher: W,
     pub weather: Weather,
+    /// Of a rank's. A real store would refuse a larger one for ever, so the run fails at once.
+    pub largest_object: u64,
     now: Instant,
     dice: Dice,
     trace: Trace,
@@ -110,6 +112,7 @@ impl<W: Watcher> World<W> {
         World {
             watcher,
             weather,
+            largest_object: 128 << 20,
             now,
             dice,
             trace,

@@ -12,7 +12,10 @@ use rankfs_store::{Guard, MemoryStore, Pending, Space, Store, StoreError};
 use rustc_hash::FxBuildHasher;
 
 use super::{Due, NodeId, STORE, Watcher, World, process::Input};
-use crate::dice::{millis, seconds};
+use crate::{
+    dice::{millis, seconds},
+    promise,
+};
 
 /// Hands a result to the job that waits for it.
 pub type Wakeup = Box<dyn FnOnce() + Send>;
@@ -73,6 +76,8 @@ pub struct Operation {
     pub verb: Verb,
     pub name: String,
     guard: Option<Guard>,
+    /// How long it leaves its object, if it writes any bytes.
+    length: u64,
     work: Box<dyn Work>,
 }
 
@@ -138,11 +143,20 @@ impl SimStore {
         (verb, name, guard): (Verb, &str, Option<Guard>),
         effect: Pending<T>,
     ) -> Pending<T> {
+        self.send_write((verb, name, guard), 0, effect)
+    }
+
+    fn send_write<T: Send + 'static>(
+        &self,
+        (verb, name, guard): (Verb, &str, Option<Guard>),
+        length: u64,
+        effect: Pending<T>,
+    ) -> Pending<T> {
         let (outbox, name) = (self.outbox.clone(), name.to_owned());
         Box::pin(async move {
             let (answer, answered) = oneshot::channel();
             let work = Box::new(Call { effect, answer: Some(answer) });
-            outbox.lock().push(Request::Operation(Operation { verb, name, guard, work }));
+            outbox.lock().push(Request::Operation(Operation { verb, name, guard, length, work }));
             answered.await.expect("every operation of a live process is answered")
         })
     }
@@ -163,15 +177,28 @@ impl Store for SimStore {
 
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
         let guard = Guard { epoch, position: 0 };
-        self.send((Verb::Create, name, Some(guard)), self.objects.create(name, epoch, data))
+        self.send_write(
+            (Verb::Create, name, Some(guard)),
+            data.len() as u64,
+            self.objects.create(name, epoch, data),
+        )
     }
 
     fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
-        self.send((Verb::Append, name, Some(expected)), self.objects.append(name, expected, data))
+        let length = expected.position + data.len() as u64;
+        self.send_write(
+            (Verb::Append, name, Some(expected)),
+            length,
+            self.objects.append(name, expected, data),
+        )
     }
 
     fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
-        self.send((Verb::Swap, name, Some(expected)), self.objects.swap(name, expected, data))
+        self.send_write(
+            (Verb::Swap, name, Some(expected)),
+            data.len() as u64,
+            self.objects.swap(name, expected, data),
+        )
     }
 
     fn seal(&self, name: &str, epoch: u64) -> Pending<()> {
@@ -249,7 +276,9 @@ impl<W: Watcher> World<W> {
             return self.stall(from, STORE, Due::StoreOperation(sender, operation));
         }
         let text = if self.trace.is_on() { operation.to_string() } else { String::new() };
-        let Operation { verb, name, guard, work } = *operation;
+        let Operation { verb, name, guard, length, work } = *operation;
+        let fits = length <= self.largest_object || !name.starts_with("rank.");
+        promise!(fits, "{name} has outgrown the store's largest object, at {length} bytes");
         let (error, wakeup) = work.apply();
         let outcome = error.as_ref().map_or(Ok(()), Err);
         self.note(sender.node, format_args!("store: {text}: {outcome:?}"));

@@ -9,17 +9,20 @@ use rankfs_sim::{
     world::Trace,
 };
 
-use crate::{absent_clients, bounds, cross_rank, exactly_once, fencing, garbage};
+use crate::{absent_clients, bounds, cross_rank, exactly_once, fencing, garbage, store_limits};
 
 const MOST_SEEDS: u64 = 2000;
 
 fn is_noticed(breach: Breach, script: fn()) {
+    is_noticed_among(Jobs::Mixed, breach, script);
+}
+
+fn is_noticed_among(jobs: Jobs, breach: Breach, script: fn()) {
     Breach::plant(Some(breach));
     let failure = catch(script).expect_err("the script passed");
     assert!(failure.contains("broken promise"), "{failure}");
-    let breaks = |seed| {
-        run_one(seed, Jobs::Mixed, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"))
-    };
+    let breaks =
+        |seed| run_one(seed, jobs, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"));
     let seed = (0..MOST_SEEDS).find(|&seed| breaks(seed)).expect("every seed passed");
     Breach::plant(None);
     assert!(!breaks(seed), "seed {seed} fails anyway");
@@ -81,4 +84,13 @@ fn no_sweep() {
 #[test]
 fn unbounded_survey() {
     is_noticed(Breach::UnboundedSurvey, bounds::work_at_the_bottom_of_a_runaway_tree);
+}
+
+#[test]
+fn unbounded_segment() {
+    is_noticed_among(
+        Jobs::StoreLimits,
+        Breach::UnboundedSegment,
+        store_limits::write_while_no_segment_can_be_made,
+    );
 }

@@ -24,5 +24,6 @@ mod seeds;
 mod shared_directories;
 mod slow_store;
 mod store;
+mod store_limits;
 mod takeover;
 mod undone;

@@ -50,6 +50,11 @@ fn thirty_seeds_of_long_outages_pass() {
 }
 
 #[test]
+fn forty_seeds_at_the_stores_limits_pass() {
+    all_pass(0..40, Jobs::StoreLimits);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let trace = Trace::on();

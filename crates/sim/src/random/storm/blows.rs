@@ -1,10 +1,12 @@
 //! The kinds of fault, and whom each one hits.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
+use rankfs_database::inspect::Inspector;
 use rankfs_proto::{Instant, RankId, control::Action};
-use rankfs_store::Store;
+use rankfs_store::Guard;
 
 use super::{Due, Storm};
 use crate::{
@@ -72,6 +74,8 @@ pub enum ToStore {
     Full,
     /// A manifest is unreadable just when it is needed, until an administrator repairs it.
     Rot,
+    /// The same, but it is a segment of the journal, and it is as empty as when it was made.
+    Older,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +161,7 @@ impl Blow {
         (Blow::Store(ToStore::NoSpare), 60),
         (Blow::Store(ToStore::Slow), 60),
         (Blow::Store(ToStore::Fills), 40),
+        (Blow::Store(ToStore::Older), 40),
         (Blow::Store(ToStore::Stall), 20),
     ];
 
@@ -309,8 +314,7 @@ impl Storm {
                 Fault::StoreStall(self.dice.one_of(&[named, disk]))
             }
             ToStore::Hang => {
-                let names = cluster.metadata.list("").now_or_never().and_then(Result::ok).unwrap_or_default();
-                let names: Vec<_> = names.iter().map(|name| Objects::only(name)).collect();
+                let names: Vec<_> = cluster.objects("").iter().map(|name| Objects::only(name)).collect();
                 let Some(object) = self.dice.pick(&names) else { return };
                 Fault::StoreStall(object)
             }
@@ -322,14 +326,19 @@ impl Storm {
             }
             ToStore::Fills => Fault::StoreFills(self.dice.within(100..=20_000)),
             ToStore::Full => Fault::StoreFull,
-            ToStore::Rot => {
+            ToStore::Rot | ToStore::Older => {
                 let Some(holder) = cluster.holder(0).filter(|_| self.spared.is_empty()) else { return };
                 self.inflict(cluster, Fault::Kill(holder), lasts / 2);
                 self.agenda.add(cluster.now() + lasts + seconds(2), Due::Retry(0));
                 // Servers that have yet to start may read it too.
                 let readers =
                     cluster.servers.iter().copied().chain(cluster.world.nodes().end..STORE).collect();
-                Fault::Rot { object: "rank.0.manifest".into(), readers }
+                if blow == ToStore::Rot {
+                    Fault::Rot { object: "rank.0.manifest".into(), readers }
+                } else {
+                    let Some((object, copy)) = emptied_segment(cluster) else { return };
+                    Fault::Older { object, copy, readers }
+                }
             }
         };
         self.inflict(cluster, fault, lasts);
@@ -415,4 +424,13 @@ impl Storm {
     fn some_of(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
         nodes.into_iter().filter(|_| self.dice.chance(0.5)).collect()
     }
+}
+
+/// The last segment that rank 0's manifest has seen the journal leave. The loss of a later one looks like a crash.
+fn emptied_segment(cluster: &Cluster) -> Option<(String, (Bytes, Guard))> {
+    let inspector = Inspector::open(Arc::new(cluster.metadata.clone()), 0).now_or_never()?.ok()??;
+    let reached = inspector.summary().reached_segment;
+    let name = cluster.objects("rank.0.journal").into_iter().rfind(|name| *name < reached)?;
+    let (_, guard) = cluster.copy_of(&name)?;
+    Some((name, (Bytes::new(), Guard { position: 0, ..guard })))
 }
