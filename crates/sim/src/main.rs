@@ -52,7 +52,7 @@ fn main() -> ExitCode {
     let passed = match command {
         Command::Run { count, first, threads, max_failures } => {
             let threads = threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
-            run(first..first.saturating_add(count), jobs, threads, max_failures) & print_marks()
+            run(first..first.saturating_add(count), jobs, threads, max_failures) & print_marks(jobs)
         }
         Command::Trace { seed } => trace(seed, jobs),
     };
@@ -90,10 +90,12 @@ fn run(seeds: Range<u64>, jobs: Jobs, threads: usize, max_failures: u64) -> bool
     failed == 0
 }
 
-/// Whether every rare branch was reached.
-fn print_marks() -> bool {
+/// Whether every rare branch was reached. Those of file contents are for runs of contents, and the rest for the others.
+fn print_marks(jobs: Jobs) -> bool {
     let mut marks = BTreeMap::<_, u64>::new();
-    for mark in rankfs_proto::probe::marks() {
+    for mark in rankfs_proto::probe::marks()
+        .filter(|mark| mark.name.starts_with("contents: ") == (jobs == Jobs::Contents))
+    {
         *marks.entry(mark.name).or_default() += mark.hits.load(Ordering::Relaxed);
     }
     marks.iter().for_each(|(name, hits)| println!("{hits:>12}  {name}"));

@@ -14,6 +14,7 @@ use std::{
 
 use crate::{
     cluster::Cluster,
+    contents,
     random::{self, Jobs},
     world::Trace,
 };
@@ -79,7 +80,9 @@ pub fn catch<T>(run: impl FnOnce() -> T) -> Result<T, String> {
 }
 
 pub fn run_one(seed: u64, jobs: Jobs, trace: Trace) -> Result<Tally, String> {
-    catch(|| Tally::of(&random::run(seed, jobs, trace)))
+    let run =
+        || if jobs == Jobs::Contents { contents::run(seed, trace) } else { random::run(seed, jobs, trace) };
+    catch(|| Tally::of(&run()))
 }
 
 /// `report` hears of each seed as it ends, and returns whether to go on.

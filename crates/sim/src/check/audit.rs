@@ -28,6 +28,15 @@ const CHORES: Duration = seconds(120);
 
 /// `kill_all` first restarts every server, so that the audit sees only what is in the store.
 pub fn conclude(cluster: &mut Cluster, kill_all: bool) {
+    come_to_rest(cluster, kill_all);
+    let auditor = cluster.add_client(0);
+    read_everything(cluster, auditor, Handle::ROOT, 0);
+    let expected = linearize(&cluster.history);
+    eventually(cluster, |cluster| check_stored(cluster, auditor, &expected));
+}
+
+/// Heals the faults, closes the clients, and lets drains end.
+pub fn come_to_rest(cluster: &mut Cluster, kill_all: bool) {
     cluster.heal();
     cluster.expect("every call finishes", PATIENCE, |cluster| cluster.history.unfinished().is_empty());
     cluster.expect("every order is answered", PATIENCE, Cluster::orders_are_answered);
@@ -43,12 +52,12 @@ pub fn conclude(cluster: &mut Cluster, kill_all: bool) {
     cluster.expect("every drain ends", CHORES, |cluster| {
         !cluster.map().ranks.iter().any(|slot| matches!(slot.service, Service::Draining { .. }))
     });
-    let auditor = cluster.add_client(0);
-    read_everything(cluster, auditor, Handle::ROOT, 0);
-    let expected = linearize(&cluster.history);
+}
 
+/// Gives the background work time to pass a check.
+pub fn eventually(cluster: &mut Cluster, mut check: impl FnMut(&mut Cluster) -> Result<(), String>) {
     let (deadline, mut pause) = (cluster.now() + CHORES, millis(200));
-    while let Err(leftover) = check_stored(cluster, auditor, &expected) {
+    while let Err(leftover) = check(cluster) {
         promise!(cluster.now() < deadline, "{leftover}\n{}", cluster.situation());
         cluster.run_for(pause);
         pause = seconds(2).min(pause * 2);
@@ -97,16 +106,22 @@ fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem)
         |data: &Data| if let Data::Block { block, .. } = data { Some(block.name.object()) } else { None };
     let used: BTreeSet<_> =
         named().flat_map(|(_, node)| &node.extents).filter_map(|extent| block(&extent.data)).collect();
-    let stored =
-        BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
-    promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", &used - &stored);
-    if used != stored {
-        return Err(format!("unused blocks were never deleted: {:?}", &stored - &used));
-    }
+    check_data_pool(cluster, &used)?;
     check_rows(cluster, auditor)
 }
 
-fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
+/// It must hold exactly these blocks.
+pub fn check_data_pool(cluster: &Cluster, used: &BTreeSet<String>) -> Result<(), String> {
+    let stored =
+        BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
+    promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", used - &stored);
+    if *used != stored {
+        return Err(format!("unused blocks were never deleted: {:?}", &stored - used));
+    }
+    Ok(())
+}
+
+pub fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String> {
     let ranks = cluster.live_ranks();
     let stored: Vec<_> = ranks.iter().map(|&rank| (rank, rows(cluster, auditor, rank))).collect();
     let all =

@@ -78,6 +78,12 @@ impl Cluster {
         Some(id)
     }
 
+    /// After a call straight into the client's machine.
+    pub fn poll_client(&mut self, client: ClientId) {
+        self.world.with(self.clients[client], |_: &mut ClientMachine, _, _| {});
+        self.collect_notices(client);
+    }
+
     pub(super) fn collect_notices(&mut self, client: ClientId) {
         while let Some(notice) =
             self.world.machine_mut(self.clients[client]).and_then(ClientMachine::next_notice)
@@ -88,6 +94,7 @@ impl Cluster {
 
     fn record(&mut self, client: ClientId, notice: Notice) {
         self.world.note(self.clients[client], format_args!("NOTICE {notice:?}"));
+        self.notices.iter_mut().for_each(|notices| notices.push((client, notice.clone())));
         if let Some(id) = self.history.notice(self.now(), client, notice) {
             self.check_handle(client, id);
             self.news.push(id);

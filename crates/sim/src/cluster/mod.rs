@@ -12,7 +12,7 @@ use faults::Faults;
 pub use faults::{Fault, FaultId, Ways};
 use holders::Holders;
 use operator::Operator;
-use rankfs_client::machine::{Call, ClientMachine, Config, Read};
+use rankfs_client::machine::{Call, ClientMachine, Config, Notice, Read};
 use rankfs_database::Tuning;
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_proto::{
@@ -72,6 +72,8 @@ pub struct Cluster {
     pub clients: Vec<NodeId>,
     /// The calls that the last step answered or settled.
     pub news: Vec<CallId>,
+    /// If it is some, every notice is added, for whoever runs a machine beside a client's.
+    pub notices: Option<Vec<(ClientId, Notice)>>,
     pub steps: u64,
     shape: Shape,
     dice: Dice,
@@ -105,6 +107,7 @@ impl Cluster {
             servers,
             clients,
             news,
+            notices: None,
             steps,
             shape,
             dice,

@@ -14,9 +14,9 @@ use std::time::Duration;
 use bystander::Bystander;
 pub use importer::Importer;
 pub use plan::Jobs;
-use plan::Plan;
+pub(crate) use plan::{Plan, swarm};
 use rankfs_proto::Instant;
-use storm::Storm;
+pub(crate) use storm::Storm;
 use workload::Workload;
 
 use crate::{

@@ -28,6 +28,8 @@ pub enum Jobs {
     StoreLimits,
     /// Any call, among deep trees and large files that are often pinned and drained
     Large,
+    /// Writes and reads of file contents, through the machine for them, with tiny bounds
+    Contents,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +74,7 @@ impl Plan {
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
+            Jobs::Contents => plan.contents(dice),
             Jobs::StoreLimits => plan.store_limits(dice),
             Jobs::Large => plan.large(dice),
         }
@@ -82,6 +85,12 @@ impl Plan {
         self.blows.extend(swarm(dice, Blow::AMONG_LARGE_THINGS));
         self.calls.extend(swarm(dice, &[(Kind::Write, 20), (Kind::Lock, 10), (Kind::MoveDirectory, 10)]));
         Plan { jobs: Jobs::Large, ..self }
+    }
+
+    fn contents(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(swarm(dice, Blow::FOR_CONTENTS));
+        self.shape.ranks = self.shape.ranks.min(3);
+        Plan { spared: None, burst: dice.one_of(&[20, 50, 100]), ..self }
     }
 
     fn store_limits(mut self, dice: &mut Dice) -> Plan {
@@ -153,7 +162,8 @@ impl Plan {
     }
 }
 
-fn swarm<T: Copy>(dice: &mut Dice, weights: &[(T, u32)]) -> Vec<(T, u32)> {
+/// A random part of these choices, with some weights raised.
+pub fn swarm<T: Copy>(dice: &mut Dice, weights: &[(T, u32)]) -> Vec<(T, u32)> {
     let kept = dice.one_of(&[0.2, 0.5, 0.8, 1.0]);
     let scale =
         |&(item, weight): &(T, u32)| dice.chance(kept).then(|| (item, weight * dice.one_of(&[1, 1, 1, 5])));

@@ -203,6 +203,11 @@ impl<W: Watcher> World<W> {
         self.nodes[node].clock.read(self.now)
     }
 
+    /// The true time at which the node's clock first reads `local`.
+    pub fn when(&self, node: NodeId, local: Instant) -> Instant {
+        if local == Instant::NEVER { local } else { self.nodes[node].clock.when(local) }
+    }
+
     /// Calls into a running machine as its program would, ahead of any events that wait for it.
     pub fn with<M: Machine + 'static, T>(
         &mut self,

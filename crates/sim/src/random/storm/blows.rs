@@ -165,6 +165,14 @@ impl Blow {
         (Blow::Store(ToStore::Stall), 20),
     ];
 
+    /// Besides the first: what ends the sessions that blocks were reserved through.
+    pub const FOR_CONTENTS: &[(Blow, u32)] = &[
+        (Blow::Admin(ByAdmin::Evict), 30),
+        (Blow::Admin(ByAdmin::Drain), 30),
+        (Blow::Client(ToClient::DiesWithEarlyReplies), 10),
+        (Blow::Store(ToStore::Stall), 10),
+    ];
+
     /// What can make a holder's latest record come to nothing, after it has acted on it.
     pub const UNDOING: &[&[Blow]] = &[
         &[Blow::Server(ToServer::JamAndKill)],

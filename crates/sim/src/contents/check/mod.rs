@@ -1,0 +1,138 @@
+//! Holds every byte that was read, and every error, to the promises. docs/promises.md has the rules.
+//!
+//! The reference for a file is the list of its [`Change`]s. A read must show, at each position, one that nothing
+//! *owed* to that read has replaced. That leaves one answer wherever no calls raced, and always for a private file.
+
+mod logs;
+mod ranges;
+
+use super::{
+    files::{Files, Usage},
+    record::{Action, Call, NEVER, Record, Tick},
+};
+use crate::{check::history::ClientId, promise};
+
+/// A write, a truncation or an allocation, with what is promised of it.
+struct Change<'a> {
+    call: &'a Call,
+    client: ClientId,
+    /// Its own client must show it from then on.
+    acknowledged: Tick,
+    /// Every client must show it from then on.
+    published: Tick,
+    /// Whatever anyone begins after this lies on top of it.
+    settled: Tick,
+    /// Whether nothing excuses its loss, though perhaps nobody was told when it could be seen.
+    is_kept: bool,
+}
+
+/// A read that succeeded.
+struct Sight<'a> {
+    call: &'a Call,
+    client: ClientId,
+    is_audit: bool,
+    bytes: &'a [u8],
+}
+
+pub fn check(record: &Record, files: &Files, auditor: ClientId) {
+    let mut by_opening = vec![Vec::new(); record.openings.len()];
+    record.calls.iter().for_each(|call| by_opening[call.opening].push(call));
+    for (id, file) in files.all.iter().enumerate() {
+        let openings = by_opening.iter().zip(&record.openings).filter(|(_, opening)| opening.file == id);
+        let (mut changes, mut sights) = (Vec::new(), Vec::new());
+        for (calls, opening) in openings {
+            check_errors(record, calls, file.directory.is_none());
+            for (index, &call) in calls.iter().enumerate() {
+                match (&call.action, &call.result) {
+                    (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, _) => {
+                        changes.push(Change::new(record, call, &calls[index..]));
+                    }
+                    (Action::Read(_), Some(Ok(bytes))) => {
+                        sights.push(Sight {
+                            call,
+                            client: opening.client,
+                            is_audit: opening.client == auditor,
+                            bytes,
+                        });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        changes.sort_by_key(|change| change.call.began);
+        sights.sort_by_key(|sight| sight.call.ended);
+        match file.usage {
+            Usage::Log { .. } => logs::check(record, &changes, &sights),
+            Usage::Ranges | Usage::Private(_) => ranges::check(record, file.base, &changes, &sights),
+        }
+    }
+}
+
+/// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, so must all else.
+fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
+    let mut failed_flush = None;
+    for &call in calls {
+        let opening = &record.openings[call.opening];
+        let since = match call.action {
+            // An evicted client cannot keep a file that has no name.
+            Action::Read(_) if !is_removed => NEVER,
+            // It reports the losses that no sync has yet.
+            Action::Sync | Action::Fsync => 0,
+            _ => opening.opened,
+        };
+        let until = if is_removed { NEVER } else { call.ended };
+        let is_excused = record.had_trouble(opening.client, since..until);
+        promise!(!call.failed() || is_excused, "no fault explains this error: {}", record.describe(call));
+        if let Some(flush) = failed_flush
+            .filter(|_| matches!(call.action, Action::Write { .. } | Action::Flush | Action::Fsync))
+        {
+            let (flush, next) = (record.describe(flush), record.describe(call));
+            promise!(!call.succeeded(), "an opening that lost writes has forgotten it:\n{flush}\n{next}");
+        }
+        failed_flush =
+            failed_flush.or(Some(call).filter(|call| call.action == Action::Flush && call.failed()));
+    }
+}
+
+impl<'a> Change<'a> {
+    /// `calls` are its opening's, from this one on.
+    fn new(record: &Record, call: &'a Call, calls: &[&Call]) -> Change<'a> {
+        let opening = &record.openings[call.opening];
+        let is_write = matches!(call.action, Action::Write { .. });
+        let flushes =
+            calls.iter().filter(|flush| call.succeeded() && flush.succeeded()).filter(
+                |flush| match is_write {
+                    true => matches!(flush.action, Action::Flush | Action::Fsync),
+                    false => flush.began == call.began,
+                },
+            );
+        // An eviction may take back a flush that rested on an early reply. Once the client knows, no flush may succeed.
+        let is_taken_back = |flush: &Call| {
+            let mut losses = record
+                .losses
+                .iter()
+                .filter(|loss| (loss.client, loss.file) == (opening.client, opening.file));
+            flush.action != Action::Fsync && losses.any(|loss| loss.span.contains(&flush.ended))
+        };
+        let settled = flushes.clone().next().map_or(NEVER, |flush| flush.ended).min(opening.killed);
+        let published =
+            flushes.clone().find(|flush| !is_taken_back(flush)).map_or(NEVER, |flush| flush.ended);
+        let is_kept = published != NEVER
+            || (call.succeeded() && !record.had_trouble(opening.client, call.began..NEVER));
+        let acknowledged = if call.succeeded() { call.ended } else { NEVER };
+        Change { call, client: opening.client, acknowledged, published, settled, is_kept }
+    }
+
+    /// Whether the read must show it, or something that may have come later. Another client saw it at `seen`,
+    /// and nobody sees what is not durable.
+    fn is_owed_to(&self, sight: &Sight<'_>, seen: Tick) -> bool {
+        let is_own = self.client == sight.client && self.acknowledged < sight.call.began;
+        self.published.min(seen) < sight.call.began || (self.is_kept && (is_own || sight.is_audit))
+    }
+
+    /// Whether it must lie beneath the other, if both take effect.
+    fn precedes(&self, later: &Change<'_>, seen: Tick) -> bool {
+        let began = later.call.began;
+        self.settled.min(seen) < began || (self.client == later.client && self.acknowledged < began)
+    }
+}

@@ -1,0 +1,115 @@
+//! Files that are written at offsets. Each position is checked by itself, and so is the file's length.
+
+use rustc_hash::FxHashMap;
+
+use super::{Change, Sight};
+use crate::{
+    contents::record::{Action, NEVER, Record, Stamp, Tick, stamp_of},
+    promise,
+};
+
+pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight<'_>]) {
+    // Once an append may have been lost, nobody knows where the next should have landed.
+    if changes.iter().any(|change| {
+        matches!(change.call.action, Action::Write { appends: true, .. })
+            && record.had_trouble(change.client, 0..NEVER)
+    }) {
+        return;
+    }
+    // By stamp and position, when another client first saw that byte.
+    let mut seen = FxHashMap::<(Stamp, u64), Tick>::default();
+    for sight in sights {
+        let Action::Read(asked) = &sight.call.action else { continue };
+        let possible = &changes[..changes.partition_point(|change| change.call.began < sight.call.ended)];
+        let end = asked.start + sight.bytes.len() as u64;
+        promise!(end <= asked.end, "too many bytes: {}", record.describe(sight.call));
+        let near: Vec<_> =
+            possible.iter().filter(|change| touches(&change.call.action, asked.start, asked.end)).collect();
+        let mut versions = Vec::new();
+        // Beyond the end, a position counts as a zero: it must have been truncated, or never written.
+        for position in asked.clone() {
+            let stamp = sight
+                .bytes
+                .get((position - asked.start) as usize)
+                .map_or(0, |&byte| stamp_of(byte, position));
+            versions.clear();
+            versions.extend(near.iter().filter_map(|&change| {
+                let value = stamp_at(&change.call.action, position)?;
+                Some(Version { change, value, seen: seen.get(&(value, position)).copied().unwrap_or(NEVER) })
+            }));
+            check_register(record, sight, &versions, 0, stamp, || {
+                format!("byte {position} has stamp {stamp}")
+            });
+            if versions
+                .iter()
+                .any(|version| stamp != 0 && version.value == stamp && version.change.client != sight.client)
+            {
+                seen.entry((stamp, position)).or_insert(sight.call.ended);
+            }
+        }
+        let last_found = (end > asked.start).then(|| (end - 1, true));
+        for (position, exists) in last_found.into_iter().chain((end < asked.end).then_some((end, false))) {
+            let version =
+                |change| Some(Version { change, value: makes_exist(change, position)?, seen: NEVER });
+            let versions: Vec<_> = possible.iter().filter_map(version).collect();
+            let what = || format!("the file {} byte {position}", if exists { "has" } else { "ends before" });
+            check_register(record, sight, &versions, position < base, exists, what);
+        }
+    }
+}
+
+/// What one change does to one position.
+struct Version<'a, T> {
+    change: &'a Change<'a>,
+    value: T,
+    seen: Tick,
+}
+
+/// The value that was found must be that of some version which no owed one replaces.
+fn check_register<T: PartialEq>(
+    record: &Record,
+    sight: &Sight<'_>,
+    versions: &[Version<'_, T>],
+    initial: T,
+    found: T,
+    what: impl Fn() -> String,
+) {
+    let owed = || versions.iter().rev().filter(|version| version.change.is_owed_to(sight, version.seen));
+    let may_show = |version: &Version<'_, T>| {
+        version.value == found && !owed().any(|later| version.change.precedes(later.change, version.seen))
+    };
+    let is_right = versions.iter().rev().any(may_show) || (found == initial && owed().next().is_none());
+    let story = || {
+        let recent = versions.iter().rev().take(12).rev().map(|version| {
+            let owed = if version.change.is_owed_to(sight, version.seen) { "owed" } else { "    " };
+            format!("\n  {owed} {}", record.describe(version.change.call))
+        });
+        recent.collect::<String>()
+    };
+    promise!(is_right, "{}: {}{}", what(), record.describe(sight.call), story());
+}
+
+fn touches(action: &Action, start: u64, end: u64) -> bool {
+    !matches!(*action, Action::Write { offset: Some(offset), length, .. } if offset >= end || offset + length <= start)
+}
+
+fn stamp_at(action: &Action, position: u64) -> Option<Stamp> {
+    match *action {
+        Action::Write { stamp, offset: Some(offset), length, .. } => {
+            (offset..offset + length).contains(&position).then_some(stamp)
+        }
+        Action::Truncate(size) => (size <= position).then_some(0),
+        Action::Allocate { ref zero, .. } => zero.contains(&position).then_some(0),
+        _ => None,
+    }
+}
+
+/// Whether the file has this position after the change, if the change decides that.
+fn makes_exist(change: &Change<'_>, position: u64) -> Option<bool> {
+    match change.call.action {
+        Action::Write { offset: Some(offset), length, .. } => (position < offset + length).then_some(true),
+        Action::Truncate(size) => Some(position < size),
+        Action::Allocate { min_size, .. } => (position < min_size).then_some(true),
+        _ => None,
+    }
+}

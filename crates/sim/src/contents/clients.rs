@@ -1,0 +1,367 @@
+//! Runs a machine for contents beside each client's own machine, as the library does, and records its calls.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rankfs_client::{
+    Error, Ticket,
+    contents::{Contents, Done, Op, OpeningId, Output, Settings, Transferred},
+    machine::{self, ClientMachine, Ending, Notice, Value},
+};
+use rankfs_proto::{
+    Caller, Errno, Handle, Instant,
+    content::{Data, Extent},
+    machine::{Effect, Job},
+    ops::{Change, Outcome, SetAttr},
+};
+use rankfs_store::SharedStore;
+
+use super::{
+    files::FileId,
+    record::{self, Action, Call, Loss, NEVER, Opening, Record, Tick},
+};
+use crate::{
+    check::history::{CallId, ClientId},
+    cluster::Cluster,
+    dice::{Dice, millis, seconds},
+    promise,
+    random::Plan,
+};
+
+/// A machine that needs more rounds than this to come to rest is spinning.
+const MOST_ROUNDS: usize = 10_000;
+const PATIENCE: Duration = seconds(30);
+
+pub struct Clients {
+    pub record: Record,
+    pub settings: Settings,
+    clients: BTreeMap<ClientId, Client>,
+    /// For each opening of the record, how the machine knows it.
+    openings: Vec<(OpeningId, Caller, Handle)>,
+    /// When the data pool last had no room, which is now if it has none.
+    data_full_until: Tick,
+}
+
+struct Client {
+    contents: Contents,
+    store: SharedStore,
+    /// The machine's own calls that are not yet safe, with its tickets for them and the ticks of their sending.
+    calls: BTreeMap<CallId, (Ticket, Tick)>,
+    notices: Vec<Notice>,
+    /// With the ticks at which they began.
+    transferred: Arc<Mutex<Vec<(Tick, Transferred)>>>,
+    wakes_at: Instant,
+}
+
+impl Clients {
+    pub fn start(cluster: &mut Cluster, plan: &Plan, dice: &mut Dice) -> Clients {
+        let tiny = Settings::tiny();
+        let commit_after = dice.one_of(&[millis(5), tiny.commit_after, seconds(5)]);
+        let settings =
+            if dice.chance(0.05) { Settings::default() } else { Settings { commit_after, ..tiny } };
+        let (record, clients, openings, data_full_until) = Default::default();
+        let mut clients = Clients { record, settings, clients, openings, data_full_until };
+        plan.clients.iter().for_each(|&(cache_entries, _)| _ = clients.add(cluster, cache_entries, dice));
+        cluster.notices = Some(Vec::new());
+        clients
+    }
+
+    pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
+        let (id, (calls, notices, transferred)) = (cluster.add_client(cache_entries), Default::default());
+        let contents = Contents::new(self.settings, std::array::from_fn(|_| dice.any() as u8));
+        let store = Arc::new(cluster.world.reach(&cluster.data));
+        self.clients
+            .insert(id, Client { contents, store, calls, notices, transferred, wakes_at: Instant::NEVER });
+        id
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ClientId> {
+        self.clients.keys().copied()
+    }
+
+    /// Forgets the clients, once they have closed, and notes the losses that they learnt of as they did.
+    pub fn retire(&mut self, cluster: &mut Cluster) {
+        self.sort_notices(cluster);
+        for id in self.ids().collect::<Vec<_>>() {
+            std::mem::take(&mut self.client(id).notices)
+                .iter()
+                .for_each(|notice| self.observe(cluster, id, notice));
+        }
+        self.clients.clear();
+    }
+
+    pub fn are_idle(&self) -> bool {
+        self.clients.values().all(|client| client.contents.is_idle())
+    }
+
+    pub fn set_data_full(&mut self, cluster: &Cluster, full: bool) {
+        cluster.data.set_capacity(if full { 0 } else { 1 << 40 });
+        self.data_full_until = if full { NEVER } else { self.record.tick() };
+    }
+
+    /// Returns the opening's number. Its caller must go on to check that the file still has a name.
+    pub fn open(
+        &mut self,
+        cluster: &mut Cluster,
+        client: ClientId,
+        caller: Caller,
+        file: FileId,
+        handle: Handle,
+    ) -> usize {
+        let id =
+            self.with(cluster, client, |contents, machine, _| contents.open(machine, caller.clone(), handle));
+        let opened = self.record.tick();
+        self.openings.push((id, caller, handle));
+        self.record.openings.push(Opening { client, file, opened, killed: NEVER });
+        self.openings.len() - 1
+    }
+
+    pub fn close(&mut self, cluster: &mut Cluster, opening: usize) {
+        let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
+        cluster.world.note(cluster.clients[client], format_args!("JOB closes opening {opening}"));
+        self.with(cluster, client, |contents, machine, _| contents.close(machine, id));
+    }
+
+    /// Returns the call's number in the record.
+    pub fn submit(&mut self, cluster: &mut Cluster, opening: usize, action: Action) -> usize {
+        let (op, id, began) = (self.op(opening, &action), self.record.calls.len(), self.record.tick());
+        let call = Call { opening, action, time: cluster.now(), began, ended: NEVER, result: None };
+        let client = self.record.client_of(&call);
+        let Opening { file, .. } = self.record.openings[opening];
+        let what = format_args!("JOB {id}, file {file}, opening {opening}, tick {began}: {:?}", call.action);
+        cluster.world.note(cluster.clients[client], what);
+        self.record.calls.push(call);
+        self.with(cluster, client, |contents, machine, now| contents.submit(now, machine, op, id as u64));
+        id
+    }
+
+    pub fn abandon(&mut self, cluster: &mut Cluster, call: usize) {
+        let client = self.record.client_of(&self.record.calls[call]);
+        if self.record.calls[call].result.is_none() {
+            cluster.world.note(cluster.clients[client], format_args!("JOB {call} is abandoned"));
+            self.with(cluster, client, |contents, _, _| contents.abandon(call as u64));
+        }
+    }
+
+    fn op(&self, opening: usize, action: &Action) -> Op {
+        let (opening, caller, file) = self.openings[opening].clone();
+        match *action {
+            Action::Write { stamp, offset, length, appends } => {
+                let data = (0..length).map(|at| record::byte(stamp, offset.unwrap_or(0) + at)).collect();
+                Op::Write { opening, caller, offset: offset.filter(|_| !appends), data }
+            }
+            Action::Truncate(size) => {
+                Op::SetAttr { caller, file, set: SetAttr { size: Some(size), ..SetAttr::default() } }
+            }
+            Action::Allocate { min_size, ref zero } => Op::Allocate { opening, min_size, zero: zero.clone() },
+            Action::Read(ref range) => {
+                Op::Read { opening, offset: range.start, length: (range.end - range.start) as usize }
+            }
+            Action::Flush => Op::Flush { opening },
+            Action::Fsync => Op::Fsync { opening },
+            Action::Commit => Op::Commit { file: file.ino },
+            Action::Sync => Op::Sync,
+        }
+    }
+
+    /// A client that is paused hears nothing, and its timers wait.
+    pub fn next_time(&self, cluster: &Cluster) -> Instant {
+        let running = self.clients.iter().filter(|(id, _)| !cluster.world.is_paused(cluster.clients[**id]));
+        let due = |client: &Client| if client.has_news() { cluster.now() } else { client.wakes_at };
+        let news = cluster.notices.iter().flatten().map(|_| cluster.now());
+        running.map(|(_, client)| due(client)).chain(news).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Call after every step.
+    pub fn poll(&mut self, cluster: &mut Cluster) {
+        self.sort_notices(cluster);
+        let is_due = |(id, client): &(&ClientId, &Client)| {
+            (client.wakes_at <= cluster.now() || client.has_news())
+                && !cluster.world.is_paused(cluster.clients[**id])
+        };
+        for id in self.clients.iter().filter(is_due).map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.settle(cluster, id);
+        }
+    }
+
+    /// Requires progress, with the machines for contents running.
+    pub fn expect(&mut self, cluster: &mut Cluster, what: &str, done: impl Fn(&Clients, &Cluster) -> bool) {
+        let deadline = cluster.now() + PATIENCE;
+        while !done(self, cluster) {
+            let waiting = || self.record.unfinished() + &cluster.situation();
+            promise!(cluster.now() < deadline, "{what}: not within {PATIENCE:?}\n{}", waiting());
+            cluster.step(self.next_time(cluster).min(deadline));
+            self.poll(cluster);
+        }
+    }
+
+    fn sort_notices(&mut self, cluster: &mut Cluster) {
+        for (id, notice) in cluster.notices.iter_mut().flat_map(|notices| notices.drain(..)) {
+            self.clients.get_mut(&id).into_iter().for_each(|client| client.notices.push(notice.clone()));
+        }
+    }
+
+    fn with<T>(
+        &mut self,
+        cluster: &mut Cluster,
+        id: ClientId,
+        input: impl FnOnce(&mut Contents, &mut ClientMachine, rankfs_proto::Now) -> T,
+    ) -> T {
+        self.settle(cluster, id);
+        let result = self.client(id).input(cluster, id, input);
+        self.settle(cluster, id);
+        result
+    }
+
+    fn client(&mut self, id: ClientId) -> &mut Client {
+        self.clients.get_mut(&id).expect("it has contents")
+    }
+
+    /// Passes outputs and notices between the two machines until both are at rest.
+    fn settle(&mut self, cluster: &mut Cluster, id: ClientId) {
+        let node = cluster.clients[id];
+        for _ in 0..MOST_ROUNDS {
+            self.sort_notices(cluster);
+            for notice in std::mem::take(&mut self.client(id).notices) {
+                self.pass_on(cluster, id, notice);
+            }
+            let transferred = std::mem::take(&mut *self.client(id).transferred.lock());
+            for (began, transferred) in transferred {
+                if began < self.data_full_until {
+                    self.note_trouble(id);
+                }
+                self.client(id).contents.on_transferred(transferred);
+            }
+            let wanted =
+                self.client(id).input(cluster, id, |contents, machine, now| contents.poll(now, machine));
+            self.client(id).wakes_at = cluster.world.when(node, wanted);
+            let mut is_at_rest = true;
+            while let Some(output) = self.client(id).contents.next_output() {
+                is_at_rest = false;
+                self.perform(cluster, id, output);
+            }
+            if is_at_rest {
+                return cluster.poll_client(id);
+            }
+        }
+        promise!(false, "the contents of client {id} are spinning");
+    }
+
+    fn perform(&mut self, cluster: &mut Cluster, id: ClientId, output: Output) {
+        let (node, tick) = (cluster.clients[id], self.record.tick());
+        match output {
+            Output::Done { op, result } => {
+                let found =
+                    |done| if let Done::Bytes(parts) = done { parts.into_bytes() } else { Bytes::new() };
+                let (call, result) = (&mut self.record.calls[op as usize], result.map(found));
+                cluster.world.note(
+                    node,
+                    format_args!("JOB {op} at tick {tick} gives {:?}", result.as_ref().map(Bytes::len)),
+                );
+                promise!(call.result.replace(result).is_none(), "call {op} of a job was answered twice");
+                call.ended = tick;
+            }
+            Output::Call { ticket, call } => {
+                _ = self.client(id).calls.insert(cluster.submit(id, call), (ticket, tick))
+            }
+            Output::Transfer(transfer) => {
+                let (store, transferred) =
+                    (self.client(id).store.clone(), self.client(id).transferred.clone());
+                let job = Job::light(transfer.run(store))
+                    .map(move |result| transferred.lock().push((tick, result)));
+                cluster.world.with(node, |_: &mut ClientMachine, _, out| out.push(Effect::Run(job)));
+            }
+        }
+    }
+
+    /// The history numbers the calls itself, so each ticket is turned back into the machine's.
+    fn pass_on(&mut self, cluster: &mut Cluster, id: ClientId, mut notice: Notice) {
+        self.observe(cluster, id, &notice);
+        let calls = &self.client(id).calls;
+        let translate =
+            |ticket: &mut Ticket| calls.get(&(*ticket as CallId)).map(|own| *ticket = own.0).is_some();
+        let is_for_contents = match &mut notice {
+            Notice::Done { ticket, .. } | Notice::Settled { ticket, .. } => translate(ticket),
+            Notice::SessionEnded(end) => {
+                end.changes.iter_mut().for_each(|casualty| _ = translate(&mut casualty.ticket));
+                true
+            }
+        };
+        if is_for_contents {
+            self.client(id).input(cluster, id, |contents, machine, _| contents.on_notice(machine, &notice));
+        }
+    }
+
+    fn observe(&mut self, cluster: &Cluster, client: ClientId, notice: &Notice) {
+        match *notice {
+            Notice::SessionEnded(ref end) if end.why == Ending::Evicted => self.note_trouble(client),
+            // A rank that retires after it has evicted a client never says so.
+            Notice::SessionEnded(ref end) if cluster.history.was_evicted(client, end.session, true) => {
+                self.note_trouble(client)
+            }
+            Notice::Done { result: Err(Error::Lost(_)), .. }
+            | Notice::Done {
+                result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
+                ..
+            } => self.note_trouble(client),
+            Notice::Done { ticket, .. } => check_blocks(cluster, ticket as CallId),
+            Notice::Settled { ticket, result: Err(_) } => {
+                self.note_trouble(client);
+                let machine::Call::Change { change, .. } = &cluster.history.records[ticket as usize].call
+                else {
+                    return;
+                };
+                let Some(opening) =
+                    self.openings.iter().position(|opening| opening.2.ino == change.home().ino)
+                else {
+                    return;
+                };
+                let span = self.client(client).calls[&(ticket as CallId)].1..self.record.tick();
+                self.record.losses.push(Loss { client, file: self.record.openings[opening].file, span });
+            }
+            _ => {}
+        }
+    }
+
+    fn note_trouble(&mut self, client: ClientId) {
+        let tick = self.record.tick();
+        self.record.troubles.push((client, tick));
+    }
+}
+
+impl Client {
+    fn has_news(&self) -> bool {
+        !self.notices.is_empty() || !self.transferred.lock().is_empty()
+    }
+
+    fn input<T>(
+        &mut self,
+        cluster: &mut Cluster,
+        id: ClientId,
+        input: impl FnOnce(&mut Contents, &mut ClientMachine, rankfs_proto::Now) -> T,
+    ) -> T {
+        let (node, now) = (cluster.clients[id], cluster.world.clock(cluster.clients[id]));
+        input(&mut self.contents, cluster.world.machine_mut(node).expect("clients are never killed"), now)
+    }
+}
+
+/// No rank may accept or give out an extent whose block had been deleted before it was asked.
+fn check_blocks(cluster: &Cluster, id: CallId) {
+    let record = &cluster.history.records[id];
+    let extents: &[Extent] = match (&record.call, record.result()) {
+        (_, Some(Ok(Value::Extents(found)))) if found.core.version > 0 => &found.extents,
+        (machine::Call::Change { change: Change::Write { write, .. }, .. }, _)
+            if matches!(record.outcome(), Some(Outcome::Node(_))) =>
+        {
+            &write.extents
+        }
+        _ => &[],
+    };
+    for extent in extents {
+        let Data::Block { block, .. } = &extent.data else { continue };
+        let deleted = cluster.world.watcher.deleted.get(&block.name.object());
+        let was_deleted = deleted.is_some_and(|&time| time < record.began.time);
+        promise!(!was_deleted, "{} was deleted early: {}", block.name.object(), cluster.history.describe(id));
+    }
+}

@@ -1,0 +1,137 @@
+//! All that jobs asked of the machine for contents, and were told.
+
+use std::{fmt::Write, ops::Range};
+
+use bytes::Bytes;
+use rankfs_proto::{Errno, Instant};
+
+use super::files::FileId;
+use crate::{check::history::ClientId, world::Seconds};
+
+/// Orders everything in the record.
+pub type Tick = u64;
+pub const NEVER: Tick = Tick::MAX;
+/// Tells apart the writes to one file, so a file can have only so many. Zero is nobody's.
+pub type Stamp = u8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// A private file's append has the offset at which it must land.
+    Write {
+        stamp: Stamp,
+        offset: Option<u64>,
+        length: u64,
+        appends: bool,
+    },
+    Truncate(u64),
+    Allocate {
+        min_size: u64,
+        zero: Range<u64>,
+    },
+    Read(Range<u64>),
+    Flush,
+    Fsync,
+    Commit,
+    Sync,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub opening: usize,
+    pub action: Action,
+    pub time: Instant,
+    pub began: Tick,
+    /// Never, if it was abandoned.
+    pub ended: Tick,
+    /// With what a read found.
+    pub result: Option<Result<Bytes, Errno>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Opening {
+    pub client: ClientId,
+    pub file: FileId,
+    pub opened: Tick,
+    /// When its job was gone, if that was killed.
+    pub killed: Tick,
+}
+
+/// An early reply about a file that an eviction took back.
+pub struct Loss {
+    pub client: ClientId,
+    pub file: FileId,
+    /// From the sending of the change until its client knew.
+    pub span: Range<Tick>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub openings: Vec<Opening>,
+    pub calls: Vec<Call>,
+    /// When a client learnt of an eviction or of a full store. Nothing else may cost it a write.
+    pub troubles: Vec<(ClientId, Tick)>,
+    pub losses: Vec<Loss>,
+    ticks: Tick,
+}
+
+impl Call {
+    pub fn succeeded(&self) -> bool {
+        matches!(self.result, Some(Ok(_)))
+    }
+
+    pub fn failed(&self) -> bool {
+        matches!(self.result, Some(Err(_)))
+    }
+}
+
+impl Record {
+    pub fn tick(&mut self) -> Tick {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    pub fn client_of(&self, call: &Call) -> ClientId {
+        self.openings[call.opening].client
+    }
+
+    pub fn had_trouble(&self, client: ClientId, span: Range<Tick>) -> bool {
+        self.troubles.iter().any(|(who, tick)| *who == client && span.contains(tick))
+    }
+
+    pub fn describe(&self, call: &Call) -> String {
+        let Call { opening, action, time, began, ended, result } = call;
+        let Opening { client, file, killed, .. } = self.openings[*opening];
+        let mut text =
+            format!("at {}, client {client}, file {file}, opening {opening}: {action:?}", Seconds(*time));
+        _ = match result {
+            Some(result) => {
+                write!(text, " in ticks {began}..{ended} gave {:?}", result.as_ref().map(Bytes::len))
+            }
+            None => write!(text, " at tick {began} has no answer"),
+        };
+        if killed != NEVER {
+            _ = write!(text, ", and its job was killed at tick {killed}");
+        }
+        text
+    }
+
+    pub fn unfinished(&self) -> String {
+        let waits = |call: &&Call| call.result.is_none() && self.openings[call.opening].killed == NEVER;
+        self.calls.iter().filter(waits).map(|call| self.describe(call) + "\n").collect()
+    }
+}
+
+/// What a write puts at a position: never zero, and different for each stamp. A record of a log counts its
+/// positions from its own start.
+pub fn byte(stamp: Stamp, position: u64) -> u8 {
+    ((u64::from(stamp) - 1 + shift(position)) % 255) as u8 + 1
+}
+
+/// Whose that byte is. Zero is nobody's.
+pub fn stamp_of(byte: u8, position: u64) -> Stamp {
+    if byte == 0 { 0 } else { ((u64::from(byte) - 1 + 255 - shift(position)) % 255) as u8 + 1 }
+}
+
+fn shift(position: u64) -> u64 {
+    (position.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % 255
+}
