@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A rank has long been waiting for a client or another rank. See `rankfs blocked`.
+      - alert: RankfsBackgroundWorkStopped
+        expr: max(rankfs_warnings{code=~"background_stuck|task_set_aside"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A migration, drain or purge is stuck or has been set aside. `rankfs status` names it.
       - alert: RankfsManyEvictions
         expr: max by (rank) (increase(rankfs_rank_evictions_total[10m])) > 20
         labels: {severity: warning}

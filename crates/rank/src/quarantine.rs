@@ -196,6 +196,10 @@ impl Quarantine {
         self.resume_wanted = true;
     }
 
+    pub(crate) fn is_set_aside(&self, task: TaskName) -> bool {
+        !self.verdicts.is_empty() && self.verdicts.get(&task.to_string()) == Some(&Verdict::SetAside)
+    }
+
     pub(crate) fn set_aside(&self) -> Vec<String> {
         let set_aside = self.verdicts.iter().filter(|(_, verdict)| **verdict == Verdict::SetAside);
         set_aside.map(|(task, _)| task.clone()).take(MAX_SHOWN).collect()

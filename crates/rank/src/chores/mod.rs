@@ -78,6 +78,17 @@ pub enum Chore {
 }
 
 impl Chore {
+    /// The chore that a row in the table of exports asks for.
+    pub fn for_migration(key: &Key) -> Option<Chore> {
+        Some(match *key {
+            Key::Export(ino) => Chore::Export(ino),
+            Key::Gather(dir) => Chore::Gather(dir),
+            Key::Sweep(ino) => Chore::Sweep(ino),
+            Key::Arrival(dir) => Chore::Attach(dir),
+            _ => return None,
+        })
+    }
+
     pub fn sheds_load(&self) -> bool {
         matches!(self, Chore::Export(_) | Chore::Survey(_))
     }
@@ -120,6 +131,7 @@ pub struct Chores {
     exports: Patrol,
     /// The rows that it found whose chores are running. It does not wait for those before it goes on.
     exporting: BTreeSet<Key>,
+    last_pass_found_exports: bool,
     shadows: Patrol,
     /// The files whose locks are being swept, and whether that step is done.
     lock_sweeps: BTreeMap<Ino, bool>,
@@ -134,6 +146,7 @@ impl Chores {
         Chores {
             exports: Patrol::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
+            last_pass_found_exports: true,
             shadows: Patrol::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
             lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
@@ -147,7 +160,14 @@ impl Chores {
         self.drain.is_closed()
     }
 
+    pub fn is_migrating(&self) -> bool {
+        self.last_pass_found_exports || !self.exporting.is_empty()
+    }
+
     pub fn move_ordered(&mut self, now: Instant) {
+        self.last_pass_found_exports = true;
+        // The pass may be beyond its row already.
+        self.exports.noticed();
         self.exports.hurry(now);
     }
 
@@ -177,6 +197,7 @@ impl Chores {
     /// An export leaves more of them behind, so another pass follows at once.
     fn export_finished(&mut self, key: &Key) {
         self.exporting.remove(key);
+        self.last_pass_found_exports = true;
         self.balancer.moved = true;
         self.exports.noticed();
         self.exports.hurry(Instant(0));
@@ -257,18 +278,13 @@ impl Rank {
             return;
         };
         for (key, _) in rows {
-            let chore = match key {
-                Key::Export(dir) => Chore::Export(dir),
-                Key::Gather(dir) => Chore::Gather(dir),
-                Key::Sweep(dir) => Chore::Sweep(dir),
-                Key::Arrival(dir) => Chore::Attach(dir),
-                _ => continue,
-            };
+            let Some(chore) = Chore::for_migration(&key) else { continue };
             if self.chores.exporting.insert(key) {
                 self.spawn(Goal::Chore(chore));
             }
         }
         if let Some(found) = self.chores.exports.end_of_pass() {
+            self.chores.last_pass_found_exports = found;
             self.chores.exports.restart(self.now.instant + if found { Duration::ZERO } else { EXPORT_REST });
         }
     }

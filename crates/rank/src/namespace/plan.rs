@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::{
     ledger::{Ledger, Note, Tombstone},
     rows::{self, Garbage, Key, LateUpload, Purge, StoredCounts},
+    tasks::cost_of_row,
     txn::Pending,
 };
 
@@ -196,6 +197,12 @@ impl Part {
             && self.adjusts.is_empty()
             && self.purges.is_empty()
             && self.tombstones.is_empty()
+    }
+
+    pub fn work_besides_rows(&self) -> usize {
+        let purges = self.purges.iter().map(|purge| cost_of_row(rows::encode(purge).len()));
+        let tombstones = self.tombstones.iter().map(|tombstone| cost_of_row(rows::encode(tombstone).len()));
+        self.adjusts.len() + purges.chain(tombstones).sum::<usize>()
     }
 
     /// The rows that carry this part out, if they are the database's next record.

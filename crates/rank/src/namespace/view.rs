@@ -43,6 +43,8 @@ pub struct View<'a> {
     pub actor: Option<SessionNo>,
     /// The rank is drained, and takes on nothing new.
     pub closed: bool,
+    /// The last look through all its rows found a migration, or one has been ordered since.
+    pub migrating: bool,
     pub db: &'a mut Database<Ledger>,
     pub locks: &'a Locks,
     pub undurable: &'a Undurable,
@@ -96,7 +98,7 @@ impl View<'_> {
     /// larger than a task's budget.
     pub fn count_plan(&mut self) -> Step<()> {
         let parts = self.plan.remote.values().chain([&self.plan.local]);
-        let queued: usize = parts.map(|part| part.purges.len() + part.adjusts.len()).sum();
+        let queued: usize = parts.map(Part::work_besides_rows).sum();
         self.budget.spend(queued + self.plan.notes.len())
     }
 

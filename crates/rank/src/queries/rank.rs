@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rankfs_proto::ops::Answer;
 
 use crate::{
+    chores::Chore,
     namespace::{Step, View},
     rows::{Key, Table},
     tasks::cost_of_row,
@@ -11,8 +12,17 @@ use crate::{
 
 pub fn usage(view: &mut View) -> Step<Answer> {
     view.plan.depends_on = view.db.submitted();
-    let exports = view.scan_fully(&Table::Exports.start(), &Table::Exports.end(), 1)?;
-    Ok(Answer::Usage { inodes: view.db.ledger().inodes, exporting: !exports.rows.is_empty() })
+    let (mut next, mut exporting) = (Some(Table::Exports.start()), false);
+    while let Some(from) = next.take_if(|_| !exporting && view.has_room()) {
+        let scanned = view.scan(&from, &Table::Exports.end(), 1)?;
+        // Whoever waits for the others must not wait for one that will not run.
+        let mut chores = scanned.rows.iter().filter_map(|(key, _)| Chore::for_migration(key));
+        exporting = chores.any(|chore| !view.quarantine.is_set_aside(chore.name()));
+        next = scanned.resume;
+    }
+    // A large migration leaves more tombstones than one step can cross.
+    exporting |= next.is_some() && view.migrating;
+    Ok(Answer::Usage { inodes: view.db.ledger().inodes, exporting })
 }
 
 pub fn rows(view: &mut View, from: &[u8]) -> Step<Answer> {

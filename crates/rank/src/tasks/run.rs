@@ -168,6 +168,7 @@ impl Rank {
             map: &self.map,
             actor,
             closed: self.chores.is_closed(),
+            migrating: self.chores.is_migrating(),
             db: &mut self.db,
             locks: &self.locks,
             undurable: &self.undurable,

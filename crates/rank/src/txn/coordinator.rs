@@ -112,6 +112,7 @@ impl Rank {
             return Ok(());
         }
         let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
+        self.budget.count(rows.len());
         let veil = Veil::over(&undecided.proposal.plan, undecided.task.born);
         // Before the other locks go, or a waiter would lose its place.
         veil.iter().for_each(|veil| self.draw_veil(txn, veil.clone()));

@@ -158,6 +158,7 @@ impl Rank {
 
     fn apply(&mut self, txn: TxnId, Prepared { part, locks, .. }: &Prepared) -> Step<()> {
         let rows = part.rows(&mut self.db)?;
+        self.budget.count(rows.len());
         let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
         let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
         self.wrote(locks.iter().copied(), seq, None);

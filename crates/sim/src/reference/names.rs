@@ -6,6 +6,7 @@ use rankfs_proto::{
     attr::STICKY,
     ops::{NewNode, RenameMode},
 };
+use rankfs_rank::Limits;
 
 use super::{FileSystem, Node, Objections};
 
@@ -103,6 +104,11 @@ impl FileSystem {
         } else {
             self.object_to_move(objections, caller, moved, from.0, to.0);
         }
+        for (named, parent, other) in [(Some((moved, source)), from.0, to.0), (target, to.0, from.0)] {
+            if let Some((dir, _)) = named.filter(|(_, node)| node.is_dir()) {
+                objections.allow(self.is_too_far_below(other, [dir, parent]), Errno::Loop);
+            }
+        }
         match (mode, target) {
             (RenameMode::NoReplace, Some(_)) => objections.raise(true, Errno::Exists),
             (RenameMode::Exchange, None) => objections.raise(true, Errno::NotFound),
@@ -120,11 +126,21 @@ impl FileSystem {
         let Some(node) = self.get(moved).filter(|node| node.is_dir() && from != to) else { return };
         // Its `..` changes.
         objections.require(caller.may(WRITE, &node.core));
-        let mut above = Some(to);
-        while let Some(ino) = above {
-            objections.raise(ino == moved, Errno::Invalid);
-            above = self.get(ino).filter(|node| node.links > 0 && ino != Ino::ROOT).map(|node| node.parent);
-        }
+        objections.raise(self.path_up(to).any(|ino| ino == moved), Errno::Invalid);
+    }
+
+    /// From a directory to the root.
+    fn path_up(&self, dir: Ino) -> impl Iterator<Item = Ino> {
+        std::iter::successors(Some(dir), |&ino| {
+            self.get(ino).filter(|node| node.links > 0 && ino != Ino::ROOT).map(|node| node.parent)
+        })
+    }
+
+    /// Whether a rank may give up the walk from `dir` before it meets the root or one of `ends`.
+    fn is_too_far_below(&self, dir: Ino, ends: [Ino; 2]) -> bool {
+        let mut walk = self.path_up(dir).take(Limits::tiny().depth());
+        !walk.any(|ino| ino == Ino::ROOT || ends.contains(&ino))
+            && self.path_up(dir).last() == Some(Ino::ROOT)
     }
 
     /// None if the number has been used before.

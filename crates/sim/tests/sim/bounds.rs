@@ -4,7 +4,7 @@
 use futures::FutureExt;
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
-    Handle, Kind, RankId,
+    Errno, Handle, Kind, RankId,
     control::{Action, RankStatus},
     manage::Manage,
     ops::{Change, Outcome, Query},
@@ -70,6 +70,21 @@ fn a_rename_waits_for_shadows_that_are_cast_in_steps() {
     let bottom = deep_directory(&mut scene, top, 25);
     scene.by(A).make(other, "x", Kind::Directory);
     assert_eq!(scene.by(B).change(rename((other, "x"), (bottom, "x"))), Outcome::Done);
+    scene.end();
+}
+
+#[test]
+fn a_directory_cannot_be_renamed_into_a_place_that_is_too_deep_but_can_be_renamed_out_of_one() {
+    let mut scene = tiny_scene(1);
+    let top = scene.dirs[0];
+    let deepest = deep_directory(&mut scene, top, Limits::tiny().depth() - 1);
+    let too_deep = deep_directory(&mut scene, deepest, 1);
+    for (dir, name) in [(top, "x"), (too_deep, "y")] {
+        scene.by(A).make(dir, name, Kind::Directory);
+    }
+    assert_eq!(scene.by(B).change(rename((top, "x"), (too_deep, "x"))), Outcome::Error(Errno::Loop));
+    assert_eq!(scene.by(B).change(rename((top, "x"), (deepest, "x"))), Outcome::Done);
+    assert_eq!(scene.by(B).change(rename((too_deep, "y"), (top, "y"))), Outcome::Done);
     scene.end();
 }
 
@@ -201,6 +216,7 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
     assert!(matches!(scene.by(A).change(make(twice, "served", Kind::File)), Outcome::Node(_)));
     assert_eq!(rank_of(&mut scene, twice), 0);
     assert_eq!(status(&scene, 0).set_aside, [format!("the migration of inode {}", twice.ino)]);
+    assert!(matches!(scene.by(A).read(Read::Usage), Ok(Value::Usage(usage)) if !usage.exporting));
 
     _ = scene.by(A).read(Read::Raw { rank: 0, query: Query::Manage(Manage::Resume) });
     scene.by(A).await_move(twice, 1);
