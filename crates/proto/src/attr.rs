@@ -56,6 +56,11 @@ impl Core {
     pub fn new(kind: Kind, mode: u16) -> Core {
         Core { kind, mode, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false }
     }
+
+    /// The file got its size from an import, and has never been written. Its bytes are unknown, not zeros.
+    pub fn lacks_contents(&self) -> bool {
+        self.kind == Kind::File && self.size > 0 && self.version == 0
+    }
 }
 
 /// The half whose changes commute.

@@ -16,11 +16,11 @@ pub enum StoreConfig {
     Local { dir: PathBuf },
     Rados {
         ceph_conf: PathBuf,
-        /// The cephx user of monitors and servers, without `client.`. By default, `admin`.
+        /// The cephx user, without `client.`. By default, `admin`.
         user: Option<String>,
         /// By default, the one that `ceph_conf` names for the user.
         keyring: Option<PathBuf>,
-        /// If set, file contents are reached as this user, who needs no access to the metadata pool.
+        /// In a folder that serves a whole local cluster, the default client's user in place of that one.
         data_user: Option<String>,
         data_keyring: Option<PathBuf>,
         metadata_pool: String,
@@ -29,6 +29,9 @@ pub enum StoreConfig {
 }
 
 impl StoreConfig {
+    /// The credential that a client uses unless it is told another.
+    pub const DEFAULT_CLIENT: &str = "client";
+
     /// Everything in one existing pool, as Ceph's default user.
     pub fn rados(ceph_conf: impl Into<PathBuf>, pool: &str) -> Self {
         Self::Rados {
@@ -53,12 +56,14 @@ impl StoreConfig {
         paths.into_iter().for_each(|path| *path = base.join(&path));
     }
 
-    pub(crate) fn without_data_user(&self) -> Self {
-        let mut config = self.clone();
-        if let Self::Rados { data_user, .. } = &mut config {
-            *data_user = None;
+    /// As the holder of this credential reaches the store.
+    pub fn for_credential(mut self, name: &str) -> Self {
+        if let Self::Rados { user, keyring, data_user: data_user @ Some(_), data_keyring, .. } = &mut self
+            && name == Self::DEFAULT_CLIENT
+        {
+            (*user, *keyring) = (data_user.take(), data_keyring.take());
         }
-        config
+        self
     }
 
     /// The metadata pool, whoever it belongs to. Opening it blocks the thread.
@@ -77,12 +82,8 @@ impl StoreConfig {
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
         Ok(match self.clone() {
             Self::Local { dir } => Arc::new(LocalStore::open(dir.join("data"))?),
-            Self::Rados { ceph_conf, user, keyring, data_user, data_keyring, data_pool, .. } => {
-                let login = match data_user {
-                    Some(_) => Login { ceph_conf, user: data_user, keyring: data_keyring },
-                    None => Login { ceph_conf, user, keyring },
-                };
-                Arc::new(RadosStore::connect(&login, &data_pool)?)
+            Self::Rados { ceph_conf, user, keyring, data_pool, .. } => {
+                Arc::new(RadosStore::connect(&Login { ceph_conf, user, keyring }, &data_pool)?)
             }
         })
     }

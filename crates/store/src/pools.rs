@@ -38,8 +38,7 @@ impl Pools {
     pub fn claim(&self) -> Result<(), SetupError> {
         let [metadata_label, data_label] = self.labels();
         let metadata = self.store.open_metadata()?;
-        // As the servers' user, since a client's key need not be allowed to write the label.
-        let data = self.store.without_data_user().open_data()?;
+        let data = self.store.open_data()?;
         block_on(metadata_label.write(&metadata)).map_err(wrong)?;
         block_on(data_label.write(&data)).inspect_err(|_| _ = block_on(metadata.delete(LABEL))).map_err(wrong)
     }

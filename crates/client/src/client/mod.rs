@@ -95,8 +95,9 @@ impl Connector {
     pub fn load(cluster_dir: impl AsRef<Path>, options: Options) -> Result<Connector, ConnectError> {
         let dir = cluster_dir.as_ref();
         let setup = |error: &dyn std::fmt::Display| ConnectError::Setup(format!("{error:#}"));
-        let config = ClusterConfig::load(dir).map_err(|error| setup(&error))?;
+        let mut config = ClusterConfig::load(dir).map_err(|error| setup(&error))?;
         let credential = Credential::load(dir, &options.credential).map_err(|error| setup(&error))?;
+        config.store = config.store.for_credential(&credential.identity().name);
         let (pools, monitors) = (config.pools(), config.monitors);
         Ok(Connector(Arc::new(Cluster {
             monitors,

@@ -17,7 +17,7 @@ pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Ste
     check_times(caller, &old, set)?;
     require(set.if_version.is_none_or(|version| version == old.version), Errno::Again)?;
     if let Some(size) = set.size {
-        node.check_regular()?;
+        if size == 0 { node.check_regular() } else { node.check_has_contents() }?;
         if !set.opened {
             caller.may(WRITE, &old)?;
         }

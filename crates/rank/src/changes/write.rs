@@ -27,7 +27,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         view.prefetch_remote_counts(file);
         view.node(file)?
     };
-    file.check_regular()?;
+    file.check_has_contents()?;
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;

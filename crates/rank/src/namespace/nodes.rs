@@ -82,6 +82,13 @@ impl Node {
         require(!self.is_directory(), Errno::IsDirectory)?;
         require(self.core().kind == Kind::File, Errno::Invalid)
     }
+
+    /// A file that was imported without its contents can only be emptied. Any other change would leave the rest of
+    /// it reading as zeros.
+    pub fn check_has_contents(&self) -> Step<()> {
+        self.check_regular()?;
+        require(!self.core().lacks_contents(), Errno::Io)
+    }
 }
 
 impl View<'_> {

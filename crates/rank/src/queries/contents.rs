@@ -17,7 +17,7 @@ pub fn readlink(view: &mut View, lessor: &mut Lessor, ino: Ino) -> Step<Answer> 
 
 pub fn extents(view: &mut View, lessor: &mut Lessor, ino: Ino, first_chunk: u64) -> Step<Answer> {
     let file = view.home(ino)?;
-    file.check_regular()?;
+    file.check_has_contents()?;
     let (extents, next_chunk) = view.extents(&file, first_chunk)?;
     Ok(Answer::Extents {
         core: lessor.lease(view, Topic::core(ino), file.scope(), *file.core()),

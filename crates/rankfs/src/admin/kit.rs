@@ -7,9 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rankfs_net::{Authority, ClusterConfig};
+use rankfs_net::{Authority, ClusterConfig, CredentialError};
 use rankfs_proto::{Identity, Role};
 use rankfs_store::StoreConfig;
+
+use super::ceph_key::CephKey;
 
 const CEPH_CONF: &str = "ceph.conf";
 /// The settings by which a Ceph client finds and talks to its cluster. Others may be secret, or local paths.
@@ -18,11 +20,14 @@ const CEPH_SETTINGS: [&str; 5] = ["fsid", "mon_host", "mon_dns_srv_name", "auth_
 /// A cephx user, without `client.`, and a keyring that has its key.
 pub type CephUser = (String, PathBuf);
 
-/// Issues the credential, and writes its kit to the new folder `out`. A client reaches file contents as
-/// `data_user`, or else as the cluster's usual one.
+/// Issues the credential, and writes its kit to the new folder `out`. A client gets a new Ceph user, unless
+/// `data_user` is one that was made for it. It blocks the thread.
 pub fn issue(dir: &Path, identity: &Identity, out: &Path, data_user: Option<CephUser>) -> Result<()> {
     let (mut config, authority) = (ClusterConfig::load(dir)?, Authority::open(dir)?);
-    let files = carry_store(&mut config.store, identity.role, data_user)?;
+    // Before Ceph is asked, or a revoked credential's user would be made again.
+    let taken = authority.issued()?.iter().any(|issued| issued.name == identity.name);
+    ensure!(!taken, CredentialError::Exists(identity.name.clone().into()));
+    let files = carry_store(&mut config.store, identity, data_user)?;
     fs::DirBuilder::new()
         .mode(0o700)
         .create(out)
@@ -36,30 +41,36 @@ pub fn issue(dir: &Path, identity: &Identity, out: &Path, data_user: Option<Ceph
 /// Points `store` at files inside the kit, and returns their names and contents.
 fn carry_store(
     store: &mut StoreConfig,
-    role: Role,
+    identity: &Identity,
     chosen: Option<CephUser>,
 ) -> Result<Vec<(&'static str, String)>> {
+    let own_key = CephKey::of(identity, store).filter(|_| identity.role == Role::Client);
     let StoreConfig::Rados { ceph_conf, user, keyring, data_user, data_keyring, metadata_pool, data_pool } =
         store
     else {
         ensure!(chosen.is_none(), "this cluster does not use Ceph");
         return Ok(Vec::new());
     };
-    let usual_data_user = data_user.take().zip(data_keyring.take());
-    let login = if role == Role::Client {
-        ensure!(
-            metadata_pool != data_pool,
-            "this cluster has one pool, so a client's key would open the journals"
-        );
-        chosen.or(usual_data_user).context("name a Ceph user for the data pool alone, with --data-user")?
-    } else {
-        let login = user.take().zip(keyring.take());
-        login.context(
-            "set `user` and `keyring` under [store] in rankfs.toml: Ceph's own admin key stays here",
-        )?
+    ensure!(
+        own_key.is_none() || metadata_pool != data_pool,
+        "this cluster has one pool, so a client's key would open the journals"
+    );
+    let (name, key) = match (own_key, chosen) {
+        (Some(own), None) => (own.user.name.clone(), own.create()?),
+        (Some(own), Some(chosen)) => {
+            own.check_substitute(&chosen.0, &chosen.1)?;
+            (chosen.0.clone(), key_of(&chosen)?)
+        }
+        (None, _) => {
+            let login = user.take().zip(keyring.take()).context(
+                "set `user` and `keyring` under [store] in rankfs.toml: Ceph's own admin key stays here",
+            )?;
+            (login.0.clone(), key_of(&login)?)
+        }
     };
-    let files = vec![(CEPH_CONF, client_settings(&read(ceph_conf)?)), ("ceph.keyring", key_of(&login)?)];
-    (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(login.0), Some("ceph.keyring".into()));
+    let files = vec![(CEPH_CONF, client_settings(&read(ceph_conf)?)), ("ceph.keyring", key)];
+    (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(name), Some("ceph.keyring".into()));
+    (*data_user, *data_keyring) = (None, None);
     Ok(files)
 }
 

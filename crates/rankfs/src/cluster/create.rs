@@ -8,12 +8,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rankfs_net::{Authority, ClusterConfig, CredentialError};
 use rankfs_proto::{Identity, Role};
-use rankfs_store::StoreConfig;
+use rankfs_store::{StoreConfig, replace_file};
 
 use super::{
     Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, free_address, own_ceph, server_name,
     start_ceph,
 };
+use crate::admin::ceph_key::CephKey;
 
 impl LocalCluster {
     /// Makes a new cluster's store, credentials and configuration, and starts no node.
@@ -46,7 +47,11 @@ impl LocalCluster {
             tuning: plan.tuning,
         };
         let folder = dir.clone();
-        tokio::task::spawn_blocking(move || config.create(&folder)).await??;
+        tokio::task::spawn_blocking(move || -> Result<()> {
+            create_default_clients_key(&config.store)?;
+            Ok(config.create(&folder)?)
+        })
+        .await??;
         LocalCluster::open(dir, launch)
     }
 }
@@ -58,6 +63,16 @@ fn issue_credentials(dir: &Path) -> Result<()> {
             Ok(_) | Err(CredentialError::Exists(_)) => {}
             Err(error) => return Err(error.into()),
         }
+    }
+    Ok(())
+}
+
+fn create_default_clients_key(store: &StoreConfig) -> Result<()> {
+    let client = Identity::unrestricted(Role::Client, StoreConfig::DEFAULT_CLIENT);
+    if let (StoreConfig::Rados { data_keyring: Some(keyring), .. }, Some(key)) =
+        (store, CephKey::of(&client, store))
+    {
+        replace_file(keyring, &key.create()?)?;
     }
     Ok(())
 }

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use rankfs_net::Authority;
+use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::Action};
 
 use super::Format;
 use crate::{
-    admin::{Admin, kit},
+    admin::{Admin, ceph_key::CephKey, kit},
     output::{say, table},
 };
 
@@ -41,7 +41,7 @@ pub struct Issue {
     /// Treat a client's root as the user nobody
     #[arg(long)]
     root_squash: bool,
-    /// The Ceph user as whom a client reaches file contents, instead of the cluster's usual one
+    /// A Ceph user that was made for this client, if Ceph's admin key is not here to make one with
     #[arg(long, value_name = "NAME", requires = "data_keyring")]
     data_user: Option<String>,
     /// Has that user's key
@@ -74,11 +74,7 @@ fn issue(dir: &Path, args: Issue) -> Result<()> {
     ensure!(role == Role::Client || !limited, "only a client's credential can be limited");
     let out = out.unwrap_or_else(|| name.clone().into());
     let identity = Identity { role, name, path, read_only, root_squash };
-    let own_data_user = data_user.is_some();
     kit::issue(dir, &identity, &out, data_user.zip(data_keyring))?;
-    if read_only && !own_data_user {
-        eprintln!("rankfs: it can still write to the data pool: --data-user takes a Ceph user who cannot");
-    }
     say(format_args!("copy {} to the machine, and name it there with --cluster", out.display()))
 }
 
@@ -110,5 +106,14 @@ async fn revoke(dir: &Path, name: String) -> Result<()> {
         ensure!(known, "no credential is called {name}: see `rankfs credential list`");
     }
     Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
-    say(format_args!("{name} is revoked; its Ceph key works until you change that in Ceph"))
+    let key = CephKey::of(&Identity::unrestricted(Role::Client, &name), &ClusterConfig::load(dir)?.store);
+    let Some(key) = key else { return say(format_args!("{name} is revoked")) };
+    match key.remove() {
+        Ok(()) => say(format_args!(
+            "{name} is revoked, and its Ceph user is removed; Ceph honours the tickets that it already has until they expire"
+        )),
+        Err(error) => say(format_args!(
+            "{name} is revoked, but its Ceph key works until you remove or change that in Ceph ({error:#})"
+        )),
+    }
 }

@@ -19,10 +19,16 @@ use crate::{
     output::say,
 };
 
+/// Without `--ignore-times` rsync takes the files for up to date, and without `--whole-file` it may try to read them.
+const HOW_TO_FILL: &str =
+    "To bring the contents in: rsync -aH --ignore-times --whole-file SOURCE/ MOUNT/PATH/";
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
 #[command(after_help = format!(
-    "Only metadata is imported: a file has its size, and reads as zeros. Extended attributes are left out.\n\
+    "Only metadata is imported: a file has its size and time, and gives EIO until it is replaced or emptied.\n\
+     {HOW_TO_FILL}\n\
+     Extended attributes are left out.\n\
      Several imports can run at once, from any machines that can write to the metadata store.\n\n\
      A listing is made, in any order, by:\n  find DIR -printf '{FIND_FORMAT}'"
 ))]
@@ -61,7 +67,13 @@ pub async fn run(dir: &Path, Args { path, tree, listing, generate, seed, rank, j
             return say(serde_json::to_string(&imported)?);
         }
         let (inodes, bytes, took) = (HumanCount(inodes), HumanBytes(stored_bytes), began.elapsed());
-        say(format_args!("{inodes} inodes imported to rank {rank} in {took:.1?}, taking {bytes}"))
+        say(format_args!("{inodes} inodes imported to rank {rank} in {took:.1?}, taking {bytes}"))?;
+        match generate {
+            Some(_) => Ok(()),
+            None => say(format_args!(
+                "The files have no contents yet, and plain `rsync -a` would skip them.\n{HOW_TO_FILL}"
+            )),
+        }
     });
     imported.await.with_context(|| format!("cannot import {}", path.display()))
 }

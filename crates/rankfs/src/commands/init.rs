@@ -22,7 +22,7 @@ pub struct Args {
     ranks: u16,
     #[arg(long, default_value = "/etc/ceph/ceph.conf", value_name = "FILE")]
     ceph_conf: PathBuf,
-    /// Has the keys of both Ceph users
+    /// Has the key of --server-user
     #[arg(long, value_name = "FILE")]
     keyring: PathBuf,
     /// For journals and tables; nothing else may use it
@@ -34,20 +34,17 @@ pub struct Args {
     /// The Ceph user of monitors and servers, who may use both pools
     #[arg(long, default_value = "rankfs-server", value_name = "NAME")]
     server_user: String,
-    /// The Ceph user of clients, who may use the data pool alone
-    #[arg(long, default_value = "rankfs-client", value_name = "NAME")]
-    data_user: String,
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     ensure!(!ClusterConfig::path(dir).exists(), "{} already holds a cluster", dir.display());
     let (ceph_conf, keyring) = (path::absolute(&args.ceph_conf)?, Some(path::absolute(&args.keyring)?));
-    let login = |user: &str| Login {
+    let server = Login {
         ceph_conf: ceph_conf.clone(),
-        user: Some(user.into()),
+        user: Some(args.server_user.clone()),
         keyring: keyring.clone(),
     };
-    check_access(&args, &login(&args.server_user), &login(&args.data_user))?;
+    check_access(&args, &server)?;
 
     let config = ClusterConfig {
         version: ClusterConfig::VERSION,
@@ -58,9 +55,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         store: StoreConfig::Rados {
             ceph_conf,
             user: Some(args.server_user),
-            keyring: keyring.clone(),
-            data_user: Some(args.data_user),
-            data_keyring: keyring,
+            keyring,
+            data_user: None,
+            data_keyring: None,
             metadata_pool: args.metadata_pool,
             data_pool: args.data_pool,
         },
@@ -76,24 +73,15 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 /// Finds a wrong capability now, rather than in a daemon's log or never.
-fn check_access(args: &Args, server: &Login, client: &Login) -> Result<()> {
-    let probe = |login, pool| -> Result<_> {
-        Ok(futures::executor::block_on(RadosStore::connect(login, pool)?.guard(MAP_OBJECT)))
-    };
-    for (login, pool) in [(server, &args.metadata_pool), (server, &args.data_pool), (client, &args.data_pool)]
-    {
-        let (found, user) = (probe(login, pool)?, login.user.as_deref().unwrap_or_default());
+fn check_access(args: &Args, server: &Login) -> Result<()> {
+    for pool in [&args.metadata_pool, &args.data_pool] {
+        let found = futures::executor::block_on(RadosStore::connect(server, pool)?.guard(MAP_OBJECT));
         ensure!(found.is_err(), "the pool {pool} already holds a file system: use that cluster's folder");
         ensure!(
             matches!(found, Err(StoreError::Missing)),
-            "client.{user} cannot use the pool {pool}: give it `allow rw pool={pool}`"
+            "client.{} cannot use the pool {pool}: give it `allow rw pool={pool}`",
+            args.server_user
         );
     }
-    ensure!(
-        !matches!(probe(client, &args.metadata_pool), Ok(Err(StoreError::Missing))),
-        "client.{} can read the pool {}, and so every client could: limit it to the data pool",
-        args.data_user,
-        args.metadata_pool
-    );
     Ok(())
 }

@@ -20,7 +20,7 @@ macro_rules! one_after_another {
 async fn every_scenario() {
     let mut cluster = Harness::start(Plan { store: StoreChoice::OwnCeph, ..small_plan() }).await;
     one_after_another!(cluster:
-        access::a_clients_ceph_key_opens_the_data_pool_alone,
+        access::ceph_keys::a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place,
         mount::c_interface::librados_has_stopped_before_exit_destroys_it,
         takeover::twenty_kills_in_a_row,
         takeover::killing_the_successor_in_each_phase,

@@ -5,6 +5,7 @@ mod cephfs;
 mod conf;
 mod daemon;
 mod osd;
+mod users;
 
 use std::{
     fs,
@@ -20,8 +21,11 @@ use futures::{
 };
 use serde_json::{Value, json};
 
-pub use self::cephfs::{CephFs, MetadataServer};
 use self::daemon::Daemon;
+pub use self::{
+    cephfs::{CephFs, MetadataServer},
+    users::DataUser,
+};
 use crate::{
     Login, RadosStore, SetupError, Store, StoreConfig,
     rados::{Cluster, Service},
@@ -95,7 +99,7 @@ impl LocalCeph {
         Daemon::kill_all(&Daemon::all(self))
     }
 
-    /// Servers get a key to both pools, and file contents are reached with a key to the data pool alone.
+    /// Servers get a key to both pools. The default client's is for the caller to make: see [`DataUser`].
     pub fn store_config(&self) -> StoreConfig {
         StoreConfig::Rados {
             ceph_conf: self.conf_path(),
@@ -174,13 +178,8 @@ impl LocalCeph {
         for pool in [METADATA_POOL, DATA_POOL] {
             admin.create_pool(pool, "rankfs")?;
         }
-        let data = format!("allow rw pool={DATA_POOL}");
-        for (user, pools) in
-            [(SERVER_USER, format!("allow rw pool={METADATA_POOL}, {data}")), (CLIENT_USER, data)]
-        {
-            self.issue_key(admin, &format!("client.{user}"), &["mon", "allow r", "osd", &pools])?;
-        }
-        Ok(())
+        let pools = format!("allow rw pool={METADATA_POOL}, allow rw pool={DATA_POOL}");
+        self.issue_key(admin, &format!("client.{SERVER_USER}"), &["mon", "allow r", "osd", &pools])
     }
 
     /// Asks about enough names to reach every placement group. Ceph's own reports lag, and may be stale.

@@ -63,7 +63,12 @@ pub struct Extent {
 impl Extent {
     /// The contents are durable on return, but the name is not.
     pub fn create(path: &Path, header: Header, data: &[u8]) -> io::Result<Self> {
-        let extent = Self { file: File::create_new(path)?, header };
+        Self::fill(File::create_new(path)?, header, data)
+    }
+
+    /// The same in an empty file that is already open.
+    pub fn fill(file: File, header: Header, data: &[u8]) -> io::Result<Self> {
+        let extent = Self { file, header };
         extent.file.write_all_at(&header.encode(), 0)?;
         extent.write(header.start, data)?;
         Ok(extent)

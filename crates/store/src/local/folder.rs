@@ -2,11 +2,13 @@
 
 use std::{
     fs, io,
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 
 use super::{
     extent::{Extent, Header},
@@ -113,11 +115,7 @@ impl Folder {
     }
 
     pub fn create(&self, name: &str, epoch: u64, data: &[u8]) -> Result<(), StoreError> {
-        let id: u64 = rand::random();
-        let draft = self.drafts.join(format!("{id:016x}"));
-        let linked = Extent::create(&draft, Header::original(id, epoch), data)
-            .and_then(|_| fs::hard_link(&draft, self.path(name)));
-        let _ = fs::remove_file(&draft);
+        let linked = self.write_then_link(&self.path(name), Header::original(rand::random(), epoch), data);
         let outcome = match linked {
             Ok(()) => Ok(()),
             // The caller may take `Exists` to mean that its own earlier attempt is durable.
@@ -126,6 +124,24 @@ impl Folder {
         };
         sync_dir(&self.shard_of(name)).map_err(unknown)?;
         outcome
+    }
+
+    /// The draft has no name if the file system allows that, so a writer that is killed leaves nothing behind.
+    fn write_then_link(&self, path: &Path, header: Header, data: &[u8]) -> io::Result<()> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        if let Ok(draft) = rustix::fs::open(&self.drafts, flags, Mode::from_raw_mode(0o666)) {
+            let alias = format!("/proc/self/fd/{}", draft.as_raw_fd());
+            let _open = Extent::fill(draft.into(), header, data)?;
+            match rustix::fs::linkat(CWD, alias, CWD, path, AtFlags::SYMLINK_FOLLOW) {
+                // There may be no /proc.
+                Err(rustix::io::Errno::NOENT) => {}
+                linked => return Ok(linked?),
+            }
+        }
+        let draft = self.drafts.join(format!("{:016x}", header.object_id));
+        let linked = Extent::create(&draft, header, data).and_then(|_| fs::hard_link(&draft, path));
+        let _ = fs::remove_file(&draft);
+        linked
     }
 
     pub fn delete(&self, name: &str) -> Result<(), StoreError> {

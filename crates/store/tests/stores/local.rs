@@ -176,3 +176,20 @@ fn count_files(dir: &Path) -> usize {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| if path.is_dir() { count_files(&path) } else { 1 }).sum()
 }
+
+/// What is ever seen there is what a writer would leave behind if it were killed just then.
+#[test]
+fn an_object_that_is_being_created_has_no_draft_to_leave_behind() {
+    let dir = tempdir().unwrap();
+    let store = LocalStore::open(dir.path()).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (0..20).for_each(|n| {
+                finish(store.create(&format!("block.{n}"), 0, vec![0; 1 << 20].into())).unwrap()
+            })
+        });
+        while !writer.is_finished() {
+            assert_eq!(fs::read_dir(dir.path().join("drafts")).unwrap().count(), 0);
+        }
+    });
+}

@@ -5,8 +5,8 @@ use std::{fs, process::Command, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use rankfs_store::{
-    Guard, Store, StoreConfig, StoreError,
-    ceph::{LocalCeph, METADATA_POOL, OSDS, Options},
+    Guard, Login, Store, StoreConfig, StoreError,
+    ceph::{DATA_POOL, DataUser, LocalCeph, METADATA_POOL, OSDS, Options},
     conformance,
 };
 use rustix::process::{Pid, Signal, kill_process};
@@ -61,7 +61,13 @@ fn refusal(config: StoreConfig) -> String {
 }
 
 fn the_data_key_cannot_reach_the_metadata(ceph: &LocalCeph) {
-    let mut config = ceph.store_config();
+    let mut config = ceph.store_config().for_credential(StoreConfig::DEFAULT_CLIENT);
+    let StoreConfig::Rados { ceph_conf, user: Some(name), keyring: Some(keyring), .. } = &config else {
+        unreachable!()
+    };
+    let user = DataUser { name: name.clone(), pool: DATA_POOL.into(), writes: Some("block".into()) };
+    let admin = Login { ceph_conf: ceph_conf.clone(), user: None, keyring: None };
+    fs::write(keyring, user.create(&admin).unwrap()).unwrap();
     let data = config.open_data().unwrap();
     finish(data.create("block", 0, "contents".into())).unwrap();
     assert!(finish(data.space()).is_ok());

@@ -1,12 +1,12 @@
 //! A credential allows what it says and no more, whatever its holder sends.
 
+pub mod ceph_keys;
 mod paths;
 
-use std::{fs, path::Path};
+use std::fs;
 
 use rankfs::admin::Admin;
-use rankfs_client::{Client, Error, Options, Paths};
-use rankfs_net::{ClusterConfig, Credential};
+use rankfs_client::{Error, Paths};
 use rankfs_proto::{
     Caller, Errno, Handle, Message, Name, Role,
     content::{Data, Extent},
@@ -233,24 +233,4 @@ async fn a_flooding_client_starves_nobody(cluster: &mut Harness) {
     tokio::select! { () = flooding => {}, () = both_get_on => {} }
     load.finish().await;
     assert_eq!(cluster.status().await.unwrap().ranks[0].epoch, 1);
-}
-
-pub async fn a_clients_ceph_key_opens_the_data_pool_alone(cluster: &mut Harness) {
-    let reads = async |kit: &Path| {
-        let store = ClusterConfig::load(kit).unwrap().store;
-        let block = store
-            .open_data()
-            .unwrap()
-            .create(&format!("trial.{}", rand::random::<u64>()), 0, "x".into())
-            .await;
-        let map = store.open_metadata().unwrap().load(rankfs_proto::control::MAP_OBJECT).await;
-        (block.is_ok(), map.is_ok())
-    };
-    let kit = cluster.issue("node", "");
-    assert_eq!(reads(&kit).await, (true, false));
-    assert_eq!(reads(&cluster.issue("machine", "--role server")).await, (true, true));
-    assert_eq!(fs::read_to_string(kit.join("ceph.keyring")).unwrap().matches("key").count(), 1);
-    assert_eq!(fs::read_dir(kit.join("credentials")).unwrap().count(), 2);
-    assert_eq!(Credential::load(&kit, "client").unwrap().identity().name, "node");
-    Client::connect(&kit, Options::default()).await.unwrap().close().await.unwrap();
 }
