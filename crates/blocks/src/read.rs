@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Store, StoreError};
 
-use crate::format::{self, Cipher, SEGMENT_BYTES};
+use crate::format::{self, Cipher, ENTRY_BYTES, SEGMENT_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -24,17 +24,17 @@ pub enum ReadError {
     Store(StoreError),
 }
 
-/// The hashes of one block's segments, verified. A reader that keeps it needs one read of the store for any range.
+/// The hashes and tags of one block's segments, verified. A reader that keeps it needs one read of the store for any range.
 #[derive(Clone, Debug)]
 pub struct Index {
     digest: Digest,
-    hashes: Bytes,
+    entries: Bytes,
 }
 
 impl Index {
     /// What it costs to keep.
     pub fn bytes(&self) -> usize {
-        self.hashes.len()
+        self.entries.len()
     }
 
     fn verify(block: &Block, stored: &[u8]) -> Result<Index, ReadError> {
@@ -42,11 +42,11 @@ impl Index {
             return Err(ReadError::Damaged(block.name));
         }
         // A slice would keep alive all that was read with it.
-        Ok(Index { digest: block.digest, hashes: Bytes::copy_from_slice(stored) })
+        Ok(Index { digest: block.digest, entries: Bytes::copy_from_slice(stored) })
     }
 
-    fn hashes_from(&self, offset: u32) -> impl Iterator<Item = &[u8]> {
-        self.hashes.chunks(size_of::<Digest>()).skip((offset / SEGMENT_BYTES) as usize)
+    fn entry_at(&self, offset: usize) -> Option<&[u8]> {
+        self.entries.chunks_exact(ENTRY_BYTES).nth(offset / SEGMENT_BYTES as usize)
     }
 }
 
@@ -79,13 +79,14 @@ pub async fn get(
     };
     // This takes over the store's buffer if nobody else has it, and copies it otherwise.
     let mut contents = Vec::from(stored);
-    let mut cipher = Cipher::at(&block.key, start);
-    let pieces = contents[..segments.len()].chunks_mut(SEGMENT_BYTES as usize);
-    for (segment, expected) in pieces.zip(index.hashes_from(start)) {
-        if format::hash(segment) != expected {
-            return Err(ReadError::Damaged(block.name));
-        }
-        cipher.apply(segment);
+    let cipher = Cipher::new(&block.key);
+    for offset in segments.clone().step_by(SEGMENT_BYTES as usize) {
+        let segment =
+            offset - segments.start..segments.end.min(offset + SEGMENT_BYTES as usize) - segments.start;
+        let entry = index.entry_at(offset);
+        entry
+            .and_then(|entry| cipher.open(offset, &mut contents[segment], entry))
+            .ok_or(ReadError::Damaged(block.name))?;
     }
     Ok((Bytes::from(contents).slice((range.start - start) as usize..(range.end - start) as usize), index))
 }

@@ -22,15 +22,14 @@ pub fn encrypt(name: BlockName, owner: Ino, key: BlockKey, parts: &[&[u8]]) -> U
     let size = u32::try_from(size).expect("a block is no larger than a chunk");
     let span = format::index_span(size);
     let (mut object, mut index) = (Vec::with_capacity(span.end), Vec::with_capacity(span.len()));
-    let (mut cipher, mut done) = (Cipher::at(&key, 0), 0);
+    let (cipher, mut done) = (Cipher::new(&key), 0);
     // Each segment is encrypted and hashed as soon as it is copied, while it is in the processor's cache.
     for piece in parts.iter().flat_map(|part| part.chunks(SEGMENT_BYTES as usize)) {
         object.extend_from_slice(piece);
         let copied = object.len();
         for segment in object[done..].chunks_mut(SEGMENT_BYTES as usize) {
             if segment.len() == SEGMENT_BYTES as usize || copied == span.start {
-                cipher.apply(segment);
-                index.extend(format::hash(segment));
+                index.extend(cipher.seal(done, segment));
                 done += segment.len();
             }
         }
