@@ -91,6 +91,11 @@ impl Layout {
         Place { path: format!("/bench-{}/{}{rank}", self.seed, self.letter), needs: Needs::rank(rank) }
     }
 
+    /// A software tree, five levels down as at a real site.
+    pub fn software(self) -> Place {
+        self.subtree(0).join("software/environments/python")
+    }
+
     /// The rank with the `place`-th most traffic. Rank 0 comes last, so that killing the busiest rank
     /// and killing the owner of the root are two different tests.
     pub fn by_traffic(self, place: usize) -> RankId {

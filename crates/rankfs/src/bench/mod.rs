@@ -3,6 +3,7 @@
 //! ```text
 //! scenario    what happens when: one module each
 //! conductor   runs a scenario: hires workers, injects faults, keeps the record ── testbed (the servers)
+//! jobs        real programs, which a scenario runs through mounts
 //! worker      a process of many clients
 //! workload    what one client does and expects
 //! probe       paces, times and tallies each call
@@ -12,6 +13,7 @@
 
 mod clock;
 mod conductor;
+mod jobs;
 mod layout;
 mod options;
 mod probe;

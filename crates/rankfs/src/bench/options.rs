@@ -65,6 +65,13 @@ pub struct Options {
     #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',')]
     pub only: Vec<Sharing>,
 
+    /// The stages for which the command scenario runs its program, in turn
+    #[arg(long, help_heading = "Sizes", value_delimiter = ',', default_value = "run")]
+    pub stages: Vec<String>,
+    /// The command scenario's program, and its first arguments
+    #[arg(last = true)]
+    pub command: Vec<String>,
+
     /// How many processes the clients are spread over [default: half the cores]
     #[arg(long, help_heading = "Generator", value_parser = clap::value_parser!(u16).range(1..))]
     pub workers: Option<u16>,

@@ -185,3 +185,11 @@ fn the_parts_of_a_run_add_up() {
     assert_eq!(operations(&finish(merge.spawn().unwrap())), parts.iter().map(operations).sum::<u64>());
     assert!(is_empty(files.path()));
 }
+
+#[test]
+fn real_programs_and_a_workflow_run_through_mounts_and_check_their_results() {
+    let programs = start("programs --ranks 1 --mounts 2 --scale 0.05");
+    let workflow = finish(start("workflow --ranks 2 --mounts 2 --clients 2 --scale 0.02"));
+    assert!(is_positive(&workflow["tasks_per_hour"]) && is_positive(&workflow["run_requests"]));
+    assert!(is_positive(&finish(programs)["warm_start_ms"]));
+}

@@ -15,6 +15,9 @@ use crate::bench::{
     workload::Stage,
 };
 
+/// How long the servers' counters take to reach the monitors.
+const COUNTERS_LAG_S: f64 = 0.3;
+
 impl Conductor<'_> {
     /// Measures a stage from its start to its last client's end. Clients are told to stop after `seconds`.
     pub fn measure_stage(
@@ -45,6 +48,20 @@ impl Conductor<'_> {
         self.open_window(name)?;
         work(self)?;
         self.keep_window(name, None).map(drop)
+    }
+
+    /// Measures work that the scenario does by itself, and notes its seconds and the requests that it took.
+    pub fn time<T>(&mut self, name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.meet()?;
+        self.wait(COUNTERS_LAG_S)?;
+        self.open_window(name)?;
+        let (done, end) = (work()?, clock::now());
+        self.wait(COUNTERS_LAG_S)?;
+        let window = self.turn_window(name, Some(end))?;
+        self.note(&format!("{name}_s"), window.seconds);
+        self.note(&format!("{name}_requests"), window.usage.requests as f64);
+        self.record.add_window(window);
+        Ok(done)
     }
 
     /// Throws away what has been seen since the last window that was kept.

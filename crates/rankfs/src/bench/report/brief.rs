@@ -4,7 +4,11 @@ use super::Summary;
 
 impl Summary<'_> {
     pub fn brief(&self) -> String {
-        let mut parts = vec![format!("{:.0} operations/s", self.figures.operations_per_s)];
+        let mut parts = if self.counts_operations() {
+            vec![format!("{:.0} operations/s", self.figures.operations_per_s)]
+        } else {
+            self.stages.iter().map(|(name, stage)| format!("{name} {:.2} s", stage.seconds)).collect()
+        };
         if let Some(worst) = &self.worst {
             let phases: Vec<_> = worst.phases_s.iter().map(|(_, seconds)| format!("{seconds:.2}")).collect();
             parts.push(format!("stall {:.2} s", worst.stall_s));
@@ -25,6 +29,13 @@ impl Summary<'_> {
 
     /// Each ratio is above one if this is the better of the two.
     pub fn against(&self, other: &Summary) -> String {
+        if !self.counts_operations() {
+            let stages = self.stages.iter().zip(&other.stages);
+            let ratios = stages
+                .map(|((name, ours), (_, theirs))| format!("{name} {:.1}", theirs.seconds / ours.seconds));
+            let ratios = ratios.collect::<Vec<_>>().join(", ");
+            return format!("{} against {}, times as fast: {ratios}", self.target, other.target);
+        }
         let speed = self.figures.operations_per_s / other.figures.operations_per_s;
         let mut line = format!("{} against {}: {speed:.1} times the operations", self.target, other.target);
         if let Some((ours, theirs)) = self.worst.as_ref().zip(other.worst.as_ref()) {
@@ -34,6 +45,11 @@ impl Summary<'_> {
             line += &format!(", 1/{:.1} of the time until the rank is active", theirs / ours);
         }
         line
+    }
+
+    /// A scenario of real programs can only time them.
+    fn counts_operations(&self) -> bool {
+        self.figures.operations_per_s > 0.0
     }
 
     fn active_after_s(&self) -> Option<f64> {

@@ -3,6 +3,7 @@
 mod archive;
 mod balance;
 mod big_directory;
+mod command;
 mod dead_clients;
 mod double_failure;
 mod failover;
@@ -12,10 +13,12 @@ mod kestrel;
 mod long_journal;
 mod mdtest;
 mod pipeline;
+mod programs;
 mod saturation;
 mod silent;
 mod slow_store;
 mod storm;
+mod workflow;
 mod worst_day;
 
 use std::path::Path;
@@ -25,16 +28,22 @@ use clap::ValueEnum;
 
 use super::{
     conductor::{Conductor, conduct},
-    options::Options,
+    options::{Options, Target},
     report::Record,
     testbed::Shape,
 };
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Scenario {
+    /// Through mounts: a driver hands tasks to other nodes, which start Python from a shared tree and write outputs
+    Workflow,
+    /// Through mounts: unpack, read, start, hard-link and delete a real software tree
+    Programs,
+    /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
+    Command,
     /// Genomics jobs: stage by link, work, poll for another node's output, publish, sweep
     Pipeline,
-    /// Create, stat and unlink in private directories and a shared one; link and rename across ranks
+    /// Create, stat and unlink: two easy cases, two in which another client removes, and one across ranks
     Mdtest,
     /// The pipeline, while the busiest rank and rank 0 are killed in turn, 20 times
     Failover,
@@ -76,6 +85,9 @@ impl Scenario {
         let warm = |usual| Shape::with_standbys(ranks(usual));
         let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, hold_checkpoints: true };
         let (shape, script): (Shape, Script) = match self {
+            Scenario::Workflow => (warm(4), workflow::run),
+            Scenario::Programs => (warm(4), programs::run),
+            Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
             Scenario::Mdtest => (warm(2), mdtest::run),
             Scenario::Failover => (warm(4), failover::run),
@@ -96,7 +108,13 @@ impl Scenario {
             Scenario::Balance => (warm(4), balance::run),
         };
         let usual_files = matches!(self, Scenario::Archive).then(|| options.scaled(archive::FILES));
-        let options = &Options { files: options.files.or(usual_files), ..options.clone() };
+        let needs_mounts = matches!(self, Scenario::Workflow | Scenario::Programs | Scenario::Command);
+        let target = match &options.target {
+            Target::Rankfs if needs_mounts => Target::RankfsMount,
+            Target::Cephfs if needs_mounts => Target::CephFuse,
+            target => target.clone(),
+        };
+        let options = &Options { target, files: options.files.or(usual_files), ..options.clone() };
         let name = self.to_possible_value().expect("no scenario is hidden");
         conduct(name.get_name(), options, shape, cluster, script)
     }

@@ -9,6 +9,7 @@ use std::sync::{
 use anyhow::{Result, ensure};
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Stage;
 use crate::bench::{
@@ -18,10 +19,14 @@ use crate::bench::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Sharing {
-    /// A directory for each client.
+    /// Easy: a directory for each client.
     Private,
-    /// One directory for all.
+    /// Easy: one directory for all, in which each client's names have a prefix of their own.
     Shared,
+    /// A directory for each client, which its partner empties.
+    Handed,
+    /// One directory for all, with random names, which the maker's partner removes.
+    Random,
     /// Links and renames between two ranks.
     CrossRank,
 }
@@ -31,8 +36,14 @@ impl Sharing {
         match self {
             Sharing::Private => "private",
             Sharing::Shared => "shared",
+            Sharing::Handed => "handed",
+            Sharing::Random => "random",
             Sharing::CrossRank => "cross_rank",
         }
+    }
+
+    fn has_one_directory(self) -> bool {
+        matches!(self, Sharing::Shared | Sharing::Random)
     }
 }
 
@@ -81,14 +92,21 @@ impl Client {
     }
 
     fn dir(&self, rank: RankId, client: usize) -> Place {
-        let owner = if self.sharing == Sharing::Shared { 0 } else { client };
+        let owner = if self.sharing.has_one_directory() { 0 } else { client };
         self.layout.subtree(rank).join(format_args!("{}{owner}", self.sharing.name()))
     }
 
     /// Files are made in rank 0. Links to one there are made in rank 1.
     fn file(&self, client: usize, number: u64) -> Place {
         let dir = self.dir(RankId::from(self.sharing == Sharing::CrossRank), client);
-        dir.join(format_args!("file.{client}.{number}")).needing(self.layout.subtree(0).needs)
+        let file = match self.sharing {
+            Sharing::Random => dir.join(format_args!(
+                "{:016x}",
+                xxh3_64_with_seed(&((client as u64) << 40 | number).to_le_bytes(), self.layout.seed)
+            )),
+            _ => dir.join(format_args!("file.{client}.{number}")),
+        };
+        file.needing(self.layout.subtree(0).needs)
     }
 
     fn source(&self) -> Place {
@@ -100,7 +118,7 @@ impl Client {
     }
 
     fn owns_dir(&self) -> bool {
-        self.sharing != Sharing::Shared || self.number == 0
+        !self.sharing.has_one_directory() || self.number == 0
     }
 
     async fn prepare(&self, probe: &mut Probe) -> Result<()> {
@@ -146,8 +164,9 @@ impl Client {
     }
 
     async fn unlink(&self, probe: &mut Probe) -> Result<()> {
-        for number in 0..self.made(self.number) {
-            probe.unlink(&self.file(self.number, number)).await?;
+        let maker = self.number ^ usize::from(matches!(self.sharing, Sharing::Handed | Sharing::Random));
+        for number in 0..self.made(maker) {
+            probe.unlink(&self.file(maker, number)).await?;
         }
         Ok(())
     }
