@@ -95,6 +95,12 @@ pub enum Breach {
     ErrorOnce,
     /// A killed job's writes go on top of later ones.
     LateOnTop,
+    /// A rank keeps all the requests that a client sends.
+    NoMemoryLimit,
+    /// A rank believes any open token.
+    UncheckedTokens,
+    /// A rank believes any replay.
+    UncheckedReplays,
     /// A dead holder is not replaced.
     NoTakeover,
     /// The ids that a session never used are looked for only once.

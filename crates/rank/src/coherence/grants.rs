@@ -112,7 +112,8 @@ impl Rank {
     pub(crate) fn grant_new_directory(&mut self, session: SessionNo, dir: Ino, plan: &mut Plan) {
         self.writers.saw(dir, Some(session), self.now.instant);
         plan.notes.push(Note::WriteGrant { session, dir });
-        if self.inherited.contains(session) || self.has_room_for_read_grant(session) {
+        let may_cache = self.sessions.get(&session).is_some_and(|it| it.account.may_cache());
+        if self.inherited.contains(session) || (may_cache && self.has_room_for_read_grant(session)) {
             plan.notes.push(Note::ReadGrant { session, dir });
         }
     }

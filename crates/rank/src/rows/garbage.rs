@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 pub struct BlockIds(Vec<Range<u64>>);
 
 impl BlockIds {
+    pub fn ranges(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(|range| range.clone().count()).sum()
     }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use rankfs_database::Seq;
-use rankfs_proto::Identity;
+use rankfs_proto::{Identity, probe::Breach};
 use rustc_hash::FxHashMap;
 
 use crate::{Rank, ledger::SessionRecord};
@@ -26,7 +26,7 @@ const REQUEST_BYTES: usize = 1 << 10;
 /// Dearer than its size, because every checkpoint and every standby carries it too.
 const RESULT_BYTES: usize = 1 << 10;
 const CAPABILITY_BYTES: usize = 64;
-/// A read grant or a reserved block.
+/// A read grant, or a range of reserved block ids.
 const LEDGER_ITEM_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,12 @@ impl MemoryLimits {
     /// A session has three requests open, and a confined credential has a dozen sessions.
     pub fn tiny() -> MemoryLimits {
         MemoryLimits { prepaid: 2 << 10, session: 4 << 10, confined: 64 << 10, unconfined: 1 << 20 }
+    }
+
+    /// The most that a confined credential is ever charged. Replays and held answers may take it to twice its
+    /// limit, and its sessions may then still use what they have prepaid.
+    pub fn worst_case(&self) -> usize {
+        3 * self.confined
     }
 }
 
@@ -172,7 +178,8 @@ impl Accounts {
         let bytes = REQUEST_BYTES + bytes;
         let prepaid =
             account.0.requests.load(Relaxed) + results * RESULT_BYTES + bytes <= self.limits.prepaid;
-        (prepaid || account.has_room(&self.limits, bytes, 1)).then(|| account.charge(bytes))
+        (prepaid || account.has_room(&self.limits, bytes, 1) || Breach::NoMemoryLimit.planted())
+            .then(|| account.charge(bytes))
     }
 
     /// A session's replays fitted the limits once, and must fit again beside whatever it has waiting here.
@@ -209,7 +216,7 @@ impl Accounts {
         for (account, record, capabilities) in sessions {
             let bytes = 2 * self.limits.prepaid
                 + record.results.len() * RESULT_BYTES
-                + (record.read_grants.len() + record.blocks.len()) * LEDGER_ITEM_BYTES
+                + (record.read_grants.len() + record.blocks.ranges()) * LEDGER_ITEM_BYTES
                 + capabilities * CAPABILITY_BYTES;
             account.0.credential.measured.fetch_add(bytes, Relaxed);
         }

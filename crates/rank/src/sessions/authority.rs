@@ -4,7 +4,8 @@ use rankfs_proto::{
     Caller, Errno, Handle, Identity, Role,
     control::RankMap,
     ops::{Change, Query, SetAttr},
-    token::{Access, ClusterKey},
+    probe::Breach,
+    token::{Access, ClusterKey, OpenToken},
 };
 
 use crate::namespace::{Step, View, require};
@@ -25,7 +26,9 @@ pub fn vet(identity: &Identity, key: &ClusterKey, caller: &mut Caller) {
     if identity.root_squash {
         *caller = caller.squashed();
     }
-    caller.token.take_if(|token| *token != key.open_token(&identity.name, token.file, token.access));
+    let is_forged =
+        |token: &mut OpenToken| *token != key.open_token(&identity.name, token.file, token.access);
+    caller.token.take_if(|token| is_forged(token) && !Breach::UncheckedTokens.planted());
 }
 
 /// The file that a change needs to be open, and for what.

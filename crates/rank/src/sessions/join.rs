@@ -10,6 +10,7 @@ use rankfs_proto::{
     manage::MAX_LABEL_BYTES,
     mark,
     ops::Outcome,
+    probe::Breach,
     session::{Hello, Request, ToClient, WINDOW},
     token::Receipt,
 };
@@ -124,7 +125,8 @@ impl Rank {
                 let charge = self.accounts.charge_replay(&session.account, bytes);
                 let charge = charge.ok_or(Violation("more replays than there is room for"))?;
                 authority::vet(&session.identity, &self.key, &mut request.caller);
-                let genuine = receipt == self.key.receipt(record.token, &request, &outcome, receipt.time);
+                let genuine = receipt == self.key.receipt(record.token, &request, &outcome, receipt.time)
+                    || Breach::UncheckedReplays.planted();
                 replays.push_back(Replay { request, time: genuine.then_some(receipt.time), charge });
                 Ok(())
             }

@@ -9,6 +9,7 @@
 mod check;
 mod faults;
 mod history;
+mod hostile;
 mod jobs;
 mod layout;
 mod load;
@@ -46,6 +47,8 @@ enum Part {
     Audit { history: PathBuf },
     /// Check a saved history
     Check { history: PathBuf },
+    /// Attack a new cluster with a valid credential that is confined to a path, while others use it
+    Hostile(hostile::Args),
     #[command(hide = true)]
     Client(load::worker::Args),
     #[command(hide = true)]
@@ -61,6 +64,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
         Some(Part::Load { history, load }) => until_stopped(run::load_only(&load, named()?, &history)),
         Some(Part::Audit { history }) => block_on(load::audit(named()?, &history)),
         Some(Part::Check { history }) => report::judge(&history, &args.report),
+        Some(Part::Hostile(attack)) => until_stopped(hostile::run(&attack)),
         Some(Part::Client(client)) => block_on(load::worker::run(named()?, client)),
         Some(Part::Scheduler(scheduler)) => jobs::scheduler::run(named()?, scheduler),
         Some(Part::Job(job)) => jobs::program::main(job),

@@ -64,6 +64,18 @@ pub fn eventually(cluster: &mut Cluster, mut check: impl FnMut(&mut Cluster) -> 
     }
 }
 
+/// For a run whose changes are not all in the history.
+pub fn await_sound_rows(cluster: &mut Cluster, auditor: ClientId) {
+    cluster.expect("every drain ends", CHORES, |cluster| {
+        !cluster.map().ranks.iter().any(|slot| matches!(slot.service, Service::Draining { .. }))
+    });
+    let deadline = cluster.now() + CHORES;
+    while let Err(damage) = check_rows(cluster, auditor) {
+        promise!(cluster.now() < deadline, "{damage}\n{}", cluster.situation());
+        cluster.run_for(seconds(2));
+    }
+}
+
 /// The reads join the history, which is how they are checked.
 fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth: usize) {
     promise!(depth < 1000, "the directories form a cycle");

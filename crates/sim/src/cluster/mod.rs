@@ -41,7 +41,7 @@ use crate::{
 
 /// No client is told it, and the checkers need it to know the clients' ids.
 pub const KEY: ClusterKey = ClusterKey([1; 32]);
-const MONITORS: [&str; 3] = ["mon-a", "mon-b", "mon-c"];
+pub const MONITORS: [&str; 3] = ["mon-a", "mon-b", "mon-c"];
 /// A run that takes more steps than this is spinning.
 const MOST_STEPS: u64 = 20_000_000;
 /// Room for the longest segment of a tiny tuning, which may end with two frames that are both full.

@@ -2,6 +2,7 @@
 
 mod bystander;
 mod calls;
+mod hostile;
 mod importer;
 mod known;
 pub mod large;
@@ -38,6 +39,9 @@ pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
     let jobs = if jobs == Jobs::Mixed && seed % 10 == 9 { Jobs::Large } else { jobs };
     let plan = Plan::draw(&mut dice, jobs);
     trace.line(Instant(0), "plan", format_args!("{plan:?}"));
+    if jobs == Jobs::Hostile {
+        return hostile::run(plan, dice, trace);
+    }
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
     let mut workload = Workload::set_up(&mut cluster, &plan, dice.fork());
     let mut bystander = plan.spared.map(|rank| Bystander::set_up(&mut cluster, rank));

@@ -30,6 +30,8 @@ pub enum Jobs {
     Large,
     /// Writes and reads of file contents, through the machine for them, with tiny bounds
     Contents,
+    /// A client that is confined to a path sends any well-formed message, and ranks have little memory for it
+    Hostile,
 }
 
 #[derive(Clone, Debug)]
@@ -70,7 +72,7 @@ impl Plan {
     pub fn draw(dice: &mut Dice, jobs: Jobs) -> Plan {
         let plan = Plan::mixed(dice);
         match jobs {
-            Jobs::Mixed => plan,
+            Jobs::Mixed | Jobs::Hostile => plan,
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
