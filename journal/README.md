@@ -69,3 +69,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
 - 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
+- 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)
+- 87 [Checking and charging at the door](87-charging-at-the-door.md)

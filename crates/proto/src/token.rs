@@ -108,7 +108,7 @@ impl ClusterKey {
     }
 
     fn sign(&self, purpose: Purpose, what: impl Serialize) -> Tag {
-        // Nearly all fit on the stack, which takes a third off the cost of a receipt.
+        // Nearly all fit on the stack, which nearly halves the cost of a receipt.
         let (signed, mut buffer) = ((purpose, what), [0; 256]);
         let hash = match postcard::to_slice(&signed, &mut buffer) {
             Ok(bytes) => blake3::keyed_hash(&self.0, bytes),
