@@ -64,6 +64,19 @@ pub struct Tally {
     pub deferred: u64,
 }
 
+impl Tally {
+    pub fn plus(self, other: Tally) -> Tally {
+        Tally {
+            messages: self.messages + other.messages,
+            bytes: self.bytes + other.bytes,
+            connections: self.connections + other.connections,
+            changes_made: self.changes_made + other.changes_made,
+            forbidden: self.forbidden + other.forbidden,
+            deferred: self.deferred + other.deferred,
+        }
+    }
+}
+
 /// What all its sessions share.
 struct Env {
     now: Instant,
@@ -91,27 +104,44 @@ pub struct Hostile {
     monitors: Vec<String>,
     subscription: Option<Conn>,
     resubscribe_at: Instant,
+    /// Draws the moods alone, so that accomplices keep in step.
+    moods: SmallRng,
     mood_ends: Instant,
+    /// The session that is looked at first.
+    next: usize,
     sessions: Vec<Session>,
     by_conn: BTreeMap<Conn, usize>,
 }
 
 impl Hostile {
-    pub fn new(seed: u64, monitors: Vec<String>, targets: Targets, scale: Scale) -> Hostile {
-        let mut rng = SmallRng::seed_from_u64(seed);
+    /// Several with the same seed have the same moods, and send different messages if `accomplice` differs.
+    pub fn new(seed: u64, accomplice: u64, monitors: Vec<String>, targets: Targets, scale: Scale) -> Hostile {
+        let mut moods = SmallRng::seed_from_u64(seed);
+        let mut rng = SmallRng::seed_from_u64(moods.random::<u64>() ^ accomplice);
         let env = Env {
             now: Instant(0),
             map: Arc::default(),
-            mood: Mood::draw(&mut rng, &scale),
+            mood: Mood::draw(&mut moods, &scale),
             judge: Judge::new(&targets),
             inventor: Inventor::new(rng.random(), targets),
             tally: Tally::default(),
             out: Vec::new(),
             rng,
         };
-        let (subscription, resubscribe_at, mood_ends, by_conn) = Default::default();
+        let (subscription, resubscribe_at, mood_ends, next, by_conn) = Default::default();
         let sessions = (0..scale.sessions).map(|_| Session::default()).collect();
-        Hostile { env, scale, monitors, subscription, resubscribe_at, mood_ends, sessions, by_conn }
+        Hostile {
+            env,
+            scale,
+            monitors,
+            subscription,
+            resubscribe_at,
+            moods,
+            mood_ends,
+            next,
+            sessions,
+            by_conn,
+        }
     }
 
     /// The first few times that it was shown, or could change, something outside its path.
@@ -171,21 +201,25 @@ impl Machine for Hostile {
         self.follow_the_map();
         let env = &mut self.env;
         if env.now >= self.mood_ends {
-            env.mood = Mood::draw(&mut env.rng, &self.scale);
+            env.mood = Mood::draw(&mut self.moods, &self.scale);
             env.inventor.forget_surplus(self.scale.mood_lasts);
-            self.mood_ends = env.now + self.scale.mood_lasts;
+            let lasts = self.scale.mood_lasts.as_nanos() as u64;
+            self.mood_ends = Instant((env.now.0 / lasts + 1) * lasts);
         }
-        let mut wake = self.mood_ends.min(self.resubscribe_at);
         let active = if env.map.ranks.is_empty() { 0 } else { env.mood.sessions };
-        for (at, session) in self.sessions.iter_mut().enumerate().take(active) {
-            if session.due() <= env.now {
-                session.conn().map(|conn| self.by_conn.remove(&conn));
-                session.act(env);
-                self.by_conn.extend(session.conn().map(|conn| (conn, at)));
-            }
-            wake = wake.min(session.due());
+        // One burst at a time, so that it is on its way while the next is made up.
+        let mut turns = (0..active).map(|step| (self.next + step) % active);
+        if let Some(at) = turns.find(|&at| self.sessions[at].due() <= env.now) {
+            let session = &mut self.sessions[at];
+            session.conn().map(|conn| self.by_conn.remove(&conn));
+            session.act(env);
+            self.by_conn.extend(session.conn().map(|conn| (conn, at)));
+            self.next = at + 1;
         }
         out.append(&mut env.out);
-        wake
+        self.sessions[..active]
+            .iter()
+            .map(Session::due)
+            .fold(self.mood_ends.min(self.resubscribe_at), Instant::min)
     }
 }

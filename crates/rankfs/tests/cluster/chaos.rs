@@ -92,3 +92,11 @@ fn a_missing_fence_is_noticed() {
         !kept && ["Linearizable", "Checked"].iter().any(|promise| report["broken"].get(promise).is_some())
     });
 }
+
+#[test]
+#[ignore = "slow: it waits for the attacker's leases to end"]
+fn a_hostile_client_stays_inside_its_path_and_its_memory() {
+    let output =
+        Command::new(BINARY).args("chaos hostile --seconds 20 --starved".split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

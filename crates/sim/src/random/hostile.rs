@@ -23,7 +23,7 @@ use crate::{
         audit,
         history::{CallId, ClientId},
     },
-    cluster::{Cluster, MONITORS, change},
+    cluster::{Cluster, Fault, MONITORS, change},
     dice::{Dice, millis, seconds},
     promise,
     world::{NodeId, Trace},
@@ -55,11 +55,11 @@ pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
     let node = cluster.world.add_node(identity);
     cluster
         .world
-        .start(node, Hostile::new(dice.any(), MONITORS.map(String::from).into(), targets.clone(), scale));
+        .start(node, Hostile::new(dice.any(), 0, MONITORS.map(String::from).into(), targets.clone(), scale));
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), vec![cluster.clients[ADMIN]]);
     let (end, mut expel_at) =
         (cluster.now() + seconds(5), cluster.now() + dice.any_scale(millis(100), seconds(4)));
-    let (mut expelling, mut expelled) = (None, Vec::new());
+    let (mut expelling, mut expelled, mut kills) = (None, Vec::new(), plan.episodes > 0);
     while storm.next_time() != Instant::NEVER || cluster.now() < end {
         let next_job = bystander.as_ref().map_or(Instant::NEVER, |bystander| bystander.next_time);
         cluster.step(storm.next_time().min(next_job).min(cluster.now() + millis(100)));
@@ -74,6 +74,14 @@ pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
         {
             // Only its attributes, since the locks that the client took there end with its sessions.
             expelled = look_at(&mut cluster, &[leaving])[..1].to_vec();
+        }
+        // A successor inherits the write grants that the client still has there.
+        if let Some(holder) = cluster.holder(0).filter(|_| kills && !expelled.is_empty())
+            && cluster.history.records[expelled[0]].is_finished()
+        {
+            let kill = cluster.inflict(Fault::Kill(holder));
+            cluster.lift(kill);
+            kills = false;
         }
     }
 

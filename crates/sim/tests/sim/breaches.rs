@@ -94,3 +94,13 @@ fn unbounded_segment() {
         store_limits::write_while_no_segment_can_be_made,
     );
 }
+
+#[test]
+fn what_a_hostile_client_would_exploit() {
+    for breach in [Breach::NoMemoryLimit, Breach::UncheckedTokens] {
+        Breach::plant(Some(breach));
+        let mut failures = (0..MOST_SEEDS).filter_map(|seed| run_one(seed, Jobs::Hostile, Trace::OFF).err());
+        let failure = failures.next().expect("every seed passed");
+        assert!(failure.contains("hostile client"), "{breach:?}: {failure}");
+    }
+}

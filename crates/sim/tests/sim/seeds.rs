@@ -100,3 +100,9 @@ fn seeds_that_found_bugs_pass() {
     let deposed_as_deaf_by_a_monitor_that_had_not_spoken = 85_118_659;
     run_one(deposed_as_deaf_by_a_monitor_that_had_not_spoken, Jobs::Outages, Trace::OFF).map(drop).unwrap();
 }
+
+#[test]
+fn sixty_seeds_with_a_hostile_client_pass() {
+    let total = all_pass(0..60, Jobs::Hostile);
+    assert!(total.takeovers > 20, "too tame: {total:?}");
+}

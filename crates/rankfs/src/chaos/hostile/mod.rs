@@ -40,6 +40,8 @@ const SCALE: Scale = Scale {
     pause: Duration::from_millis(1),
     mood_lasts: Duration::from_secs(2),
 };
+/// One thread cannot make up messages as fast as a rank reads them.
+const MACHINES: usize = 4;
 const REPORT_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -91,12 +93,15 @@ async fn attack(args: &Args, folder: &Path) -> Result<()> {
 
     let seed = args.seed.unwrap_or_else(rand::random);
     eprintln!("Attacking for {} s, with --seed {seed}", args.seconds);
-    let scale = Scale { sessions: args.sessions, ..SCALE };
-    let hostile = Hostile::new(seed, cluster.config()?.monitors, scene.targets.clone(), scale);
-    let attacker = Attacker::start(hostile, Credential::load(cluster.dir(), ATTACKER)?)?;
+    let (scale, monitors) =
+        (Scale { sessions: args.sessions.div_ceil(MACHINES), ..SCALE }, cluster.config()?.monitors);
+    let hostile =
+        |machine| Hostile::new(seed, machine as u64, monitors.clone(), scene.targets.clone(), scale);
+    let attacker = Attacker::start((0..MACHINES).map(hostile), &Credential::load(cluster.dir(), ATTACKER)?)?;
     let watched = watch(&cluster, &attacker, &bystanders, Duration::from_secs(args.seconds));
     cluster.unless_a_node_exits(watched).await?;
-    let (tally, mut broken) = attacker.look(|hostile| (hostile.tally(), hostile.breaches().to_vec())).await;
+    let (tally, mut broken) =
+        (attacker.tally().await, attacker.look(|it| it.breaches().to_vec()).await.concat());
 
     cluster.admin().act(Action::Revoke { credential: ATTACKER.to_owned() }).await?;
     let given_back =
@@ -144,14 +149,14 @@ async fn watch(
     let mut reported = began;
     while began.elapsed() < time {
         sleep(Duration::from_millis(250)).await;
-        let (seconds, (tally, mood)) =
-            (began.elapsed().as_secs(), attacker.look(|it| (it.tally(), it.mood())).await);
+        let seconds = began.elapsed().as_secs();
         if let Some((call, wait)) = bystanders.take_long_wait() {
+            let mood = attacker.look(Hostile::mood).await.remove(0);
             eprintln!("{seconds:>5} s: a bystander's {call} took {wait:.0?}, under {mood}");
         }
         if reported.elapsed() >= REPORT_EVERY {
             reported = Instant::now();
-            let (messages, memory) = (tally.messages, peak_memory(cluster)? >> 20);
+            let (messages, memory) = (attacker.tally().await.messages, peak_memory(cluster)? >> 20);
             eprintln!("{seconds:>5} s: {messages} messages; {memory} MiB at most; {}", bystanders.waits());
         }
     }
@@ -160,30 +165,35 @@ async fn watch(
 
 /// The hostile client, on threads of its own, so that its work does not count as the bystanders' waiting.
 struct Attacker {
-    driver: Arc<Driver<Hostile>>,
+    drivers: Arc<[Driver<Hostile>]>,
     threads: Option<runtime::Runtime>,
 }
 
 impl Attacker {
-    fn start(hostile: Hostile, credential: Credential) -> Result<Attacker> {
-        let threads = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let driver = {
+    fn start(machines: impl Iterator<Item = Hostile>, credential: &Credential) -> Result<Attacker> {
+        let threads =
+            runtime::Builder::new_multi_thread().worker_threads(MACHINES + 1).enable_all().build()?;
+        let drivers = {
             let _inside = threads.enter();
-            Arc::new(Driver::start(hostile, credential, None))
+            machines.map(|hostile| Driver::start(hostile, credential.clone(), None)).collect()
         };
-        Ok(Attacker { driver, threads: Some(threads) })
+        Ok(Attacker { drivers, threads: Some(threads) })
     }
 
-    async fn look<T: Send + 'static>(&self, look: impl FnOnce(&Hostile) -> T + Send + 'static) -> T {
-        let driver = self.driver.clone();
-        let looked = tokio::task::spawn_blocking(move || driver.read(|hostile, _| look(hostile)));
-        looked.await.expect("looking does not panic")
+    async fn look<T: Send + 'static>(&self, look: fn(&Hostile) -> T) -> Vec<T> {
+        let drivers = self.drivers.clone();
+        let look = move || drivers.iter().map(|driver| driver.read(|hostile, _| look(hostile))).collect();
+        tokio::task::spawn_blocking(look).await.expect("looking does not panic")
+    }
+
+    async fn tally(&self) -> Tally {
+        self.look(Hostile::tally).await.into_iter().fold(Tally::default(), Tally::plus)
     }
 }
 
 impl Drop for Attacker {
     fn drop(&mut self) {
-        self.driver.stop();
+        self.drivers.iter().for_each(Driver::stop);
         self.threads.take().into_iter().for_each(runtime::Runtime::shutdown_background);
     }
 }
