@@ -72,7 +72,10 @@ impl Rank {
         }
         authority::vet(&identity, &self.key, &mut request.caller);
         self.counters.changes_total += 1;
-        self.spawn(Goal::Change(ChangeTask { session: no, identity, request, replay, charge }));
+        self.spawn_for(
+            charge.tenant(),
+            Goal::Change(ChangeTask { session: no, identity, request, replay, charge }),
+        );
         Ok(())
     }
 

@@ -56,7 +56,10 @@ impl Rank {
         let identity = session.identity.clone();
         authority::vet(&identity, &self.key, &mut caller);
         self.counters.queries_total += 1;
-        self.spawn(Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, charge }));
+        self.spawn_for(
+            charge.tenant(),
+            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, charge }),
+        );
         Ok(())
     }
 

@@ -18,6 +18,8 @@ use std::{
 use rankfs_database::Seq;
 use rankfs_proto::{Identity, probe::Breach};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Rank, ledger::SessionRecord};
 
@@ -60,9 +62,16 @@ impl MemoryLimits {
     }
 }
 
-/// Whose turn it is, among the tasks of sessions. Each limited credential has its own, and the rest share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenant(u32);
+/// Whose share of a rank's time a task uses. Each limited credential has its own, and the rest share one.
+/// It is the same at every rank, so the work that a request causes at a peer is charged to it too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tenant(u64);
+
+impl Tenant {
+    pub fn of(identity: &Identity) -> Tenant {
+        if identity.is_limited() { Tenant(xxh3_64(identity.name.as_bytes())) } else { Tenant::default() }
+    }
+}
 
 /// The counters are atomic only because the rank, as a whole, moves between threads.
 #[derive(Default)]
@@ -146,14 +155,13 @@ impl Drop for Charge {
 pub struct Accounts {
     limits: MemoryLimits,
     credentials: FxHashMap<String, Arc<CredentialAccount>>,
-    last_tenant: u32,
     /// For what is kept until a record is durable.
     undurable: VecDeque<(Seq, Charge)>,
 }
 
 impl Accounts {
     pub fn new(limits: MemoryLimits) -> Accounts {
-        Accounts { limits, credentials: FxHashMap::default(), last_tenant: 0, undurable: VecDeque::new() }
+        Accounts { limits, credentials: FxHashMap::default(), undurable: VecDeque::new() }
     }
 
     pub fn has_room_for_session(&self, credential: &str) -> bool {
@@ -162,9 +170,8 @@ impl Accounts {
 
     pub fn open(&mut self, identity: &Identity) -> Account {
         let credential = self.credentials.entry(identity.name.clone()).or_insert_with(|| {
-            self.last_tenant += 1;
             Arc::new(CredentialAccount {
-                tenant: if identity.is_limited() { Tenant(self.last_tenant) } else { Tenant::default() },
+                tenant: Tenant::of(identity),
                 limit: if identity.path.is_some() { self.limits.confined } else { self.limits.unconfined },
                 ..CredentialAccount::default()
             })

@@ -10,7 +10,7 @@ use crate::{rows::SessionNo, sessions::Tenant};
 pub enum Lane {
     /// Here each session of a tenant takes its turn. The chores that can wait count as one more.
     Sessions(Tenant, Option<SessionNo>),
-    Peers,
+    Peers(Tenant),
     /// At the head of the peers' lane.
     First,
     /// Evictions too, since they also free a rank of load.
@@ -24,7 +24,8 @@ const MIGRATION: usize = 2;
 
 #[derive(Default)]
 pub struct Lanes {
-    peers: VecDeque<Task>,
+    first: VecDeque<Task>,
+    peers: Tenants<Task>,
     sessions: Tenants<Task>,
     migration: VecDeque<Task>,
     /// The work that each of those three has done in this turn.
@@ -37,14 +38,17 @@ impl Lanes {
     pub fn push(&mut self, lane: Lane, task: Task) {
         match lane {
             Lane::Sessions(tenant, session) => self.sessions.push(tenant, session, task),
-            Lane::Peers => self.peers.push_back(task),
-            Lane::First => self.peers.push_front(task),
+            Lane::Peers(tenant) => self.peers.push(tenant, None, task),
+            Lane::First => self.first.push_front(task),
             Lane::Migration => self.migration.push_back(task),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty() && self.peers.is_empty() && self.migration.is_empty()
+        self.first.is_empty()
+            && self.sessions.is_empty()
+            && self.peers.is_empty()
+            && self.migration.is_empty()
     }
 
     pub fn begin_turn(&mut self) {
@@ -55,14 +59,13 @@ impl Lanes {
     pub fn charge(&mut self, spent: usize) {
         let work = spent - std::mem::replace(&mut self.last.1, spent);
         self.spent[self.last.0] += work;
-        if self.last.0 == SESSIONS {
-            self.sessions.charge(work);
-        }
+        self.sessions.charge(work);
+        self.peers.charge(work);
     }
 
     pub fn pop(&mut self) -> Option<Task> {
         let lanes = [
-            (PEERS, self.peers.is_empty()),
+            (PEERS, self.first.is_empty() && self.peers.is_empty()),
             (SESSIONS, self.sessions.is_empty()),
             (MIGRATION, self.migration.is_empty()),
         ];
@@ -70,7 +73,7 @@ impl Lanes {
         let lane = waiting.min_by_key(|&lane| self.spent[lane]);
         self.last.0 = lane.unwrap_or_default();
         match lane? {
-            PEERS => self.peers.pop_front(),
+            PEERS => self.first.pop_front().or_else(|| self.peers.pop()),
             SESSIONS => self.sessions.pop(),
             _ => self.migration.pop_front(),
         }

@@ -25,6 +25,8 @@ use crate::{
     txn::{PeerRead, TxnId},
 };
 
+const LIMITED_FIRST: usize = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Wait {
     Block(Cold),
@@ -61,6 +63,7 @@ pub enum Goal {
 
 pub struct Task {
     pub goal: Goal,
+    pub tenant: Tenant,
     pub remote: RemoteRows,
     /// Kept across retries. Of two transactions in each other's way, the older waits and the younger gives up.
     pub born: Timestamp,
@@ -89,15 +92,13 @@ impl Tasks {
     pub fn push(&mut self, task: Task) {
         let lane = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
-            Goal::Query(QueryTask { session, charge, .. })
-            | Goal::Change(ChangeTask { session, charge, .. }) => {
-                Lane::Sessions(charge.tenant(), Some(*session))
-            }
-            Goal::Welcome(session, _) => Lane::Sessions(Tenant::default(), Some(*session)),
+            Goal::Query(QueryTask { session, .. })
+            | Goal::Change(ChangeTask { session, .. })
+            | Goal::Welcome(session, _) => Lane::Sessions(task.tenant, Some(*session)),
             Goal::Chore(chore) if chore.sheds_load() => Lane::Migration,
             Goal::Evict(_) => Lane::Migration,
-            Goal::Chore(_) => Lane::Sessions(Tenant::default(), None),
-            Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers,
+            Goal::Chore(_) => Lane::Sessions(task.tenant, None),
+            Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers(task.tenant),
         };
         self.ready.push(lane, task);
     }
@@ -116,7 +117,14 @@ impl Tasks {
         let woken = self.parked.remove(&wait).into_iter().flatten();
         if let Wait::Unlock(_) = wait {
             // In the order in which they came, or a stream of peers would always get the lock first.
-            woken.rev().for_each(|task| self.ready.push(Lane::First, task));
+            // A limited credential could make thousands wait for one lock, so only the oldest few of those go first.
+            let mut limited = 0;
+            let (first, rest): (Vec<_>, Vec<_>) = woken.partition(|task| {
+                limited += usize::from(task.tenant != Tenant::default());
+                task.tenant == Tenant::default() || limited <= LIMITED_FIRST
+            });
+            first.into_iter().rev().for_each(|task| self.ready.push(Lane::First, task));
+            rest.into_iter().for_each(|task| self.push(task));
         } else {
             woken.for_each(|task| self.push(task));
         }

@@ -11,6 +11,7 @@ use crate::{
     chores::{Cast, Chore},
     namespace::{Plan, RemoteRows, Step, Stop, View},
     rows::SessionNo,
+    sessions::Tenant,
 };
 
 /// A task that has waited for more blocks than this may be losing them as fast as it gets them.
@@ -19,8 +20,13 @@ const CAST_RETRIES: u32 = 4;
 
 impl Rank {
     pub(crate) fn spawn(&mut self, goal: Goal) {
+        self.spawn_for(Tenant::default(), goal);
+    }
+
+    pub(crate) fn spawn_for(&mut self, tenant: Tenant, goal: Goal) {
         self.tasks.push(Task {
             goal,
+            tenant,
             remote: RemoteRows::default(),
             born: self.now.wall,
             began: self.now.instant,

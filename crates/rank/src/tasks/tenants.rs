@@ -1,4 +1,4 @@
-//! Shares the sessions' lane among tenants by the work that their tasks do (deficit round robin).
+//! Shares a lane among tenants by the work that their tasks do (deficit round robin).
 //!
 //! Sessions take turns task by task. That alone would let a credential take the rank by opening a thousand
 //! sessions, or by asking only for the largest listings.
@@ -25,11 +25,13 @@ pub struct Tenants<T> {
     /// Those with tasks or a debt. It is the first one's turn.
     line: VecDeque<Tenant>,
     waiting: usize,
+    /// A task has been popped, and its work has not been charged yet.
+    running: bool,
 }
 
 impl<T> Default for Tenants<T> {
     fn default() -> Self {
-        Tenants { shares: FxHashMap::default(), line: VecDeque::new(), waiting: 0 }
+        Tenants { shares: FxHashMap::default(), line: VecDeque::new(), waiting: 0, running: false }
     }
 }
 
@@ -56,7 +58,7 @@ impl<T> Tenants<T> {
                 share.debt -= QUANTUM;
                 self.line.rotate_left(1);
             } else if let Some(task) = share.queue.pop() {
-                self.waiting -= 1;
+                (self.waiting, self.running) = (self.waiting - 1, true);
                 return Some(task);
             } else {
                 share.in_line = false;
@@ -70,9 +72,11 @@ impl<T> Tenants<T> {
         None
     }
 
-    /// For the task that was popped last.
+    /// Charges the task that has just run, if it came from here.
     pub fn charge(&mut self, work: usize) {
-        if let Some(share) = self.line.front().and_then(|tenant| self.shares.get_mut(tenant)) {
+        if std::mem::take(&mut self.running)
+            && let Some(share) = self.line.front().and_then(|tenant| self.shares.get_mut(tenant))
+        {
             share.debt += work;
         }
     }
@@ -83,14 +87,11 @@ mod tests {
     use rankfs_proto::{Identity, Role};
 
     use super::*;
-    use crate::sessions::{Accounts, MemoryLimits};
 
     #[test]
     fn many_sessions_with_costly_tasks_get_no_more_work_done_than_one_with_cheap_ones() {
-        let mut accounts = Accounts::new(MemoryLimits::default());
-        let account =
-            accounts.open(&Identity { read_only: true, ..Identity::unrestricted(Role::Client, "greedy") });
-        let greedy = accounts.charge_request(&account, 0, 0).unwrap().tenant();
+        let greedy =
+            Tenant::of(&Identity { read_only: true, ..Identity::unrestricted(Role::Client, "greedy") });
         let mut tenants = Tenants::default();
         (0..1000).for_each(|session| tenants.push(greedy, Some(session), 2000));
         (0..1000).for_each(|_| tenants.push(Tenant::default(), Some(1000), 10));

@@ -82,7 +82,12 @@ impl Rank {
         for (&rank, part) in &mut proposal.plan.remote {
             self.send_to_peer(
                 rank,
-                PeerMessage::Prepare { txn, born: task.born, part: Box::new(std::mem::take(part)) },
+                PeerMessage::Prepare {
+                    txn,
+                    tenant: task.tenant,
+                    born: task.born,
+                    part: Box::new(std::mem::take(part)),
+                },
             );
         }
         self.counters.transactions_total += 1;

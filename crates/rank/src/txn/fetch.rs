@@ -38,7 +38,12 @@ impl Rank {
         let id = self.txns.next_serial();
         self.send_without_lease(
             conn,
-            PeerMessage::Read { id, keys: keys.clone(), ancestors: std::mem::take(&mut task.remote.climbs) },
+            PeerMessage::Read {
+                id,
+                tenant: task.tenant,
+                keys: keys.clone(),
+                ancestors: std::mem::take(&mut task.remote.climbs),
+            },
         );
         self.txns.fetches.insert(id, Fetch { rank, task, keys });
     }

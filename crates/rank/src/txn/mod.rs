@@ -33,6 +33,7 @@ use crate::{
     Rank,
     namespace::{Mode, Part},
     rows::{Key, SessionNo},
+    sessions::Tenant,
     tasks::{Goal, Task, Wait},
 };
 
@@ -58,6 +59,7 @@ pub enum PeerMessage {
     Pong,
     Read {
         id: u64,
+        tenant: Tenant,
         keys: Vec<Key>,
         /// The directories above the first that `keys` name are wanted too.
         ancestors: bool,
@@ -71,6 +73,7 @@ pub enum PeerMessage {
     /// Sent once only. If its connection breaks, the transaction aborts and is tried under a new id.
     Prepare {
         txn: TxnId,
+        tenant: Tenant,
         born: Timestamp,
         part: Box<Part>,
     },
@@ -162,11 +165,13 @@ impl Rank {
             PeerMessage::Load { requests_per_s, moving } => {
                 self.chores.balancer.peer_load(from, requests_per_s, moving, self.now.instant)
             }
-            PeerMessage::Read { id, keys, ancestors } => {
-                self.spawn(Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
+            PeerMessage::Read { id, tenant, keys, ancestors } => {
+                self.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
             }
             PeerMessage::Rows { id, values, ancestors } => self.fetched(id, values, ancestors),
-            PeerMessage::Prepare { txn, born, part } => self.accept_prepare(conn, txn, born, *part),
+            PeerMessage::Prepare { txn, tenant, born, part } => {
+                self.accept_prepare(conn, tenant, txn, born, *part)
+            }
             PeerMessage::Vote { txn, yes } => self.vote(from, txn, yes),
             PeerMessage::Decide { txn, commit } => self.decided(txn, commit),
             PeerMessage::Applied { txn } => self.participant_applied(from, txn),

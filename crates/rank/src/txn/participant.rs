@@ -12,6 +12,7 @@ use crate::{
     ledger::Note,
     namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View, shadows},
     rows::{Key, StoredCounts},
+    sessions::Tenant,
     tasks::{Goal, Wait},
 };
 
@@ -45,11 +46,18 @@ impl Prepared {
 }
 
 impl Rank {
-    pub(super) fn accept_prepare(&mut self, conn: Conn, txn: TxnId, born: Timestamp, part: Part) {
+    pub(super) fn accept_prepare(
+        &mut self,
+        conn: Conn,
+        tenant: Tenant,
+        txn: TxnId,
+        born: Timestamp,
+        part: Part,
+    ) {
         self.txns
             .incoming
             .insert(txn, Incoming { conn, born, part, give_up_at: self.now.instant + PATIENCE });
-        self.spawn(Goal::Prepare(txn));
+        self.spawn_for(tenant, Goal::Prepare(txn));
     }
 
     pub(crate) fn prepare(&mut self, txn: TxnId, remote: &mut RemoteRows) -> Step<()> {

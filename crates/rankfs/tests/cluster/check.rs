@@ -23,7 +23,12 @@ async fn prepare(cluster: &Harness, writes: Vec<(Key, Option<Value>)>) -> (Raw, 
     let peer = Raw::dial_as(cluster, "server", rank.address.unwrap(), Role::Server);
     peer.send(Control::PeerHello { from: IMPOSTOR, from_epoch: 1, to: 0, to_epoch: rank.epoch });
     let txn = TxnId { coordinator: IMPOSTOR, epoch: 1, serial: 1 };
-    let mut message = PeerMessage::Prepare { txn, born: Timestamp::default(), part: Box::default() };
+    let mut message = PeerMessage::Prepare {
+        txn,
+        tenant: Default::default(),
+        born: Timestamp::default(),
+        part: Box::default(),
+    };
     if let PeerMessage::Prepare { part, .. } = &mut message {
         part.writes.extend(writes);
     }
