@@ -133,7 +133,7 @@ impl Inventor {
             Verb::Administer => query(match self.rng.random_range(0..4) {
                 0 => Query::Rows { from: self.bytes(usize::MAX) },
                 1 => Query::Import(self.bytes(usize::MAX)),
-                2 => Query::Manage(Manage::Clients),
+                2 => Query::Manage(Manage::Clients { after: 0 }),
                 _ => Query::Manage(Manage::Evict { client: self.number(), up_to_session: u64::MAX }),
             }),
             Verb::Make => change(Change::Make { dir, name, node: self.new_node() }),
