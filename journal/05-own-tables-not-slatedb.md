@@ -36,3 +36,5 @@ bytes a file, of which about 15 do not compress.
 **Not done.** A row that dies young still leaves a tombstone until a merge reaches the oldest layer; dropping it sooner
 needs the older layers' filters in the checkpoint's job. Compaction rewrites ranges that no other layer overlaps.
 A scan has no filter, so a cold one reads a block from every layer.
+
+Later, layers were divided into tables, and compaction into steps that skip what nothing overlaps: see [90](90-compaction-in-steps.md).
