@@ -9,7 +9,7 @@ But with jobs that link and unlink 3,000 inputs, a file has "2 links, and 1 name
 2. *Read a snapshot.* That is the real answer, and it needs a cut across all ranks, which does not exist yet.
 3. **Prove that the inode stood still.** Every change to an inode's names moves its ctime. So each finding now carries a digest of all that the rows say of its
    inode, the ctime included. If that is the same in three passes, nothing changed during the second, and what that pass found is true. This costs four bytes
-   for each inode in the temporary files, and nothing in the rank.
+   for each inode in the temporary files, and nothing in the rank. Later passes keep only the facts about inodes that are in question.
 
 **It is not blind.** Damage to an inode at rest is reported however busy its neighbours are, and so is a row that cannot be read. An inode that looks wrong in
 every pass and keeps changing is neither cleared nor condemned: the command says how many of those there were. The price is that a damaged file which is

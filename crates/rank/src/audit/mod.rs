@@ -57,6 +57,7 @@ pub struct Audit<'a> {
 
 /// Enough to show what is wrong, however much is.
 const MAX_DAMAGE: usize = 100_000;
+const IN_A_CYCLE: &str = "is its own ancestor, so the root does not lead to it";
 
 impl<'a> Audit<'a> {
     pub fn new(map: &'a RankMap) -> Audit<'a> {
@@ -106,11 +107,7 @@ impl<'a> Audit<'a> {
                 at = parent;
             }
             if let Some(&evidence) = passed.get(&at) {
-                self.report(Damage::new(
-                    at,
-                    "is its own ancestor, so the root does not lead to it",
-                    evidence,
-                ));
+                self.report(Damage::new(at, IN_A_CYCLE, evidence));
             }
         }
         for Damage { ino, named_in, unfinished, .. } in &mut self.damage {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use rankfs_proto::Ino;
 
-use super::Damage;
+use super::{Damage, IN_A_CYCLE};
 
 /// One more than the proof needs, since a ctime can stand still for a moment behind another rank's clock.
 const PASSES: usize = 4;
@@ -51,6 +51,13 @@ impl Passes {
 
     pub fn needs_another(&self) -> bool {
         self.count < PASSES && !self.suspects.is_empty()
+    }
+
+    /// The only inodes whose facts the next pass needs. `None` if a verdict depends on other inodes too.
+    pub fn inodes_in_question(&self) -> Option<BTreeSet<Ino>> {
+        let stand_alone =
+            self.migrating.is_empty() && self.lasting.iter().all(|damage| damage.what != IN_A_CYCLE);
+        stand_alone.then(|| self.suspects.iter().copied().chain([Ino::ROOT]).collect())
     }
 
     /// A migration or a transaction has stood still throughout. It may only be waiting for a dead client.

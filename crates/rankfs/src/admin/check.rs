@@ -3,6 +3,7 @@
 //! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{BufWriter, Read, Seek},
     sync::Arc,
@@ -50,12 +51,11 @@ pub struct Verdict {
 pub async fn check(client: &Client) -> Result<Verdict> {
     let give_up_at = Instant::now() + PATIENCE;
     await_migrations(client, give_up_at).await?;
-    let (mut inodes, found) = pass(client).await?;
+    let (inodes, found) = pass(client, None).await?;
     let mut passes = Passes::new(found);
     while passes.needs_another() || (passes.saw_work_stand_still() && Instant::now() < give_up_at) {
         tokio::time::sleep(BETWEEN_PASSES).await;
-        let found;
-        (inodes, found) = pass(client).await?;
+        let (_, found) = pass(client, passes.inodes_in_question()).await?;
         passes.add(&found);
     }
     Ok(Verdict { inodes, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
@@ -69,10 +69,10 @@ async fn await_migrations(client: &Client, give_up_at: Instant) -> Result<()> {
     Ok(())
 }
 
-async fn pass(client: &Client) -> Result<(u64, Vec<Damage>)> {
+async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(u64, Vec<Damage>)> {
     let expected = client.usage(&Caller::root()).await?.inodes;
     let progress = progress("reading", expected);
-    let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1)?);
+    let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1, only)?);
     let map = client.map();
     let ranks = map.living();
     try_join_all(ranks.map(|rank| read_rank(client, rank, &spill, &progress))).await?;
@@ -104,18 +104,23 @@ const NO_ROOM: &str =
 
 struct Spill {
     files: Vec<Mutex<BufWriter<File>>>,
+    /// If there are any, facts about other inodes are dropped.
+    only: Option<BTreeSet<Ino>>,
 }
 
 impl Spill {
-    fn new(files: u64) -> Result<Spill> {
+    fn new(files: u64, only: Option<BTreeSet<Ino>>) -> Result<Spill> {
         // A billion inodes take more files than a process may usually open.
         rankfs_net::raise_descriptor_limit();
         let files =
             (0..files).map(|_| Ok(Mutex::new(BufWriter::new(tempfile::tempfile().context(NO_ROOM)?))));
-        Ok(Spill { files: files.collect::<Result<_>>()? })
+        Ok(Spill { files: files.collect::<Result<_>>()?, only })
     }
 
     fn add(&self, fact: &(Ino, Fact)) -> Result<()> {
+        if self.only.as_ref().is_some_and(|only| !only.contains(&fact.0)) {
+            return Ok(());
+        }
         let file = xxh3_64(&fact.0.0.to_le_bytes()) % self.files.len() as u64;
         postcard::to_io(fact, &mut *self.files[file as usize].lock())?;
         Ok(())
