@@ -13,6 +13,7 @@ use rankfs_proto::{
     Caller, Errno, Handle, Instant,
     content::{Data, Extent},
     machine::{Effect, Job},
+    mark,
     ops::{Change, Outcome, SetAttr},
 };
 use rankfs_store::SharedStore;
@@ -318,6 +319,7 @@ impl Clients {
                     return;
                 };
                 let span = self.client(client).calls[&(ticket as CallId)].1..self.record.tick();
+                mark!("contents: an eviction takes back a commit that was answered early");
                 self.record.losses.push(Loss { client, file: self.record.openings[opening].file, span });
             }
             _ => {}

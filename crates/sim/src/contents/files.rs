@@ -26,6 +26,7 @@ pub enum Usage {
 
 pub struct File {
     pub handle: Handle,
+    pub maker: ClientId,
     pub usage: Usage,
     /// Writes fall within `spread` of the start of one of this many chunks, on either side.
     pub chunks: u64,
@@ -42,14 +43,16 @@ pub struct Files {
 }
 
 impl Files {
-    /// Gives every rank a directory.
-    pub fn make(cluster: &mut Cluster, client: ClientId, dice: &mut Dice) -> Files {
-        let ranks = cluster.live_ranks().into_iter();
-        let directories: Vec<_> =
-            ranks.map(|rank| cluster.by(client).mkdir_on(Handle::ROOT, &format!("d{rank}"), rank)).collect();
+    /// Each client makes a directory and the files in it. While it has them to itself, its commits get early replies.
+    pub fn make(cluster: &mut Cluster, clients: &[ClientId], dice: &mut Dice) -> Files {
+        let homes = clients.iter().zip(cluster.live_ranks().into_iter().cycle());
+        let directories: Vec<_> = homes
+            .map(|(&client, rank)| cluster.by(client).mkdir_on(Handle::ROOT, &format!("d{client}"), rank))
+            .collect();
         let logs = dice.one_of(&[0.0, 0.3, 0.3, 1.0]);
         let all = (0..dice.one_of(&[1, 1, 2, 3, 6, 24])).map(|id| {
-            let directory = dice.one_of(&directories);
+            let home = dice.below(clients.len());
+            let (client, directory) = (clients[home], directories[home]);
             let handle = cluster.by(client).make(directory, &Files::name(id), Kind::File);
             let usage =
                 if dice.chance(logs) { Usage::Log { rotates: dice.chance(0.3) } } else { Usage::Ranges };
@@ -57,7 +60,7 @@ impl Files {
             let set = SetAttr { mode: Some(0o666), size: Some(base), ..SetAttr::default() };
             cluster.by(client).change(Change::SetAttr { node: handle, set });
             let (chunks, spread) = (dice.one_of(&[1, 1, 2, 5, 40]), dice.one_of(&[20, 150, 600]));
-            File { handle, usage, chunks, spread, base, directory: Some(directory) }
+            File { handle, maker: client, usage, chunks, spread, base, directory: Some(directory) }
         });
         Files { all: all.collect(), directories }
     }

@@ -17,8 +17,8 @@ use crate::{
     random::{Plan, swarm},
 };
 
-/// More than any log can hold.
-pub const WHOLE_LOG: u64 = 1 << 16;
+/// More than any log holds. They stay short, since every read takes the whole of one in tiny steps.
+pub const WHOLE_LOG: u64 = 1 << 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -61,6 +61,8 @@ pub struct Workload {
     steps: Vec<(Step, u32)>,
     think: Duration,
     longest_write: u64,
+    /// The chance that a job opens a file which its own client made.
+    private: f64,
     /// The chance that a burst kills a job.
     kills: f64,
     jobs: Vec<Job>,
@@ -115,7 +117,9 @@ impl Workload {
         }
         for file in files.all.iter_mut().skip(1).filter(|file| file.usage == Usage::Ranges) {
             if dice.chance(plan.private) {
-                file.usage = Usage::Private(dice.below(jobs.len()));
+                let owner =
+                    jobs.iter().position(|job| job.client == file.maker).expect("each client has a job");
+                file.usage = Usage::Private(owner);
             }
         }
         let mut steps = swarm(&mut dice, STEPS);
@@ -123,6 +127,7 @@ impl Workload {
         Workload {
             steps,
             think: plan.think,
+            private: plan.private,
             longest_write: dice.one_of(&[6, 24, 128, 128]).min(clients.settings.max_write() as u64),
             kills: dice.one_of(&[0.0, 0.05, 0.3]),
             jobs,
@@ -260,7 +265,12 @@ impl Workload {
         }
         job.quota = job.quota.saturating_sub(1);
         if step == Step::Open || job.open.is_empty() {
-            let file = self.dice.below(files.all.len());
+            let keeps_to_own = self.dice.chance(self.private);
+            let own =
+                (0..files.all.len()).filter(|&file| !keeps_to_own || files.all[file].maker == job.client);
+            let Some(file) = self.dice.pick(&own.collect::<Vec<_>>()) else {
+                return State::Thinking(cluster.now());
+            };
             let is_gone = files.all[file].directory.is_none();
             return if is_gone {
                 State::Thinking(cluster.now())
@@ -304,7 +314,10 @@ impl Workload {
     fn choose(&mut self, files: &Files, job: usize, descriptor: Descriptor, step: Step) -> Action {
         let (dice, file, stamp) =
             (&mut self.dice, &files.all[descriptor.file], &mut self.stamps[descriptor.file]);
-        let may_change = *stamp < Stamp::MAX && !matches!(file.usage, Usage::Private(owner) if owner != job);
+        let is_long = matches!(file.usage, Usage::Log { .. })
+            && u64::from(*stamp) * self.longest_write >= WHOLE_LOG / 2;
+        let may_change =
+            *stamp < Stamp::MAX && !is_long && !matches!(file.usage, Usage::Private(owner) if owner != job);
         let mut write = |offset, appends, length| {
             *stamp += 1;
             Action::Write { stamp: *stamp, offset, length, appends }

@@ -28,7 +28,7 @@ use crate::{
     world::Trace,
 };
 
-/// Once the last fault has gone, the jobs have this long to finish.
+/// Once the last fault has gone, each call of a job has this long to end.
 const RECOVERY: Duration = seconds(60);
 
 /// Panics if a promise is broken.
@@ -38,8 +38,8 @@ pub fn run(seed: u64, trace: Trace) -> Cluster {
     trace.line(Instant(0), "plan", format_args!("{plan:?}"));
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
     let administrator = cluster.add_client(0);
-    let mut files = Files::make(&mut cluster, administrator, &mut dice);
     let mut clients = Clients::start(&mut cluster, &plan, &mut dice);
+    let mut files = Files::make(&mut cluster, &clients.ids().collect::<Vec<_>>(), &mut dice);
     let mut workload = Workload::new(&plan, &clients, &mut files, dice.fork());
     let mut upheavals = Upheavals::new(administrator, dice.fork());
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), Vec::new());
@@ -52,6 +52,9 @@ pub fn run(seed: u64, trace: Trace) -> Cluster {
                 break;
             }
             deadline = deadline.min(cluster.now() + RECOVERY);
+            if cluster.now() >= deadline {
+                deadline = clients.record.waiting_since() + RECOVERY;
+            }
             let waiting = || format!("{}{}", clients.record.unfinished(), cluster.situation());
             promise!(cluster.now() < deadline, "no progress after the faults\n{}", waiting());
         }

@@ -115,9 +115,17 @@ impl Record {
         text
     }
 
+    fn waiting(&self) -> impl Iterator<Item = &Call> {
+        self.calls.iter().filter(|call| call.result.is_none() && self.openings[call.opening].killed == NEVER)
+    }
+
     pub fn unfinished(&self) -> String {
-        let waits = |call: &&Call| call.result.is_none() && self.openings[call.opening].killed == NEVER;
-        self.calls.iter().filter(waits).map(|call| self.describe(call) + "\n").collect()
+        self.waiting().map(|call| self.describe(call) + "\n").collect()
+    }
+
+    /// When the oldest call began that a job waits for, or else the last call of all.
+    pub fn waiting_since(&self) -> Instant {
+        self.waiting().next().or(self.calls.last()).map_or(Instant(0), |call| call.time)
     }
 }
 

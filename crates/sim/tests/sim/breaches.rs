@@ -21,8 +21,12 @@ fn is_noticed_among(jobs: Jobs, breach: Breach, script: fn()) {
     Breach::plant(Some(breach));
     let failure = catch(script).expect_err("the script passed");
     assert!(failure.contains("broken promise"), "{failure}");
-    let breaks =
-        |seed| run_one(seed, jobs, Trace::OFF).is_err_and(|failure| failure.contains("broken promise"));
+    is_noticed_by_chance(breach, jobs, "broken promise");
+}
+
+fn is_noticed_by_chance(breach: Breach, jobs: Jobs, verdict: &str) {
+    Breach::plant(Some(breach));
+    let breaks = |seed| run_one(seed, jobs, Trace::OFF).is_err_and(|failure| failure.contains(verdict));
     let seed = (0..MOST_SEEDS).find(|&seed| breaks(seed)).expect("every seed passed");
     Breach::plant(None);
     assert!(!breaks(seed), "seed {seed} fails anyway");
@@ -103,4 +107,21 @@ fn what_a_hostile_client_would_exploit() {
         let failure = failures.next().expect("every seed passed");
         assert!(failure.contains("hostile client"), "{breach:?}: {failure}");
     }
+}
+
+/// A job with thousands of open outputs once lost writes this way.
+#[test]
+fn a_writer_that_finds_no_block_id_fails() {
+    is_noticed_by_chance(Breach::ReservationsFail, Jobs::Contents, "no fault explains this error");
+}
+
+/// A child's `close` once took the only report of its parent's loss this way.
+#[test]
+fn a_loss_is_reported_only_once() {
+    is_noticed_by_chance(Breach::ErrorOnce, Jobs::Contents, "an opening that lost writes has forgotten it");
+}
+
+#[test]
+fn a_killed_jobs_write_lands_on_its_reruns() {
+    is_noticed_by_chance(Breach::LateOnTop, Jobs::Contents, "and its job was killed");
 }

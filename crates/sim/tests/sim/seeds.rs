@@ -55,6 +55,12 @@ fn forty_seeds_at_the_stores_limits_pass() {
 }
 
 #[test]
+fn a_hundred_seeds_of_file_contents_pass() {
+    let total = all_pass(0..100, Jobs::Contents);
+    assert!(total.takeovers > 100 && total.evictions > 10, "too tame: {total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let trace = Trace::on();

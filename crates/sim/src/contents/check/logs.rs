@@ -59,8 +59,8 @@ pub fn check(record: &Record, changes: &[Change<'_>], sights: &[Sight<'_>]) {
             );
             for before in shown.iter().map(|&before| entries[before].change) {
                 // A killed job's record goes wherever the end is when it arrives.
-                let is_late = record.openings[change.call.opening].killed == change.settled
-                    && before.client != change.client;
+                let is_late =
+                    change.flushed == NEVER && change.killed != NEVER && before.client != change.client;
                 let is_out_of_order = change.precedes(before, entry.seen()) && !is_late;
                 promise!(
                     !is_out_of_order,

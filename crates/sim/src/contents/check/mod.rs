@@ -20,8 +20,10 @@ struct Change<'a> {
     acknowledged: Tick,
     /// Every client must show it from then on.
     published: Tick,
-    /// Whatever anyone begins after this lies on top of it.
-    settled: Tick,
+    /// Its job was told that others can see it, though an eviction may yet take it back.
+    flushed: Tick,
+    /// Its job was gone by then.
+    killed: Tick,
     /// Whether nothing excuses its loss, though perhaps nobody was told when it could be seen.
     is_kept: bool,
 }
@@ -114,13 +116,21 @@ impl<'a> Change<'a> {
                 .filter(|loss| (loss.client, loss.file) == (opening.client, opening.file));
             flush.action != Action::Fsync && losses.any(|loss| loss.span.contains(&flush.ended))
         };
-        let settled = flushes.clone().next().map_or(NEVER, |flush| flush.ended).min(opening.killed);
+        let flushed = flushes.clone().next().map_or(NEVER, |flush| flush.ended);
         let published =
             flushes.clone().find(|flush| !is_taken_back(flush)).map_or(NEVER, |flush| flush.ended);
         let is_kept = published != NEVER
             || (call.succeeded() && !record.had_trouble(opening.client, call.began..NEVER));
         let acknowledged = if call.succeeded() { call.ended } else { NEVER };
-        Change { call, client: opening.client, acknowledged, published, settled, is_kept }
+        Change {
+            call,
+            client: opening.client,
+            acknowledged,
+            published,
+            flushed,
+            killed: opening.killed,
+            is_kept,
+        }
     }
 
     /// Whether the read must show it, or something that may have come later. Another client saw it at `seen`,
@@ -133,6 +143,10 @@ impl<'a> Change<'a> {
     /// Whether it must lie beneath the other, if both take effect.
     fn precedes(&self, later: &Change<'_>, seen: Tick) -> bool {
         let began = later.call.began;
-        self.settled.min(seen) < began || (self.client == later.client && self.acknowledged < began)
+        if self.client == later.client {
+            return self.acknowledged.min(self.killed) < began;
+        }
+        // Nothing can order the changes of two clients whose jobs were both killed before they had flushed.
+        self.flushed.min(seen) < began || (self.killed < began && later.flushed != NEVER)
     }
 }
