@@ -39,6 +39,17 @@ fn a_short_run_on_rados_keeps_every_promise() {
     chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
 }
 
+#[test]
+fn a_short_run_of_jobs_keeps_every_promise_about_contents() {
+    let faults = "kill-holder,kill-migrating,restart-holder,pause-holder,partition";
+    let words = format!("--seconds 8 --clients 1 --job-scale 5 --overlap 1 --faults {faults}");
+    chaos("", &words, |kept, report| {
+        let some = |total: &Value| total.as_u64() > Some(0);
+        kept && some(&report["faults"])
+            && ["writes", "reads", "locks"].iter().all(|of| some(&report["contents"][of]))
+    });
+}
+
 /// The run that must notice a glimpse, with the safeguard in place.
 #[test]
 #[ignore = "slow"]
