@@ -18,13 +18,37 @@ use super::{
 };
 
 const SHARDS: usize = 64;
+/// The kernel forgets inodes only when the machine is short of memory, so beyond this many in a shard it is asked to.
+const MAX_KNOWN_IN_A_SHARD: usize = 12 << 10;
+const PRUNED_AT_ONCE: usize = 1 << 10;
 const MAX_LOGGED_DEPTH: usize = 64;
 
 pub(super) struct Inodes {
     root: Ino,
-    shards: [Mutex<FxHashMap<INodeNo, Known>>; SHARDS],
+    shards: [Mutex<Shard>; SHARDS],
     /// Locked before a shard.
     directories: Mutex<Directories>,
+}
+
+#[derive(Default)]
+struct Shard {
+    known: FxHashMap<INodeNo, Known>,
+    /// How many inodes have been added since the last pruning.
+    added: usize,
+}
+
+impl Shard {
+    /// It looks only after so many additions, since the kernel may keep all that it is asked to forget.
+    fn excess(&mut self) -> Vec<INodeNo> {
+        if self.known.len() <= MAX_KNOWN_IN_A_SHARD || self.added < PRUNED_AT_ONCE.max(self.known.len() / 16)
+        {
+            return Vec::new();
+        }
+        self.added = 0;
+        let count = self.known.len() + PRUNED_AT_ONCE - MAX_KNOWN_IN_A_SHARD;
+        let mut by_age: Vec<_> = self.known.iter().map(|(id, known)| (known.found_at, id.0)).collect();
+        by_age.select_nth_unstable(count).0.iter().map(|&(_, id)| INodeNo(id)).collect()
+    }
 }
 
 pub(super) struct Known {
@@ -83,7 +107,18 @@ impl Kernel {
         } else {
             self.inodes.count(id, found_as, handle, core, counts)
         };
+        drop(directories);
+        self.prune(id);
         (id, with_spare_link(counts))
+    }
+
+    /// Has the kernel forget the inodes that it found longest ago, if this one's shard has too many. It keeps any
+    /// that are in use, and ignores this before Linux 6.18.
+    fn prune(&self, id: INodeNo) {
+        let oldest = self.inodes.shard(id).lock().excess();
+        if let Some(notifier) = self.notifier.get().filter(|_| !oldest.is_empty()).cloned() {
+            tokio::task::spawn_blocking(move || notifier.prune(&oldest));
+        }
     }
 
     pub fn note_rename(&self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
@@ -92,7 +127,7 @@ impl Kernel {
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {
         let mut directories = self.inodes.directories.lock();
-        if let Entry::Occupied(mut known) = self.inodes.shard(id).lock().entry(id) {
+        if let Entry::Occupied(mut known) = self.inodes.shard(id).lock().known.entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
                 known.remove();
@@ -155,7 +190,7 @@ impl Inodes {
 
     /// Gives the default if the kernel has forgotten the inode. It forgets none that is open, or that it is asking about.
     pub fn with<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> T {
-        self.shard(id).lock().get_mut(&id).map(act).unwrap_or_default()
+        self.shard(id).lock().known.get_mut(&id).map(act).unwrap_or_default()
     }
 
     fn count(
@@ -167,7 +202,8 @@ impl Inodes {
         counts: Option<Counts>,
     ) -> Counts {
         let (mut shard, now) = (self.shard(id).lock(), Instant::now());
-        let known = shard.entry(id).or_insert_with(|| Known {
+        shard.added += usize::from(!shard.known.contains_key(&id));
+        let known = shard.known.entry(id).or_insert_with(|| Known {
             attr: Attr { handle, core, counts: Counts::default() },
             found_at: now,
             found_as: (INodeNo::ROOT, Name::default()),
@@ -183,7 +219,22 @@ impl Inodes {
         known.attr.counts
     }
 
-    fn shard(&self, id: INodeNo) -> &Mutex<FxHashMap<INodeNo, Known>> {
+    fn shard(&self, id: INodeNo) -> &Mutex<Shard> {
         &self.shards[id.0 as usize % SHARDS]
     }
+}
+
+#[test]
+fn the_inodes_that_were_found_longest_ago_are_pruned_and_not_at_every_look_up() {
+    let inodes = Inodes::new(Handle::ROOT);
+    let id = |n: usize| INodeNo((n * SHARDS) as u64);
+    let find = |n| {
+        let found_as = (INodeNo::ROOT, Name::default());
+        inodes.count(id(n), found_as, Handle::ROOT, Core::new(Kind::File, 0), None);
+        inodes.shard(id(n)).lock().excess()
+    };
+    assert!((1..=MAX_KNOWN_IN_A_SHARD).chain([1]).all(|n| find(n).is_empty()));
+    let pruned = find(MAX_KNOWN_IN_A_SHARD + 1);
+    assert!(pruned.len() > PRUNED_AT_ONCE && pruned.contains(&id(2)) && !pruned.contains(&id(1)));
+    assert!(find(MAX_KNOWN_IN_A_SHARD + 2).is_empty());
 }
