@@ -347,14 +347,14 @@ impl Inventor {
             Extent { offset: first.wrapping_add(at * step), data }
         });
         let extents: Vec<_> = extents.collect();
-        let (version, size, own) = (self.number(), self.number(), Some(self.number()));
+        let (version, size) = (self.number(), self.number());
         let (kind, extents) = match self.rng.random_range(0..6) {
             0 => (WriteKind::Append, extents),
             1 => (WriteKind::Erase(version..size), Vec::new()),
             2 => (WriteKind::Compact { read: extents.iter().take(8).cloned().collect() }, extents),
             _ => (WriteKind::Place, extents),
         };
-        let seen = Seen { version, size, own, late: self.rng.random() };
+        let seen = Seen { version, size, late: self.rng.random() };
         Write {
             kind,
             extents,

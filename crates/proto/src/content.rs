@@ -24,7 +24,7 @@ pub struct Room {
 
 impl Room {
     /// No write is given more.
-    pub const MOST: Room = Room { extents: 256, inline_bytes: 16 << 10 };
+    pub const MOST: Room = Room { extents: 512, inline_bytes: 32 << 10 };
 }
 
 impl Default for Room {

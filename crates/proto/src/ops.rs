@@ -326,21 +326,13 @@ pub enum WriteKind {
     Compact { read: Vec<Extent> },
 }
 
-/// What a writer knew of its file. Whoever has changed the same bytes since, or truncated them away, has *overtaken* it.
+/// What a writer knew of its file. Another client that has changed the same bytes since, or truncated them away, has *overtaken* it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
     pub version: u64,
     pub size: u64,
-    /// A later version that an earlier write of its own made.
-    pub own: Option<u64>,
     /// The writer has gone. If the write was overtaken it goes beneath, and does not fail with `Again`.
     pub late: bool,
-}
-
-impl Seen {
-    pub fn lacks(&self, version: u64) -> bool {
-        version > self.version && Some(version) != self.own
-    }
 }
 
 /// A change's result. It is journaled with the change, and a retry gets the same one.

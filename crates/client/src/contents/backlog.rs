@@ -16,11 +16,7 @@ use rankfs_proto::{
     ops::Seen,
 };
 
-use super::{
-    OpeningId, Parts, Settings,
-    buffer::{Buffer, Writers},
-    reservations::Reserved,
-};
+use super::{OpeningId, Parts, Settings, buffer::Buffer, reservations::Reserved};
 use crate::SessionId;
 
 /// Stands for the chunk where appended bytes will land.
@@ -35,7 +31,7 @@ pub struct Piece {
     stage: Stage,
     /// The ids of its blocks, once they are stored.
     pub reserved: Option<Reserved>,
-    pub writers: Writers,
+    pub writer: OpeningId,
     /// The memory that it is charged for.
     pub cost: usize,
     /// Its writer has gone, and this is the last that was known of the file by then.
@@ -111,8 +107,9 @@ impl Commit {
 
 #[derive(Default)]
 pub struct Backlog {
-    /// By chunk, or only [`LAST_CHUNK`]. They are newer than any piece of the same chunk.
-    buffers: BTreeMap<u64, Buffer>,
+    /// By chunk and writer, or just one for [`LAST_CHUNK`]. No two overlap, and their bytes are newer than any piece's.
+    /// Writers are kept apart because one of them may be killed.
+    buffers: BTreeMap<(u64, OpeningId), Buffer>,
     /// What the buffers cost.
     gathering: usize,
     pieces: VecDeque<Piece>,
@@ -154,9 +151,9 @@ impl Backlog {
         data: &Bytes,
         settings: &Settings,
     ) -> usize {
-        let appended = self.buffers.get(&LAST_CHUNK).map(Buffer::end);
+        let appended = self.buffers.get(&(LAST_CHUNK, opening)).map(Buffer::end);
         let joins = match (offset, appended) {
-            (Some(_), None) => true,
+            (Some(_), _) => !self.gathers_appends(),
             (None, Some(so_far)) => so_far as usize + data.len() <= settings.block_bytes,
             _ => false,
         };
@@ -177,24 +174,33 @@ impl Backlog {
     }
 
     fn gather(&mut self, chunk: u64, opening: OpeningId, at: u64, data: Bytes, settings: &Settings) -> usize {
-        let streamed_past = (at + data.len() as u64).is_multiple_of(CHUNK_BYTES);
-        let buffer = self.buffers.entry(chunk).or_default();
-        let cost = buffer.write(opening, at, data);
+        let range = at..at + data.len() as u64;
+        let streamed_past = range.end.is_multiple_of(CHUNK_BYTES);
+        let in_chunk = self.buffers.range((chunk, OpeningId(0))..=(chunk, OpeningId(u64::MAX)));
+        let overwritten = in_chunk
+            .filter(|(key, old)| key.1 != opening && within(old.extents(), range.clone()).next().is_some());
+        overwritten
+            .map(|(&key, _)| key)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|key| self.seal(key, settings));
+        let buffer = self.buffers.entry((chunk, opening)).or_default();
+        let cost = buffer.write(at, data);
         self.gathering += cost;
         if streamed_past || buffer.is_full(settings) {
-            self.seal(chunk, settings);
+            self.seal((chunk, opening), settings);
         }
         cost
     }
 
     fn seal_all(&mut self, settings: &Settings) {
-        while let Some((&chunk, _)) = self.buffers.first_key_value() {
-            self.seal(chunk, settings);
+        while let Some((&key, _)) = self.buffers.first_key_value() {
+            self.seal(key, settings);
         }
     }
 
-    fn seal(&mut self, chunk: u64, settings: &Settings) {
-        let Some(buffer) = self.buffers.remove(&chunk) else { return };
+    fn seal(&mut self, (chunk, writer): (u64, OpeningId), settings: &Settings) {
+        let Some(buffer) = self.buffers.remove(&(chunk, writer)) else { return };
         self.gathering -= buffer.cost();
         let groups = buffer.groups(settings);
         // Appended bytes must land together.
@@ -219,7 +225,7 @@ impl Backlog {
                 )
             };
             self.last_serial += 1;
-            let (serial, writers) = (self.last_serial, buffer.writers().clone());
+            let serial = self.last_serial;
             // The pieces share the buffer's memory, so the last of them pays for it.
             let cost = if serial == last { buffer.cost() } else { 0 };
             self.pieces.push_back(Piece {
@@ -228,7 +234,7 @@ impl Backlog {
                 extents,
                 stage,
                 reserved: None,
-                writers,
+                writer,
                 cost,
                 late: None,
             });
@@ -247,24 +253,19 @@ impl Backlog {
         self.pieces.front().is_none_or(|piece| piece.serial > serial)
     }
 
-    /// From now on, what is sealed so far goes beneath whatever `seen` does not include.
-    pub fn make_late(&mut self, seen: Seen) {
-        self.pieces.iter_mut().for_each(|piece| _ = piece.late.get_or_insert(seen));
-    }
-
-    /// A commit that was sent before its pieces became late has made this version, which later ones must not go beneath.
-    pub fn note_own_version(&mut self, version: u64) {
-        self.pieces
-            .iter_mut()
-            .filter_map(|piece| piece.late.as_mut())
-            .for_each(|seen| seen.own = Some(version));
+    /// From now on, this writer's pieces go beneath whatever `seen` does not include.
+    pub fn make_late(&mut self, writer: OpeningId, seen: Seen) {
+        let own = self.pieces.iter_mut().filter(|piece| piece.writer == writer);
+        own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
     pub fn has_writes_of(&self, opening: OpeningId) -> bool {
-        let buffers = self.buffers.values().map(Buffer::writers);
-        buffers
-            .chain(self.pieces.iter().map(|piece| &piece.writers))
-            .any(|writers| writers.contains(&opening))
+        self.buffers.keys().any(|&(_, writer)| writer == opening)
+            || self.pieces.iter().any(|piece| piece.writer == opening)
+    }
+
+    fn gathers_appends(&self) -> bool {
+        self.buffers.last_key_value().is_some_and(|(&(chunk, _), _)| chunk == LAST_CHUNK)
     }
 
     /// How many ids the next piece to upload needs.
@@ -339,7 +340,7 @@ impl Backlog {
 
     /// Whether only the rank can tell where some of the bytes belong.
     pub fn has_unplaced(&self) -> bool {
-        self.buffers.contains_key(&LAST_CHUNK)
+        self.gathers_appends()
             || self.pieces.iter().any(|piece| piece.chunk == LAST_CHUNK || piece.late.is_some())
     }
 
@@ -347,7 +348,8 @@ impl Backlog {
     pub fn overlay(&self, range: Range<u64>) -> (Vec<Extent>, u64) {
         let pieces =
             self.pieces.iter().filter(|piece| piece.chunk != LAST_CHUNK).map(|piece| &piece.extents[..]);
-        let lists = pieces.chain(self.buffers.range(..LAST_CHUNK).map(|(_, buffer)| buffer.extents()));
+        let lists = pieces
+            .chain(self.buffers.range(..(LAST_CHUNK, OpeningId(0))).map(|(_, buffer)| buffer.extents()));
         let end = lists.clone().filter_map(<[Extent]>::last).map(Extent::end).max();
         (lists.flat_map(|extents| within(extents, range.clone())).collect(), end.unwrap_or(0))
     }
@@ -362,8 +364,8 @@ impl Backlog {
     /// What it grows to through all the rest.
     pub fn size_after_unsent(&self, size: u64) -> u64 {
         let pieces = self.pieces.range(self.committing..).map(|piece| (piece.chunk, &piece.extents[..]));
-        let last_buffer = self.buffers.last_key_value().map(|(&chunk, buffer)| (chunk, buffer.extents()));
-        pieces.chain(last_buffer).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
+        let buffers = self.buffers.iter().map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
+        pieces.chain(buffers).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
     }
 }
 

@@ -1,15 +1,11 @@
-//! Written bytes that are still gathering: those of one chunk, or those for the end of the file.
+//! One opening's written bytes that are still gathering: those of one chunk, or those for the end of the file.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use rankfs_proto::content::{Data, Extent, within};
-use smallvec::SmallVec;
 
-use super::{OpeningId, Parts, Settings};
-
-/// The openings that wrote some bytes, and must hear if they are lost.
-pub type Writers = SmallVec<[OpeningId; 2]>;
+use super::{Parts, Settings};
 
 /// What keeping one more extent costs beside its bytes.
 const EXTENT_COST: usize = 128;
@@ -21,17 +17,13 @@ pub struct Buffer {
     /// Bytes that were written over count too, since a part of an allocation keeps all of it alive.
     written: usize,
     cost: usize,
-    writers: Writers,
 }
 
 impl Buffer {
     /// Returns the memory that this took.
-    pub fn write(&mut self, opening: OpeningId, offset: u64, data: Bytes) -> usize {
+    pub fn write(&mut self, offset: u64, data: Bytes) -> usize {
         let (length, before) = (data.len(), self.extents.len());
         Extent { offset, data: Data::Inline(data) }.lay_over(&mut self.extents);
-        if !self.writers.contains(&opening) {
-            self.writers.push(opening);
-        }
         let cost = length + EXTENT_COST * self.extents.len().saturating_sub(before);
         self.written += length;
         self.cost += cost;
@@ -48,10 +40,6 @@ impl Buffer {
 
     pub fn cost(&self) -> usize {
         self.cost
-    }
-
-    pub fn writers(&self) -> &Writers {
-        &self.writers
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {
@@ -92,7 +80,7 @@ mod tests {
         ) {
             let (mut buffer, mut model, settings) = (Buffer::default(), BTreeMap::new(), Settings::tiny());
             for (offset, data) in writes {
-                buffer.write(OpeningId(1), offset, data.clone().into());
+                buffer.write(offset, data.clone().into());
                 model.extend((offset..).zip(data));
             }
             let groups = buffer.groups(&settings);

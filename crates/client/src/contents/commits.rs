@@ -15,20 +15,19 @@ use rankfs_proto::{
 };
 
 use super::{
-    Contents,
+    Contents, OpeningId,
     backlog::{LAST_CHUNK, Piece},
-    buffer::Writers,
-    file::Committer,
+    file::{Committer, Writers},
     outbox::{Purpose, new_attr},
 };
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
 
 impl Contents {
-    pub(super) fn make_late(&mut self, ino: Ino) {
+    pub(super) fn make_late(&mut self, ino: Ino, writer: OpeningId) {
         self.hurry(ino);
         let file = self.woken(ino);
         if !Breach::LateOnTop.planted() {
-            file.backlog.make_late(Seen { late: true, ..file.seen() });
+            file.backlog.make_late(writer, Seen { late: true, ..file.seen() });
         }
     }
 
@@ -57,7 +56,7 @@ impl Contents {
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(file.written)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
-            room: settings.room,
+            room: settings.room_for(file.has_compacted),
             ..Write::default()
         };
         let change = Change::Write { file: file.handle, write };
@@ -91,6 +90,7 @@ impl Contents {
                 mark!("contents: a commit waits for a compaction");
 
                 file.backlog.cancel_commit();
+                file.has_compacted = true;
                 return file.compactor.need(commit.loads.into_keys());
             }
             Err(errno) => {
@@ -100,10 +100,7 @@ impl Contents {
         };
         let pieces = file.backlog.end_commit();
         file.on_changed(attr);
-        file.overtaken = 0;
-        if commit.late.is_none() {
-            file.backlog.note_own_version(attr.core.version);
-        }
+        (file.overtaken, file.has_compacted) = (0, false);
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
             file.compactor.note_load(chunk, load, &settings);
@@ -114,7 +111,7 @@ impl Contents {
             if let Some(reserved) = piece.reserved {
                 self.reservations.on_used(client, reserved.session, reserved.names.len());
             }
-            writers.extend(piece.writers);
+            writers.insert(piece.writer);
         }
         self.watch(ino, early, writers);
         self.wake_waiters(ino);
@@ -158,7 +155,7 @@ impl Contents {
             if let Some(reserved) = piece.reserved {
                 self.reservations.release(&mut self.outbox, reserved);
             }
-            writers.extend(piece.writers);
+            writers.insert(piece.writer);
         }
         self.report_loss(ino, &writers, errno);
         self.wake_waiters(ino);

@@ -12,6 +12,9 @@ use super::{
 };
 use crate::Ticket;
 
+/// The openings that wrote some bytes, and must hear if they are lost.
+pub type Writers = BTreeSet<OpeningId>;
+
 pub struct File {
     /// Where it was last seen.
     pub handle: Handle,
@@ -29,6 +32,8 @@ pub struct File {
     pub committer: Committer,
     /// How often in a row a commit has been overtaken.
     pub overtaken: u32,
+    /// The next commit has had to wait for a compaction.
+    pub has_compacted: bool,
     pub compactor: Compactor,
     /// Its changes that were answered early, and are not yet safe.
     pub unsettled: BTreeSet<Ticket>,
@@ -61,6 +66,7 @@ impl File {
             in_line: false,
             committer: Committer::Idle,
             overtaken: 0,
+            has_compacted: false,
             compactor: Compactor::default(),
             unsettled: BTreeSet::new(),
             waiting: BTreeSet::new(),

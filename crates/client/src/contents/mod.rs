@@ -38,9 +38,8 @@ use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, Instant, Now, RankId};
 
 use self::{
     backlog::Backlog,
-    buffer::Writers,
     fetcher::{Fetcher, Reader},
-    file::{File, Opening},
+    file::{File, Opening, Writers},
     layouts::Layouts,
     ops::Running,
     outbox::{Outbox, Purpose},
@@ -157,7 +156,7 @@ impl Contents {
         let file = self.woken(ino);
         file.openings.remove(&id);
         if file.backlog.has_writes_of(id) {
-            self.make_late(ino);
+            self.make_late(ino, id);
         }
     }
 
@@ -173,13 +172,13 @@ impl Contents {
     }
 
     /// The caller has gone, and its job may be run again elsewhere. What the operation has not sent yet, it never
-    /// will. If it was a flush, the file's writes so far go beneath whatever others commit from now on.
+    /// will. If it was a flush, its opening's writes so far go beneath whatever others commit from now on.
     pub fn abandon(&mut self, id: OpId) {
         let Some(running) = self.ops.remove(&id) else { return };
         if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
             self.woken(ino).waiting.remove(&id);
-            if running.flushes() {
-                self.make_late(ino);
+            if let Some(opening) = running.flushes() {
+                self.make_late(ino, opening);
             }
         }
     }

@@ -110,8 +110,13 @@ impl Running {
         }
     }
 
-    pub fn flushes(&self) -> bool {
-        matches!(self.op, Op::Flush { .. } | Op::Fsync { .. }) || self.progress == Progress::Buffered
+    /// The opening whose writes it is waiting to see committed.
+    pub fn flushes(&self) -> Option<OpeningId> {
+        match self.op {
+            Op::Flush { opening } | Op::Fsync { opening } => Some(opening),
+            Op::Write { opening, .. } if self.progress == Progress::Buffered => Some(opening),
+            _ => None,
+        }
     }
 
     pub fn file(&self) -> Handle {
@@ -178,10 +183,8 @@ impl Contents {
         file.on_changed(attr);
         // It is not known through which opening a file is truncated.
         let writers = match running.op {
-            Op::Allocate { opening, .. } => [opening].into_iter().collect(),
-            Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => {
-                file.openings.iter().copied().collect()
-            }
+            Op::Allocate { opening, .. } => [opening].into(),
+            Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => file.openings.clone(),
             _ => <_>::default(),
         };
         self.watch(ino, early, writers);
@@ -305,7 +308,8 @@ impl Contents {
                     return Err(errno.into());
                 }
             }
-            let (file, room, kind) = (run.file(), self.settings.room, WriteKind::Erase(zero.clone()));
+            let (file, room, kind) =
+                (run.file(), self.settings.room_for(run.overtaken > 0), WriteKind::Erase(zero.clone()));
             let write = Write { kind, min_size, mtime: Some(SetTime::Now), room, ..Write::default() };
             let change = |if_version| Change::Write { file, write: Write { if_version, ..write.clone() } };
             match self.change_unless_overtaken(client, run, !zero.is_empty(), change) {

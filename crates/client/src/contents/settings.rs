@@ -63,7 +63,7 @@ impl Default for Settings {
             reserved_blocks: MAX_RESERVED_BLOCKS,
             commit_chunks: MAX_CHUNKS_WRITTEN,
             commit_after: Duration::from_secs(5),
-            room: Room::MOST,
+            room: Room { extents: Room::MOST.extents / 2, inline_bytes: Room::MOST.inline_bytes / 2 },
             compactions: 4,
             read_ahead_bytes: 32 << 20,
             fetch_step_bytes: 1 << 20,
@@ -105,6 +105,13 @@ impl Settings {
     pub(super) fn blocks_in_an_append(&self) -> usize {
         let most = MAX_BLOCKS_IN_AN_APPEND.min(self.reserved_blocks - self.compactions);
         most.min(self.commit_chunks - 1).min(self.runs_in_a_commit())
+    }
+
+    /// A writer that has compacted a chunk may fill it twice as far. Otherwise faster writers could take the room
+    /// that it made, every time.
+    pub(super) fn room_for(&self, has_compacted: bool) -> Room {
+        let (Room { extents, inline_bytes }, doubled) = (self.room, u8::from(has_compacted));
+        Room { extents: extents << doubled, inline_bytes: inline_bytes << doubled }
     }
 
     /// For one chunk. Each run may split an extent, and compaction frees half of the room.

@@ -47,7 +47,7 @@ fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
             rename::rename(view, caller, (from_dir.ino, from_name), (*to_dir, to_name), *mode)
         }
         Change::Link { file, dir, name } => link::link(view, caller, *file, dir.ino, name),
-        Change::SetAttr { node, set } => setattr::setattr(view, caller, node.ino, set),
+        Change::SetAttr { node, set } => setattr::setattr(view, author, node.ino, set),
         Change::SetXattr { node, name, value, mode } => {
             xattr::set_xattr(view, caller, node.ino, name, value.as_ref(), *mode)
         }

@@ -8,10 +8,11 @@ use rankfs_proto::{
     ops::{Outcome, SetAttr, SetTime},
 };
 
-use super::xattr::drop_capabilities;
+use super::{Author, xattr::drop_capabilities};
 use crate::namespace::{Adjust, Node, Step, View, require};
 
-pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Step<Outcome> {
+pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Step<Outcome> {
+    let caller = author.caller;
     let mut node = view.home(ino)?;
     let old = *node.core();
     check_times(caller, &old, set)?;
@@ -21,7 +22,7 @@ pub fn setattr(view: &mut View, caller: &Caller, ino: Ino, set: &SetAttr) -> Ste
         if !set.opened {
             caller.may(WRITE, &old)?;
         }
-        truncate(view, &mut node, size)?;
+        truncate(view, author, &mut node, size)?;
         drop_privileges(view, caller, &mut node)?;
     }
     let core = &mut node.inode.core;
@@ -86,10 +87,10 @@ pub fn drop_privileges(view: &mut View, caller: &Caller, file: &mut Node) -> Ste
     Ok(drop_capabilities(view, file)? || file.core().mode != mode)
 }
 
-fn truncate(view: &mut View, file: &mut Node, size: u64) -> Step<()> {
+fn truncate(view: &mut View, author: &Author, file: &mut Node, size: u64) -> Step<()> {
     require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     file.inode.core.version += 1;
-    view.erase(file, size..u64::MAX, Room::MOST)?;
+    view.erase(file, author.client, size..u64::MAX, Room::MOST)?;
     file.inode.core.size = size;
     Ok(())
 }

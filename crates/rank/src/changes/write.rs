@@ -13,7 +13,7 @@ use rankfs_proto::{
 use super::{Author, reserve_blocks::use_blocks, setattr::drop_privileges};
 use crate::{
     namespace::{Adjust, Node, Step, View, blocks_in, require},
-    rows::Key,
+    rows::{Key, Origin},
 };
 
 /// Extents by the chunk that they lie in, in the order of writing.
@@ -40,6 +40,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
             require(write.extents.is_empty(), Errno::Invalid)?;
             view.erase(
                 &mut file,
+                author.client,
                 bytes.start.min(MAX_FILE_BYTES)..bytes.end.min(MAX_FILE_BYTES),
                 write.room,
             )?;
@@ -63,9 +64,10 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
 fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
     let chunks = sort_into_chunks(view, file, write.extents.iter().cloned())?;
     take_blocks(view, author, chunks.values())?;
-    let late = write.seen.filter(|seen| seen.late);
+    let seen = write.seen.map(|seen| Origin::new(seen.version.min(file.core().version), author.client));
+    let late = seen.filter(|_| write.seen.is_some_and(|seen| seen.late));
     // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
-    let version = late.map_or(file.core().version, |seen| seen.version.min(file.core().version));
+    let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
     let filled = write.extents.iter().filter(|extent| !matches!(extent.data, Data::Hole { .. }));
     let size = match late.and_then(|seen| file.inode.cuts.truncated_since(seen)) {
         Some(_) => file.core().size,
@@ -74,7 +76,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     for (index, offered) in chunks {
         let mut open = view.open_chunk(file, index)?;
         let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
-        let mut overtaken: Vec<_> = write.seen.into_iter().flat_map(changed_since).collect();
+        let mut overtaken: Vec<_> = seen.into_iter().flat_map(changed_since).collect();
         overtaken.push(size..u64::MAX);
         overtaken.sort_unstable_by_key(|bytes| bytes.start);
         let laid: Vec<_> = offered.iter().flat_map(|extent| outside(extent, &overtaken)).collect();
@@ -85,7 +87,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
             require(late.is_some(), Errno::Again)?;
             mark!("contents: the rank lays a late write beneath a later one");
         }
-        laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), version));
+        laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
         open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
     }
@@ -108,7 +110,11 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
     // Each block is one extent, so it reaches two chunks at most.
     take_blocks(view, author, write.extents.chunks(1))?;
     if let Some(seen) = write.seen
-        && file.inode.cuts.truncated_since(seen).is_some_and(|size| size <= seen.size)
+        && file
+            .inode
+            .cuts
+            .truncated_since(Origin::new(seen.version, author.client))
+            .is_some_and(|size| size <= seen.size)
     {
         require(seen.late, Errno::Again)?;
         mark!("contents: a late append was truncated away");
@@ -132,7 +138,10 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
         open.chunk
             .shared
             .extend(shared.iter().filter(|block| own.contains(block)).map(|block| block.name.id));
-        open.chunk.note_change(offered[0].offset..offered[offered.len() - 1].end(), file.core().version);
+        open.chunk.note_change(
+            offered[0].offset..offered[offered.len() - 1].end(),
+            Origin::new(file.core().version, author.client),
+        );
         open.lay(&offered, offered.clone(), write.room)?;
         view.save_chunk(file, open)?;
     }

@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 
 use super::{Node, Step, Stop, View, require};
-use crate::rows::{self, Chunk, Key, Purge};
+use crate::rows::{self, Chunk, Key, Origin, Purge};
 
 /// A point read can skip tables by their filters, and a scan cannot.
 const MAX_POINT_READS: u64 = 4;
@@ -140,8 +140,8 @@ impl View<'_> {
     }
 
     /// Makes bytes of a local file read as zeros, at its current version. It truncates if they have no end.
-    pub fn erase(&mut self, file: &mut Node, bytes: Range<u64>, room: Room) -> Step<()> {
-        let (size, version) = (file.core().size, file.core().version);
+    pub fn erase(&mut self, file: &mut Node, client: u64, bytes: Range<u64>, room: Room) -> Step<()> {
+        let (size, origin) = (file.core().size, Origin::new(file.core().version, client));
         let whole = bytes.start.next_multiple_of(CHUNK_BYTES)..bytes.end - bytes.end % CHUNK_BYTES;
         let edges = [bytes.start..whole.start.min(bytes.end), whole.end.max(whole.start)..bytes.end];
         for edge in edges.into_iter().flat_map(|edge| by_chunk(edge.start..edge.end.min(size))) {
@@ -149,7 +149,7 @@ impl View<'_> {
             let hole =
                 Extent { offset: edge.start, data: Data::Hole { length: (edge.end - edge.start) as u32 } };
             open.lay(std::slice::from_ref(&hole), vec![hole.clone()], room)?;
-            open.chunk.note_change(edge, version);
+            open.chunk.note_change(edge, origin);
             self.save_chunk(file, open)?;
         }
         if whole.is_empty() {
@@ -159,7 +159,7 @@ impl View<'_> {
         let was_swept = file.inode.cuts.unswept().is_none();
         let rows_end = if was_swept { size.div_ceil(CHUNK_BYTES) } else { u64::MAX };
         let cut = if bytes.end == u64::MAX { bytes } else { whole };
-        require(file.inode.cuts.add(cut, version), Errno::Again)?;
+        require(file.inode.cuts.add(cut, origin), Errno::Again)?;
         self.sweep(file, rows_end)?;
         if was_swept && file.inode.cuts.unswept().is_some() {
             mark!("contents: the rank leaves cut chunks to be swept later");

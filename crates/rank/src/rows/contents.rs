@@ -9,7 +9,6 @@ use std::ops::Range;
 use rankfs_proto::{
     BlockId,
     content::{CHUNK_BYTES, Extent},
-    ops::Seen,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +16,32 @@ const MAX_CHUNK_CHANGES: usize = 128;
 const MAX_SWEPT_CUTS: usize = 8;
 /// Each was too large for one step, so only a flood of those gets here.
 const MAX_CUTS: usize = 256;
+
+/// When bytes were changed, and by whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub version: u64,
+    /// Part of the client's id, which is random. None for changes of several clients that are taken as one.
+    client: Option<u32>,
+}
+
+impl Origin {
+    pub fn new(version: u64, client: u64) -> Origin {
+        Origin { version, client: Some(client as u32) }
+    }
+
+    /// Whether this came after what a writer had seen. A client sends its own changes in the order of their making.
+    fn overtakes(self, seen: Origin) -> bool {
+        self.version > seen.version && self.client != seen.client
+    }
+
+    fn joined(self, other: Origin) -> Origin {
+        Origin {
+            version: self.version.max(other.version),
+            client: self.client.filter(|_| self.client == other.client),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chunk {
@@ -26,8 +51,8 @@ pub struct Chunk {
     pub version: u64,
     /// Its blocks that were appended across one of its ends, so that a neighbour may use them too.
     pub shared: Vec<BlockId>,
-    /// Sorted: where in the chunk bytes were changed, and at which version last.
-    changes: Vec<(Range<u32>, u64)>,
+    /// Sorted: where in the chunk bytes were changed, and their last change.
+    changes: Vec<(Range<u32>, Origin)>,
 }
 
 impl Chunk {
@@ -36,13 +61,13 @@ impl Chunk {
     }
 
     /// `bytes` count from the start of the file.
-    pub fn note_change(&mut self, bytes: Range<u64>, version: u64) {
+    pub fn note_change(&mut self, bytes: Range<u64>, origin: Origin) {
         let start = (bytes.start % CHUNK_BYTES) as u32;
         let end = start + (bytes.end - bytes.start) as u32;
         let before = self.changes.iter().map(|(old, at)| (old.start..old.end.min(start), *at));
         let after = self.changes.iter().map(|(old, at)| (old.start.max(end)..old.end, *at));
         self.changes = before
-            .chain([(start..end, version)])
+            .chain([(start..end, origin)])
             .chain(after)
             .filter(|(range, _)| !range.is_empty())
             .collect();
@@ -52,8 +77,8 @@ impl Chunk {
             joins
         });
         while self.changes.len() > MAX_CHUNK_CHANGES {
-            let later = |at: usize| self.changes[at - 1].1.max(self.changes[at].1);
-            let oldest = (1..self.changes.len()).min_by_key(|&at| later(at)).expect("there are many");
+            let later = |at: usize| self.changes[at - 1].1.joined(self.changes[at].1);
+            let oldest = (1..self.changes.len()).min_by_key(|&at| later(at).version).expect("there are many");
             self.changes[oldest - 1] =
                 (self.changes[oldest - 1].0.start..self.changes[oldest].0.end, later(oldest));
             self.changes.remove(oldest);
@@ -61,9 +86,9 @@ impl Chunk {
     }
 
     /// The bytes of chunk `index` that were changed after what a writer has seen.
-    pub fn changed_since(&self, index: u64, seen: Seen) -> impl Iterator<Item = Range<u64>> {
+    pub fn changed_since(&self, index: u64, seen: Origin) -> impl Iterator<Item = Range<u64>> {
         let offset = move |at: u32| index * CHUNK_BYTES + u64::from(at);
-        let later = self.changes.iter().filter(move |(_, version)| seen.lacks(*version));
+        let later = self.changes.iter().filter(move |(_, origin)| origin.overtakes(seen));
         later.map(move |(range, _)| offset(range.start)..offset(range.end))
     }
 }
@@ -78,7 +103,7 @@ struct Cut {
     start: u64,
     /// None for a truncation.
     end: Option<u64>,
-    version: u64,
+    origin: Origin,
     /// The first chunk that may still have a dead row.
     unswept: Option<u64>,
 }
@@ -95,24 +120,25 @@ impl Cut {
 
 impl Cuts {
     /// False if there are too many that are not yet swept.
-    pub fn add(&mut self, bytes: Range<u64>, version: u64) -> bool {
+    pub fn add(&mut self, bytes: Range<u64>, origin: Origin) -> bool {
         self.0.retain(|old| old.start < bytes.start || old.bytes().end > bytes.end);
         let swept: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].unswept.is_none()).collect();
         if swept.len() >= MAX_SWEPT_CUTS {
             let oldest = self.0.remove(swept[0]);
             let next = &mut self.0[swept[1] - 1];
+            next.origin = next.origin.joined(oldest.origin);
             next.start = next.start.min(oldest.start);
             next.end = next.end.zip(oldest.end).map(|(one, other)| one.max(other));
         }
         let (end, unswept) =
             ((bytes.end != u64::MAX).then_some(bytes.end), Some(bytes.start.div_ceil(CHUNK_BYTES)));
-        self.0.push(Cut { start: bytes.start, end, version, unswept });
+        self.0.push(Cut { start: bytes.start, end, origin, unswept });
         self.0.len() <= MAX_CUTS
     }
 
     pub fn has_killed(&self, index: u64, chunk: &Chunk) -> bool {
         let covers = |cut: &Cut| cut.unswept_chunks().is_some_and(|chunks| chunks.contains(&index));
-        self.0.iter().any(|cut| cut.version > chunk.version && covers(cut))
+        self.0.iter().any(|cut| cut.origin.version > chunk.version && covers(cut))
     }
 
     /// The chunks of the newest cut that may still have dead rows.
@@ -128,12 +154,12 @@ impl Cuts {
     }
 
     /// The bytes that were cut after what a writer has seen.
-    pub fn since(&self, seen: Seen) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().filter(move |cut| seen.lacks(cut.version)).map(Cut::bytes)
+    pub fn since(&self, seen: Origin) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().filter(move |cut| cut.origin.overtakes(seen)).map(Cut::bytes)
     }
 
     /// The least size that the file has been truncated to since then.
-    pub fn truncated_since(&self, seen: Seen) -> Option<u64> {
+    pub fn truncated_since(&self, seen: Origin) -> Option<u64> {
         self.since(seen).filter(|bytes| bytes.end == u64::MAX).map(|bytes| bytes.start).min()
     }
 }
@@ -147,13 +173,13 @@ mod tests {
         let (mut chunk, mut cuts) = (Chunk::default(), Cuts::default());
         let bytes = |version: u64| version * 7919 % 1000 * 10..version * 7919 % 1000 * 10 + 5;
         for version in 1..1000 {
-            chunk.note_change(bytes(version), version);
-            assert!(cuts.add(bytes(version), version));
+            chunk.note_change(bytes(version), Origin::new(version, 1));
+            assert!(cuts.add(bytes(version), Origin::new(version, 1)));
             cuts.note_swept(None);
         }
         assert!(chunk.changes.len() <= MAX_CHUNK_CHANGES && cuts.0.len() <= MAX_SWEPT_CUTS);
         for version in 1..1000 {
-            let seen = Seen { version: version - 1, ..Seen::default() };
+            let seen = Origin::new(version - 1, 2);
             let covers =
                 |range: Range<u64>| range.start <= bytes(version).start && bytes(version).end <= range.end;
             assert!(chunk.changed_since(0, seen).any(covers) && cuts.since(seen).any(covers), "{version}");

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 pub use self::{
-    contents::{Chunk, Cuts},
+    contents::{Chunk, Cuts, Origin},
     garbage::{BlockIds, Garbage, LateUpload},
     key::{Key, Table},
 };
