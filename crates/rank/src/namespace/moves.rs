@@ -10,8 +10,8 @@ use rankfs_proto::{Ino, Kind, RankId, content::CHUNK_BYTES, mark};
 use super::{Node, Step, View};
 use crate::rows::{Key, Place};
 
-/// A small file's bulk rows cost at most this part of a step to read. Moving them costs three times as much.
-const SMALL_FILES_PER_STEP: usize = 4;
+/// A large file's rows are read for this part of a step. Writing and sending them takes the rest.
+const READING_PER_STEP: usize = 4;
 
 type Rows = Vec<(Key, Value)>;
 
@@ -38,7 +38,7 @@ impl View<'_> {
 
     /// Moves a local inode whole, and says whether it did.
     pub fn move_if_small(&mut self, node: &mut Node, to: RankId) -> Step<bool> {
-        let most = self.budget.limits().step / SMALL_FILES_PER_STEP;
+        let most = self.budget.limits().small_file;
         // Going by its size spares reading thousands of cold rows, only to find that they are too many.
         if node.inode.leaving_for.is_some() || node.core().size / CHUNK_BYTES > most as u64 {
             return Ok(false);
@@ -63,7 +63,7 @@ impl View<'_> {
         cursor: Option<RawKey>,
     ) -> Step<Option<RawKey>> {
         let start = Key::bulk_of(file.ino).start;
-        let most = self.budget.limits().step / SMALL_FILES_PER_STEP;
+        let most = self.budget.limits().step / READING_PER_STEP;
         let (rows, next) = self.bulk_rows(file.ino, cursor.unwrap_or(start.clone()), most)?;
         for (key, value) in rows {
             self.write_one(to, key, Some(value))?;

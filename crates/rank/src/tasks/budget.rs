@@ -21,6 +21,8 @@ pub struct Limits {
     pub step: usize,
     /// A task is stopped here, whatever it is doing. That also bounds its record and its messages.
     pub task: usize,
+    /// A file follows its name to another rank only if its locks and extents cost no more than this to read.
+    pub small_file: usize,
     /// These alone are in bytes.
     pub memory: MemoryLimits,
 }
@@ -28,14 +30,20 @@ pub struct Limits {
 impl Default for Limits {
     /// A turn is a few milliseconds, and a step moves about a thousand small files.
     fn default() -> Limits {
-        Limits { turn: 4096, step: 16 << 10, task: 64 << 10, memory: MemoryLimits::default() }
+        Limits {
+            turn: 4096,
+            step: 16 << 10,
+            task: 64 << 10,
+            small_file: 1024,
+            memory: MemoryLimits::default(),
+        }
     }
 }
 
 impl Limits {
     /// So small that a directory of three names moves in steps.
     pub fn tiny() -> Limits {
-        Limits { turn: 32, step: 32, task: 512, memory: MemoryLimits::default() }
+        Limits { turn: 32, step: 32, task: 512, small_file: 8, memory: MemoryLimits::default() }
     }
 
     /// How many directories a request may walk up. It leaves room to do so more than once.
@@ -152,8 +160,7 @@ mod tests {
 
     #[test]
     fn each_task_has_a_budget_of_its_own_and_the_turn_counts_them_all() {
-        let mut budget =
-            Budget::new(Limits { turn: 30, step: 10, task: 20, memory: MemoryLimits::default() });
+        let mut budget = Budget::new(Limits { turn: 30, step: 10, task: 20, ..Limits::tiny() });
         budget.begin_task();
         assert!(budget.spend(8).is_ok() && budget.has_room());
         assert!(budget.spend(11).is_ok() && !budget.has_room());

@@ -97,9 +97,9 @@ fn a_drain_moves_a_large_file_that_is_being_written_through_a_takeover() {
     let mut writes = 0u64;
     while !has_retired(&scene, 1) {
         writes += 1;
-        assert!(writes < 2000, "the drain does not end\n{}", scene.situation());
+        assert!(writes < 900, "the drain does not end\n{}", scene.situation());
         // One row has been copied already, and the other has not.
-        scene.by(B).change(write_bytes(file, &[writes % 10, 999 - writes % 10], writes as u8));
+        scene.by(B).change(write_bytes(file, &[writes, 999 - writes % 100], writes as u8));
         scene.run_for(millis(10));
         if writes == 60 {
             assert_eq!(rank_of(&mut scene, file), 1, "it has moved too soon for this test");
@@ -138,20 +138,16 @@ fn a_file_that_is_written_without_pause_can_be_linked_from_another_rank() {
     let mut scene = Scene::new(2, 0);
     let (here, there) = (scene.dirs[0], scene.dirs[1]);
     let log = scene.by(A).make(there, "log", Kind::File);
-    let mut writes = std::collections::VecDeque::new();
-    let mut write_for = |scene: &mut Scene, steps: usize| {
-        for _ in 0..steps {
-            writes.retain(|&write| !scene.is_answered(write));
-            if writes.is_empty() {
-                writes.push_back(scene.begin(A, write_bytes(log, &[0], 1)));
-            }
-            scene.run_for(millis(1) / 10);
+    let write_for = |scene: &mut Scene, milliseconds: usize| {
+        for _ in 0..5 * milliseconds {
+            scene.begin(A, write_bytes(log, &[0], 1));
+            scene.run_for(millis(1) / 5);
         }
     };
-    write_for(&mut scene, 200);
+    write_for(&mut scene, 20);
     let linking = scene.begin(B, link(log, here, "log"));
-    write_for(&mut scene, 2000);
-    assert!(scene.is_answered(linking), "the link has waited for 200 ms");
+    write_for(&mut scene, 100);
+    assert!(scene.is_answered(linking), "the link has waited for 100 ms");
     scene.end();
 }
 
