@@ -142,3 +142,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | |
 | The setting of two regression tests of a link that waits for a vote takes a client's capability back before it cuts the client off | They need a directory that is half moved, and got it only if three look-ups were all answered before their read grant was durable. One more operation on the store changed that, and the move ran to its end. The faults and all that they assert are unchanged | |
 | `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | |
+| The simulator's reference allows ELOOP from a rename of a directory whose check would walk more than `Limits::tiny().depth()` levels | The limit on that walk is documented and now tiny in the simulator, and two seeds built trees deep enough to reach it. It is allowed only if the walk meets neither end of the move nor the root within 32 levels. A script checks both sides of the boundary | |
+| Every tenth seed of `--jobs mixed` runs as `--jobs large`, and seeds with tiny tuning have tiny limits | No test had failed. It adds deep trees, large files and drains to those seeds, so that the usual run reaches the new branches | |

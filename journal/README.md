@@ -67,6 +67,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
 - 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
 - 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
+- 83 [A budget inside the view](83-a-budget-inside-the-view.md)
+- 84 [Moving what is too large for one step](84-moving-what-is-too-large-for-one-step.md)
+- 85 [A successor must not die as its predecessor did](85-a-successor-must-not-die-the-same-way.md)
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
 - 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
 - 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)

@@ -135,7 +135,8 @@ fn a_pin_brings_in_parts_from_other_ranks_unless_they_are_pinned() {
 
 #[test]
 fn a_file_that_is_written_without_pause_can_be_linked_from_another_rank() {
-    let mut scene = Scene::new(2, 0);
+    // With a tiny journal the writer would be throttled, which leaves gaps.
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 0) }, 0);
     let (here, there) = (scene.dirs[0], scene.dirs[1]);
     let log = scene.by(A).make(there, "log", Kind::File);
     let write_for = |scene: &mut Scene, milliseconds: usize| {
