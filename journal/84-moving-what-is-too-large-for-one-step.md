@@ -19,7 +19,7 @@ is harmless and saves reading the cursor.
 Only a drain does this. Otherwise a large file stays where it is when its name moves, which costs its readers one more hop. My first limit
 for "large" was the old one, 4,096 rows. A directory of 1,000 files just over it moved in 0.5 s. But with files of 4,000 rows it had not finished after
 60 s and 473 transactions, and another job's create and unlink had gone from 9 to 24 ms (a debug build, on an overloaded machine). Four million rows are too much
-to move for the sake of a hop, so the limit is now 1,024 rows, or about 4 GiB. RESULT1000
+to move for the sake of a hop, so the limit is now 1,024 rows, or about 4 GiB.
 
 ## Deep trees
 1. **Refuse to make a tree deeper than some limit.** Two renames join two legal trees into one that is not, so a rename would have to know the height of what it moves.

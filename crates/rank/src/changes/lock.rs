@@ -13,14 +13,16 @@ use crate::{
 };
 
 const MAX_LOCKS_PER_FILE: u32 = 1 << 20;
+/// A directory's locks move with it in one task.
+const MAX_LOCKS_PER_DIRECTORY: u32 = 1024;
 
 pub fn lock(view: &mut View, author: &Author, ino: Ino, lock: &FileLock) -> Step<Outcome> {
     view.plan.safe_only = true;
-    view.home(ino)?;
+    let most = if view.home(ino)?.is_directory() { MAX_LOCKS_PER_DIRECTORY } else { MAX_LOCKS_PER_FILE };
     require(lock.first <= lock.last, Errno::Invalid)?;
     let mut new = HeldLock { client: author.client, rank: view.rank, session: author.session, lock: *lock };
     let mut table = FileLocks::open(view, ino)?;
-    if lock.mode != LockMode::Unlock && table.count() >= MAX_LOCKS_PER_FILE {
+    if lock.mode != LockMode::Unlock && table.count() >= most {
         // The refusal keeps this change, so a table that is full of ended sessions' locks does not stay so.
         return table.sweep().map(|()| Outcome::Error(Errno::NoLocks));
     }
