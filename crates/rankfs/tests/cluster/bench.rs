@@ -108,7 +108,7 @@ fn two_targets_are_compared_in_one_run() {
 fn mdtest_has_every_stage() {
     let result = finish(start("mdtest --clients 2 --seconds 0.2"));
     let stages = result["stages"].as_object().unwrap();
-    assert_eq!(stages.len(), 9);
+    assert_eq!(stages.len(), 15);
     assert!(stages.values().all(|stage| is_positive(&stage["requests_per_s"])), "{stages:?}");
 }
 
