@@ -65,6 +65,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
 - 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)
 - 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
+- 74 [File contents as a state machine in which a writer waits](74-contents-as-a-state-machine.md)
+- 75 [A killed job's last commit goes beneath its rerun](75-beneath-the-rerun.md)
 - 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
 - 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
 - 83 [A budget inside the view](83-a-budget-inside-the-view.md)
