@@ -45,8 +45,8 @@ it would have starved its own compactions.
 A chunk has room for 256 extents, where it had 64. Past half of that, the neighbours that span the fewest bytes are joined, until a quarter is left. A unit test holds the rewriting to once over for a log, and to 10 times for endless random pages in one chunk.
 In the script that showed 480 times, the mount now stores about what was written. More room would rewrite less, but each commit journals the chunk's whole list.
 
-**A wrong guess.** I thought that a writer could not starve, since each refusal means that another has made progress. With tiny bounds the simulator showed flushes that took over 20 s, where several clients appended to one log.
-The likely cause was that faster writers took the room that a slow one had made. A writer that has waited for a compaction may now fill the chunk twice as far (`87dbda0`).
+**A wrong guess.** With tiny bounds the simulator showed flushes that took over 20 s, where several clients appended to one log. I took that for starvation, with faster writers taking the room that a slow one had made,
+and let a writer that has waited for a compaction fill the chunk twice as far (`87dbda0`). The real cause was the tiny fetches. The rule stays, since nothing else bounds that race, but no test has shown a need for it.
 
 The client decides when to look at a chunk by counting what it has added. So a program that opens a log for each line is never ahead of the bound, and waits for one compaction in about 16 KiB of lines.
 Having the rank say so in its reply would mend that, at the cost of a new kind of outcome.

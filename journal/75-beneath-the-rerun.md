@@ -24,9 +24,10 @@ acknowledged bytes that nobody overwrote, and the oldest lets them land on later
 Beyond that the oldest neighbours are taken as one, which can hide more of a late write, and never less.
 
 ## What the simulator found
-The first version (`f730dbf`) failed about one seed in a hundred, all around killed jobs. `87dbda0` mended the first two of these.
+The first version (`f730dbf`) failed about one seed in a hundred, all around killed jobs. `87dbda0` mended the first two of these, and the next commit to the machine the third.
 - **A kill made all of the file's writes on that client late,** a live job's too, because buffers mixed the bytes of all openings. That job's flush then succeeded with its bytes beneath older ones. Each opening now has buffers of its own.
 - **A late write went beneath its own client's earlier changes.** I had allowed for one such change, the commit in flight. An abandoned truncation and a late append were two more. The lists now say which client made each change, and no client overtakes itself.
+- **`stat` showed the end of a late write** that the rank was about to drop beneath a truncation. It now waits for that commit, if the file has changed since.
 - **If the rerun is killed too** before either has committed, both have seen the same version, and either may end on top. Nothing but a clock could order them, so this is a documented limit.
 
 ## Other limits

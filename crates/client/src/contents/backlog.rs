@@ -259,6 +259,11 @@ impl Backlog {
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
+    /// Whether a file at this version may hide some of its late pieces.
+    pub fn may_be_hidden_at(&self, version: u64) -> bool {
+        self.pieces.iter().filter_map(|piece| piece.late).any(|seen| seen.version < version)
+    }
+
     pub fn has_writes_of(&self, opening: OpeningId) -> bool {
         self.buffers.keys().any(|&(_, writer)| writer == opening)
             || self.pieces.iter().any(|piece| piece.writer == opening)

@@ -123,10 +123,12 @@ impl File {
         attr
     }
 
-    /// Whether only the rank can tell the size, since `attr` may or may not include appends that are on their way.
+    /// Whether only the rank can tell the size, since `attr` may or may not include appends that are on their way,
+    /// or a truncation that a late write will go beneath.
     pub fn is_size_unsure(&self, attr: Attr) -> bool {
         let version = self.newest(attr).core.version;
         matches!(&self.committer, Committer::Sent(commit, seen) if commit.appends() && version > seen.version)
+            || self.backlog.may_be_hidden_at(version)
     }
 
     /// `attr` may have been read before this client's last change.
