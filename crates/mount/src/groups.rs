@@ -1,16 +1,20 @@
 //! A caller's supplementary groups, which are not in its request.
 //!
-//! Reading them from `/proc` costs about as much as a request, and a copy could outlive a thread's membership. So none
-//! is kept, and they are read only when the answer depends on them. An operation first runs with
+//! Reading them from `/proc` costs more than the rest of a request, and a copy could outlive a thread's membership. So
+//! they are read only when the answer depends on them. An operation first runs with
 //! [unknown groups](rankfs_proto::Caller::with_unknown_groups), which allows only what members and others both may do.
 //! If that is refused, it runs again with the real ones.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use fuser::INodeNo;
+use parking_lot::Mutex;
 use rankfs_client::{Read, Value};
 use rankfs_proto::{
-    Errno,
+    Caller, Errno,
     access::{EXECUTE, WRITE},
     attr::SET_GID,
     ops::SetAttr,
@@ -20,6 +24,54 @@ use crate::{
     process,
     serve::{Call, Result},
 };
+
+/// In a tree that only a group opens, every step of every path depends on the groups. So they are kept for this long,
+/// but only for a thread that cannot change them. To lose one in that time it must run a set-user-id program or enter
+/// a user namespace, and it gains nothing by that which it could not have opened a moment before.
+const KEPT_FOR: Duration = Duration::from_millis(1);
+const SLOTS: usize = 256;
+
+/// The groups that were last read, for a few threads.
+pub struct RecentGroups {
+    slots: Box<[Mutex<Option<Reading>>]>,
+    reads: AtomicU64,
+}
+
+struct Reading {
+    pid: u32,
+    caller: Caller,
+    expires_at: Instant,
+}
+
+impl RecentGroups {
+    pub fn new() -> RecentGroups {
+        RecentGroups { slots: (0..SLOTS).map(|_| Mutex::default()).collect(), reads: AtomicU64::new(0) }
+    }
+
+    /// How often `/proc` has been read.
+    pub fn reads(&self) -> u64 {
+        self.reads.load(Relaxed)
+    }
+
+    fn caller(&self, pid: u32, uid: u32, gid: u32) -> Option<Caller> {
+        let (slot, now) = (&self.slots[pid as usize % SLOTS], Instant::now());
+        if let Some(last) = &*slot.lock()
+            && (last.pid, last.caller.uid, last.caller.gid) == (pid, uid, gid)
+            && now < last.expires_at
+        {
+            return Some(last.caller.clone());
+        }
+        self.reads.fetch_add(1, Relaxed);
+        let membership = process::membership(pid, uid, gid)?;
+        let caller = Caller { uid, gid, groups: membership.groups.into(), ..Caller::root() };
+        *slot.lock() = (!membership.can_change).then(|| Reading {
+            pid,
+            caller: caller.clone(),
+            expires_at: now + KEPT_FOR,
+        });
+        Some(caller)
+    }
+}
 
 /// When an operation should have the groups from the start.
 #[derive(Clone, Copy)]
@@ -66,9 +118,9 @@ impl Call {
         if !self.caller.has_unknown_groups() {
             return false;
         }
-        self.mount.group_reads.fetch_add(1, Relaxed);
-        let Some(groups) = process::groups(self.pid, self.caller.uid, self.caller.gid) else { return false };
-        self.caller.groups = groups.into();
+        if let Some(caller) = self.mount.recent_groups.caller(self.pid, self.caller.uid, self.caller.gid) {
+            self.caller = caller;
+        }
         !self.caller.has_unknown_groups()
     }
 

@@ -16,16 +16,27 @@ const EXIT_CODE: usize = 49;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
 const LOOKS_FOR_SLEEP: u32 = 1000;
 
-/// The thread's supplementary groups. None unless it is the user that the request names: it may be acting with
-/// credentials that the kernel keeps for someone else, as under overlayfs, and `/proc` shows only its own.
-pub fn groups(pid: u32, uid: u32, gid: u32) -> Option<Vec<u32>> {
-    groups_in(&read(pid, "status"), uid, gid)
+/// A thread's supplementary groups.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Membership {
+    pub groups: Vec<u32>,
+    /// It has the privilege to change them by itself, as a file server has that takes each user's identity in turn.
+    pub can_change: bool,
 }
 
-fn groups_in(status: &str, uid: u32, gid: u32) -> Option<Vec<u32>> {
+/// None unless the thread is the user that the request names: it may be acting with credentials that the kernel
+/// keeps for someone else, as under overlayfs, and `/proc` shows only its own.
+pub fn membership(pid: u32, uid: u32, gid: u32) -> Option<Membership> {
+    membership_in(&read(pid, "status"), uid, gid)
+}
+
+fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
+    const CAP_SETGID: u64 = 1 << 6;
     let ids = |name| field(status, name).split_whitespace().filter_map(|id| id.parse::<u32>().ok());
     let is_that_user = ids("Uid:").any(|id| id == uid) && ids("Gid:").any(|id| id == gid);
-    is_that_user.then(|| ids("Groups:").collect())
+    let permitted = u64::from_str_radix(field(status, "CapPrm:"), 16).unwrap_or(u64::MAX);
+    is_that_user
+        .then(|| Membership { groups: ids("Groups:").collect(), can_change: permitted & CAP_SETGID != 0 })
 }
 
 pub fn exists(pid: u32) -> bool {
@@ -131,9 +142,10 @@ mod tests {
 
     #[test]
     fn only_the_groups_of_the_user_who_asks_count() {
-        let status = "Name:\tGroups: 0\nUid:\t7\t7\t7\t8\nGid:\t9\t9\t9\t9\nGroups:\t20 21 \n";
-        assert_eq!(groups_in(status, 8, 9), Some(vec![20, 21]));
-        assert_eq!(groups_in(status, 6, 9), None);
-        assert_eq!(groups_in("", 8, 9), None);
+        let status = "Name:\tGroups: 0\nUid:\t7\t7\t7\t8\nGid:\t9\t9\t9\t9\nGroups:\t20 21 \nCapPrm:\t00bf\n";
+        assert_eq!(membership_in(status, 8, 9), Some(Membership { groups: vec![20, 21], can_change: false }));
+        assert!(membership_in(&status.replace("00bf", "0040"), 8, 9).unwrap().can_change);
+        assert_eq!(membership_in(status, 6, 9), None);
+        assert_eq!(membership_in("", 8, 9), None);
     }
 }

@@ -20,7 +20,7 @@ use rankfs_proto::{Caller, Errno, Handle};
 
 use crate::{
     answer::Answer,
-    groups::Groups,
+    groups::{Groups, RecentGroups},
     handles::Handles,
     kernel::Kernel,
     kills::Kills,
@@ -56,9 +56,9 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub readers: OnceLock<Readers>,
-    /// How many requests the kernel has made, and how often a caller's groups were read.
+    /// How many requests the kernel has made.
     pub trips: AtomicU64,
-    pub group_reads: AtomicU64,
+    pub recent_groups: RecentGroups,
     kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: OnceLock<Threads>,
@@ -96,7 +96,7 @@ impl Shared {
             lock_waits: LockWaits::default(),
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
-            group_reads: AtomicU64::new(0),
+            recent_groups: RecentGroups::new(),
             kills: Kills::new(),
             runtime: tokio::runtime::Handle::current(),
             bulk: OnceLock::new(),

@@ -53,7 +53,7 @@ impl Call {
 
     pub async fn getxattr(self, id: INodeNo, name: Name, room: u32) -> Result<Xattr> {
         if (id, &*name) == (INodeNo::ROOT, COUNTERS) {
-            let (trips, group_reads) = (self.mount.trips.load(Relaxed), self.mount.group_reads.load(Relaxed));
+            let (trips, group_reads) = (self.mount.trips.load(Relaxed), self.mount.recent_groups.reads());
             let requests = self.mount.client.stats().requests_sent;
             let counters = format!("trips={trips} requests={requests} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });
