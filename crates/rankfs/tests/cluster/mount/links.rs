@@ -13,7 +13,11 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::{AtFlags, CWD, linkat, renameat, unlinkat};
+use rustix::{
+    fs::{AtFlags, CWD, linkat, renameat, unlinkat},
+    process::setpriority_process,
+    thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity},
+};
 
 use super::{Mounts, names};
 
@@ -32,6 +36,33 @@ fn a_file_that_loses_one_of_two_names_during_a_stat_can_still_be_linked_to() {
             scope.spawn(|| while file.metadata().unwrap().nlink() > 1 {});
             fs::remove_file(&second).unwrap();
         });
+    }
+}
+
+/// Each file is new, so that no earlier `stat` gets its unlink a stand-in. The thread that unlinks has to share a
+/// processor with a busy one, so that the `stat` is mostly answered before the kernel has counted the unlink.
+#[test]
+fn a_file_can_be_linked_to_after_a_stat_has_overtaken_the_thread_that_unlinked_it() {
+    let mounts = Mounts::start();
+    let mut one_processor = CpuSet::new();
+    one_processor.set(sched_getcpu());
+    for round in 0..20 {
+        let [first, second] = ["first", "second"].map(|name| mounts.a.join(format!("{name}{round}")));
+        let file = File::create(first).unwrap();
+        link(&file, &second).unwrap();
+        thread::scope(|scope| {
+            let watcher = scope.spawn(|| while file.metadata().unwrap().nlink() > 1 {});
+            scope.spawn(|| {
+                sched_setaffinity(None, &one_processor).unwrap();
+                setpriority_process(Some(gettid()), 10).unwrap();
+                fs::remove_file(&second).unwrap();
+            });
+            scope.spawn(move || {
+                sched_setaffinity(None, &one_processor).unwrap();
+                while !watcher.is_finished() {}
+            });
+        });
+        link(&file, &second).unwrap();
     }
 }
 
