@@ -8,15 +8,22 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
+};
 
 use crate::process;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LOOKS_AT_ONCE: usize = 8;
 /// A thread that has not been looked at for this long has had no call waiting.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
-pub struct Kills(Mutex<Watched>);
+pub struct Kills {
+    watched: Mutex<Watched>,
+    turns: Semaphore,
+}
 
 struct Watched {
     threads: FxHashMap<u32, Look>,
@@ -32,23 +39,20 @@ struct Look {
 
 impl Kills {
     pub fn new() -> Kills {
-        Kills(Mutex::new(Watched {
-            threads: FxHashMap::default(),
-            swept_at: Instant::now(),
-            latest_death: None,
-        }))
+        let watched = Watched { threads: FxHashMap::default(), swept_at: Instant::now(), latest_death: None };
+        Kills { watched: Mutex::new(watched), turns: Semaphore::new(LOOKS_AT_ONCE) }
     }
 
     /// Returns only if the thread is being killed.
     pub async fn until_dying(&self, pid: u32) {
         loop {
-            let look = self.0.lock().next_look(pid, Instant::now());
+            let look = self.watched.lock().next_look(pid, Instant::now());
             // Even a sleep that is over may take a millisecond.
             if look.due_at > Instant::now() {
                 sleep_until(look.due_at).await;
             }
-            let is_dying = process::is_dying(pid, look.was_dying).await;
-            self.0.lock().note_look(pid, Instant::now(), is_dying);
+            let is_dying = process::is_dying(pid, look.was_dying, &self.turns).await;
+            self.watched.lock().note_look(pid, Instant::now(), is_dying);
             if is_dying {
                 return;
             }
@@ -76,7 +80,7 @@ impl Watched {
 
 #[test]
 fn a_job_waits_for_one_look_however_many_calls_and_processes_it_has() {
-    let (mut watched, start) = (Kills::new().0.into_inner(), Instant::now());
+    let (mut watched, start) = (Kills::new().watched.into_inner(), Instant::now());
     let due_at = start + LOOK_EVERY;
     assert_eq!(watched.next_look(7, start).due_at, due_at);
     assert_eq!(watched.next_look(7, start + LOOK_EVERY / 2).due_at, due_at);

@@ -6,7 +6,7 @@
 
 use std::{fs::File, io::Read, path::Path, time::Duration};
 
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
 
 /// The number of every thread that is in a namespace which the mount cannot see.
 pub const UNSEEN: u32 = 0;
@@ -54,8 +54,14 @@ fn has_memory(status: &str) -> bool {
 
 /// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
 /// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
-pub async fn is_dying(pid: u32, was_dying: bool) -> bool {
-    let status = read(pid, "status");
+/// Thousands of threads may be waiting, so the others take `turns`, on threads that serve no requests.
+pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> bool {
+    let status = if was_dying {
+        read(pid, "status")
+    } else {
+        let _turn = turns.acquire().await;
+        read_aside(pid, "status").await
+    };
     // A thread gives up its memory before it closes its files.
     let may_be_exiting = !status.is_empty() && !has_memory(&status);
     has_fatal_signal(&status)

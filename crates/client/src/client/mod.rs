@@ -25,7 +25,7 @@ pub use reply::Reply;
 use shell::{Finished, Shell, Waiter};
 
 use crate::{
-    ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats,
+    ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
     machine::{Call, ClientMachine, Config},
 };
 
@@ -247,8 +247,26 @@ impl Client {
     async fn call(&self, call: Call) -> Result<Finished> {
         let room = self.0.room.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         let (finish, finished) = oneshot::channel();
-        self.0.driver.with(|shell, now, out| shell.submit(now, call, Waiter { finish, _room: room }, out));
-        finished.await.unwrap_or(Err(Error::Closed))
+        let ticket = self
+            .0
+            .driver
+            .with(|shell, now, out| shell.submit(now, call, Waiter { finish, _room: room }, out));
+        let awaited = Awaited { client: self, ticket };
+        let finished = finished.await.unwrap_or(Err(Error::Closed));
+        std::mem::forget(awaited);
+        finished
+    }
+}
+
+/// A call whose future is dropped with this. If it is a read, that ends it.
+struct Awaited<'a> {
+    client: &'a Client,
+    ticket: Ticket,
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.client.0.driver.with(|shell, _, _| shell.machine.abandon_read(self.ticket));
     }
 }
 

@@ -63,10 +63,11 @@ impl Shell {
         }
     }
 
-    pub fn submit(&mut self, now: Now, call: Call, waiter: Waiter, out: &mut Out) {
+    pub fn submit(&mut self, now: Now, call: Call, waiter: Waiter, out: &mut Out) -> Ticket {
         self.next_ticket += 1;
         self.waiters.insert(self.next_ticket, waiter);
         self.machine.submit(now, call, self.next_ticket, out);
+        self.next_ticket
     }
 
     pub fn session_ends(&mut self) -> broadcast::Receiver<SessionEnd> {

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::{
     ClientMachine, Read, Ticket, Value,
-    env::{Env, backoff},
+    env::backoff,
     reads::OpenRead,
     session::{Asked, OVERDUE, Purpose, Session},
 };
@@ -84,14 +84,6 @@ pub(super) struct Hedge {
 }
 
 impl OpenRead {
-    /// Starts the clock on the query that has just been made.
-    pub(super) fn watch(&mut self, owner: &mut Session, env: &mut Env) {
-        self.hedge = Hedge { since: env.now, asked: SmallVec::new() };
-        if let Some(time) = self.hedge_at(owner, env.now) {
-            env.wake_by(time);
-        }
-    }
-
     /// When to ask the connected ranks, if shadows can help this read at all.
     fn hedge_at(&self, owner: &mut Session, now: Instant) -> Option<Instant> {
         // A look-up is rarely of a directory above a subtree, so it shares the timer for overdue requests.
@@ -119,6 +111,14 @@ impl OpenRead {
 }
 
 impl ClientMachine {
+    /// Starts the clock on a read whose query has just been made. If shadows are due at once, it asks for them here:
+    /// a timer would go through every waiting read for each new one.
+    pub(super) fn watch(&mut self, ticket: Ticket, mut open: OpenRead) {
+        open.hedge = Hedge { since: self.env.now, asked: SmallVec::new() };
+        self.reads.insert(ticket, open);
+        self.hedge(ticket);
+    }
+
     /// Asks whichever ranks are now due to be asked.
     pub(super) fn hedge(&mut self, ticket: Ticket) {
         let Some(open) = self.reads.get_mut(&ticket) else { return };

@@ -174,3 +174,12 @@ async fn a_client_that_returns_after_40_seconds_loses_nothing() {
     assert!(!try_lock(&other, locked).await);
     assert_eq!(victim.paths.client().stats().evictions, 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_that_is_given_up_while_its_rank_is_down_leaves_nothing_behind() {
+    let rig = Rig::start(1, 0).await;
+    let paths = rig.client().await;
+    rig.kill(&rig.holder(0).await.unwrap()).await;
+    assert!(timeout(Duration::from_millis(50), exists(&paths, "/name")).await.is_err());
+    assert_eq!(paths.client().open_calls(), 0);
+}
