@@ -63,3 +63,5 @@ answer unasked, so a file that is resized and resized back during that one call 
 [The guide's job](57-the-guide-and-the-big-directory.md) showed a second wrong size, our own. While a mount had appends buffered, it showed the end that it had seen plus those,
 even after another client had appended and closed. Committing at every `stat` would cost each logger that checks its file a write to the store for each line.
 So a `stat` or `open` commits only when the end has moved.
+
+**Later.** The seeker turned out to be an open door, and [entry 96](96-workarounds-that-watch-nobody.md) replaced it.

@@ -17,7 +17,7 @@ The kernel drops the attributes in an answer if anything has touched the inode s
 
 | Option | |
 |---|---|
-| Store no bytes at the file's new end, a notice that moves the size and touches no page | Not built. As I read it, newer kernels move the size only if bytes were stored, and it could never shrink a file |
+| Store no bytes at the file's new end, a notice that moves the size and touches no page | Not built. As far as I know, newer kernels move the size only if bytes were stored, and it could never shrink a file |
 | Keep the seeker, know it by a secret, and open with `O_NONBLOCK` | Not built. The open would still tell a lease's holder to give it up, and then fail and renew nothing |
 | Do the same from a thread of the mount | Not built. A mount that is killed while a thread waits for its own answer cannot be reaped, unless that thread has a table of descriptors of its own, which takes `unsafe` |
 | **Have a child process call `utimensat`** | Built, `3d18ade` |
@@ -27,7 +27,7 @@ even do for the seek. A `setattr` also needs no open file, so there is no lease 
 with the current attributes and changes nothing. It needs no process id to know the helper, and whoever forged such a request would gain nothing.
 
 Three more things changed with it.
-- The helper lives as long as the mount, from its first use, and gives each file a thread. The seeker was started anew each time, which was most of its 2.5 ms. No pool can run out.
+- The helper lives as long as the mount, from its first use, and gives each file a thread. The seeker was started anew each time. No pool can run out now.
 - The seeker's hidden name was in the mount's top directory, so it waited for that directory's lock. A `mkdir` there that waited for rank 0 held up opens on every other rank. The helper's names are in
   a hidden directory of their own, and a name that the kernel has cached is checked without its parent's lock.
 - On a read-only mount `utimensat` fails before it reaches us. But nothing is written or unlinked there, so only an older answer can spoil a newer. The mount has the kernel drop those, and the helper's look-up then brings the size.
@@ -50,7 +50,7 @@ so `-o dev` now implies `default_permissions`.
   any stale name of it stayed in the kernel's cache, which has no limit. So the mount shows what it last saw, with no links, as it already did for directories. A file that was looked up in the last second still gets ESTALE, so that a `stat` by path finds its successor.
 
 ## What has no sound remedy
-Each of these is in [the compatibility notes](../docs/compatibility.md), with what to do instead. I worked them through against the kernel's source, and built none.
+Each of these is in [the compatibility notes](../docs/compatibility.md), with what to do instead. I worked them through on paper, with the kernel's `fs/fuse/dir.c`, and built none.
 - **`flock` on a directory** never leaves the kernel.
 - **Mounts inside a directory that another client has renamed** are detached when we say that the old name has gone. The helper could first move the kernel's entry to the new name, but the kernel detaches the entry that it asked about,
   wherever that is by then. Only ENOMEM and EINTR spare it, and the program would see those.
@@ -58,4 +58,9 @@ Each of these is in [the compatibility notes](../docs/compatibility.md), with wh
 
 ## Tests
 `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` held the seeker back behind the top directory's lock, which is now a defect that another test forbids. [Entry 36](36-tests-that-were-changed.md) lists what replaced it.
+Its three unit tests of waiting for a thread went with that code.
+
+With the new treatment of a `stat` taken out, the old test of that race still passed. It uses one file throughout, so that most likely each unlink gets a stand-in. A new test uses a fresh file each time, and makes the
+thread that unlinks share a processor with a busy one. It failed in both runs without the treatment.
+
 The other tests of entries 67 and 71 are unchanged and pass, and so do all 8,798 of pjdfstest.

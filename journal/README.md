@@ -79,3 +79,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 89 [The end of a segment: how far it may grow, and how its loss is seen](89-the-end-of-a-segment.md)
 - 90 [Compaction in steps, and counting dead bytes](90-compaction-in-steps.md)
 - 91 [Checking a cluster that is in use](91-checking-a-busy-cluster.md)
+- 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
+- 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
+- 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
