@@ -142,6 +142,10 @@ pub enum Event {
         epoch: Epoch,
         server: String,
     },
+    /// `status` was asked at this time, and has now said healthy.
+    Healthy {
+        asked: Time,
+    },
     /// A breach that needs no history to be seen.
     Broken(Promise, String),
     Audited,

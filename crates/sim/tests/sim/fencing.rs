@@ -45,6 +45,26 @@ fn a_deposed_holder_serves_no_stale_read() {
     read_from_a_deposed_holder();
 }
 
+/// An append that had landed before the seal is acknowledged long after it. That proves the holder's right to answer
+/// only what it had been asked by then.
+#[test]
+fn a_late_acknowledgement_lets_a_deposed_holder_answer_nothing_new() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    assert!(!scene.exists(C, dir, "new"));
+    let old = depose_unawares(&mut scene, C);
+    let late = scene.inflict(Fault::Isolate { node: old, from: vec![STORE], ways: Ways::In });
+    scene.await_successor(0, old);
+    scene.by(A).change(create(dir, "new"));
+    let read = scene.begin_lookup(C, dir, "new");
+    scene.run_for(seconds(1));
+    scene.lift(late);
+    scene.stays_blocked(read, seconds(3));
+    scene.heal();
+    assert!(scene.answer(read).is_ok());
+    scene.end();
+}
+
 /// The old holder's lease is as fresh as can be, and it never hears of the seal.
 #[test]
 fn a_successor_outwaits_the_lease_of_a_holder_that_still_serves() {

@@ -26,6 +26,14 @@ impl LocalCeph {
         })
     }
 
+    /// Where clients reach it.
+    pub fn osd_port(&self, id: u32) -> Result<u16> {
+        let entry = map_entry(&self.admin()?, id)?.unwrap_or_default();
+        let address = entry["public_addrs"]["addrvec"][0]["addr"].as_str();
+        let port = address.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
+        port.ok_or_else(|| self.failure(&format!("osd.{id} has no address")))
+    }
+
     pub fn kill_osd(&self, id: u32) -> Result<()> {
         Daemon::kill_all(&[self.osd(id)])
     }

@@ -36,6 +36,7 @@ pub enum Promise {
     OtherRanks,
     Bystanders,
     HealthyServers,
+    HonestStatus,
     /// Not the file system's promise but the checker's: that it came to a verdict, on some work.
     Checked,
 }
@@ -43,7 +44,10 @@ pub enum Promise {
 impl Promise {
     /// Whether a few seconds without a processor are enough to break it.
     pub fn is_timely(self) -> bool {
-        matches!(self, Promise::OtherRanks | Promise::Bystanders | Promise::HealthyServers)
+        matches!(
+            self,
+            Promise::OtherRanks | Promise::Bystanders | Promise::HealthyServers | Promise::HonestStatus
+        )
     }
 }
 

@@ -13,6 +13,8 @@ use crate::chaos::{
 const STALL_LIMIT: Time = 5 * SECOND;
 /// The promised limit on a takeover.
 const TAKEOVER_LIMIT: Time = 60 * SECOND;
+/// Once a call has waited this long, `status` must not say healthy.
+const HEALTHY_LIMIT: Time = 10 * SECOND;
 
 pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     let Evidence { history, timeline, clock, .. } = evidence;
@@ -41,6 +43,33 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
         findings.push(Finding { promise: Promise::LiveClients, time, what });
     }
     findings.extend(deposals(timeline));
+    findings.extend(false_health(evidence));
+}
+
+fn false_health(Evidence { history, timeline, clock, calls }: &Evidence<'_>) -> Vec<Finding> {
+    let healthy = history.events().filter_map(|(_, time, event)| match event {
+        Event::Healthy { asked } => Some((*asked, time)),
+        _ => None,
+    });
+    let healthy: Vec<_> = healthy.collect();
+    // A client that is stopped or killed waits for nothing.
+    let was_paused = |call: &Call<'_>| {
+        timeline.felt(call.sent, call.answered).any(|span| {
+            matches!(span.fault.kind, Kind::PauseClient | Kind::EvictClient)
+                && call.log.seat().is_some_and(|seat| span.fault.silenced.contains(&seat))
+        })
+    };
+    let long =
+        calls.iter().filter(|call| call.answered != NEVER && call.answered - call.sent > HEALTHY_LIMIT);
+    let findings = long.filter(|call| !was_paused(call)).filter_map(|call| {
+        let (time, _) = *healthy
+            .iter()
+            .find(|(asked, told)| *asked >= call.sent + HEALTHY_LIMIT && *told < call.answered)?;
+        let what =
+            format!("status said healthy while a call had waited 10 s\n{}: {}", call.cell, call.show(*clock));
+        Some(Finding { promise: Promise::HonestStatus, time, what })
+    });
+    findings.collect()
 }
 
 pub fn is_full(timeline: &Timeline<'_>, from: Time, to: Time) -> bool {

@@ -181,3 +181,14 @@ fn only_a_harmed_server_may_stall_or_be_deposed() {
     probe(11).serving(9, 1).serving(21, 2).fault(10..20, "s2", &[]).breaks(&[HealthyServers]);
     probe(90).fault(10..20, "s1", &[]).breaks(&[Takeover]);
 }
+
+#[test]
+fn status_may_say_healthy_only_until_a_call_has_waited_ten_seconds() {
+    let healthy_at = |time| {
+        let said = Event::Healthy { asked: time * SECOND };
+        Story::new().call(0, 10..30, Read(0), Found(Some(7))).event(2, time, said)
+    };
+    healthy_at(19).breaks(&[]);
+    healthy_at(21).breaks(&[HonestStatus]);
+    healthy_at(31).breaks(&[]);
+}

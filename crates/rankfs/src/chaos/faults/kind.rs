@@ -46,6 +46,10 @@ pub enum Kind {
     WipeOsd,
     /// Pause all of Ceph for 30 s
     PauseStore,
+    /// Let the OSDs run only in short turns, so that every answer comes up to 4 s late
+    SlowStore,
+    /// Cut one server off from one OSD
+    CutFromOsd,
     FillStore,
     /// Move a process's wall clock by up to a year, either way
     JumpClock,
@@ -66,7 +70,7 @@ impl Kind {
         use Kind::*;
         match self {
             PauseStore | FillStore | EvictClient => 1,
-            WipeOsd | PauseOsd | KillEverything | KillWithStandbys => 2,
+            WipeOsd | PauseOsd | SlowStore | CutFromOsd | KillEverything | KillWithStandbys => 2,
             KillOsd | KillClient | EvictByHand | AddAndDrain => 4,
             KillHolder | Partition | Zombie => 16,
             _ => 8,
@@ -75,20 +79,20 @@ impl Kind {
 
     pub fn hinders_store(self) -> bool {
         use Kind::*;
-        matches!(self, KillOsd | PauseOsd | WipeOsd | PauseStore | FillStore)
+        matches!(self, KillOsd | PauseOsd | WipeOsd | PauseStore | SlowStore | FillStore)
     }
 
     /// What it needs that the testbed does not have.
     pub fn lacks(self, testbed: &Testbed) -> Option<&'static str> {
         use Kind::*;
         match self {
-            Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges
+            Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges | CutFromOsd
                 if testbed.network.is_none() =>
             {
                 Some("root, iproute2, nftables and a store of the run's own")
             }
             JumpClock if testbed.clocks.is_none() => Some("libfaketime"),
-            _ if self.hinders_store() && testbed.ceph.is_none() => {
+            _ if (self.hinders_store() || self == CutFromOsd) && testbed.ceph.is_none() => {
                 Some("--store rados, on a Ceph of the run's own")
             }
             _ => None,

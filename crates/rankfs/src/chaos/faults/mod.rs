@@ -87,10 +87,14 @@ impl Lane<'_> {
             Kind::FlappingPartition => self.partition(kind, Style::Flapping).await,
             Kind::AddAndDrain => self.add_and_drain().await,
             Kind::LoseChanges => self.lose_changes().await,
+            Kind::CutFromOsd => self.cut_from_osd().await,
             Kind::Zombie => self.zombie().await,
-            Kind::KillOsd | Kind::PauseOsd | Kind::WipeOsd | Kind::PauseStore | Kind::FillStore => {
-                self.hinder_store(kind).await
-            }
+            Kind::KillOsd
+            | Kind::PauseOsd
+            | Kind::WipeOsd
+            | Kind::PauseStore
+            | Kind::SlowStore
+            | Kind::FillStore => self.hinder_store(kind).await,
         }
     }
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use rand::{Rng, seq::SliceRandom};
 use rankfs_proto::time::{CACHE_LEASE, HOLDER_LEASE};
+use rankfs_store::ceph::OSDS;
 use tokio::time::sleep;
 
 use super::{Kind, Lane, nodes::Role};
@@ -63,6 +64,20 @@ impl Lane<'_> {
             self.wait(0.05, 0.6).await;
         }
         Ok(true)
+    }
+
+    /// It lasts longer than the 15 s in which a holder must give up a rank that it cannot serve.
+    pub(super) async fn cut_from_osd(&mut self) -> Result<bool> {
+        let role = if self.random.random_ratio(1, 3) { Role::Standby } else { Role::Holder };
+        let Some(server) = self.pick(&self.free(role)) else { return Ok(false) };
+        let osd = self.random.random_range(0..OSDS);
+        let what = format!("{server} and osd.{osd}");
+        let fault =
+            Fault { kind: Kind::CutFromOsd, what, servers: vec![server.clone()], silenced: Vec::new() };
+        // An OSD that is started again may take another port.
+        let Some(_harm) = self.stage.begin(fault, &[server.clone(), "Ceph".into()]) else { return Ok(false) };
+        let port = self.ceph(move |ceph| ceph.osd_port(osd)).await?;
+        self.cut(&[(server, format!("{STORE}:{port}"))], 18.0, 22.0).await
     }
 
     /// The holder is deposed, and neither it nor its followers are told.

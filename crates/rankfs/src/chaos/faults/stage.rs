@@ -15,11 +15,12 @@ use crate::{
     admin::subtree,
     chaos::{
         check::Promise,
-        history::{Event, Fault, Recorder},
+        history::{Event, Fault, Recorder, now},
         layout::{Layout, Seat},
         load::{Crew, client_name},
         testbed::Testbed,
     },
+    status::health::warnings,
 };
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
@@ -59,10 +60,14 @@ impl<'a> Stage<'a> {
         Stage { testbed, crew, layout, recorder, admin, status: Mutex::default(), claimed: Mutex::default() }
     }
 
-    /// Keeps the status fresh, and records who serves.
+    /// Keeps the status fresh, and records who serves and when all is said to be well.
     pub async fn watch(&self) -> Infallible {
         loop {
-            if let Ok(status) = self.testbed.cluster.status().await
+            let (asked, status) = (now(), self.testbed.cluster.status().await);
+            if status.as_ref().is_ok_and(|status| warnings(status).is_empty()) {
+                self.recorder.record(Event::Healthy { asked });
+            }
+            if let Ok(status) = status
                 && status.map_version >= self.status.lock().map_version
             {
                 for rank in status.ranks.iter().filter(|rank| rank.phase == Some(Phase::Active)) {

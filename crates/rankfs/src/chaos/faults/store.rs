@@ -17,12 +17,17 @@ use crate::{
 };
 
 const STORE_PAUSE: Duration = Duration::from_secs(30);
+const SLOW_FOR: Duration = Duration::from_secs(25);
+/// Enough for an OSD to answer what has piled up.
+const TURN: Duration = Duration::from_millis(200);
 
 impl Lane<'_> {
     pub(super) async fn hinder_store(&mut self, kind: Kind) -> Result<bool> {
         let osd = self.random.random_range(0..OSDS);
         let pool = self.pick(&[METADATA_POOL, METADATA_POOL, DATA_POOL]).expect("there are pools");
+        let delay = Duration::from_secs_f64(self.random.random_range(0.3..4.0));
         let what = match kind {
+            Kind::SlowStore => format!("by {delay:.1?}"),
             Kind::PauseStore => "every daemon".to_owned(),
             Kind::FillStore => pool.to_owned(),
             _ => format!("osd.{osd}"),
@@ -34,6 +39,14 @@ impl Lane<'_> {
             Kind::PauseOsd => {
                 let pid = self.ceph(move |ceph| Ok(ceph.osd_pid(osd))).await?;
                 pause(pid.as_slice(), Duration::from_secs(self.random.random_range(1..10))).await;
+            }
+            Kind::SlowStore => {
+                let pids: Vec<_> =
+                    self.ceph(|ceph| Ok((0..OSDS).filter_map(|id| ceph.osd_pid(id)).collect())).await?;
+                for _ in 0..SLOW_FOR.div_duration_f64(delay + TURN) as u32 {
+                    pause(&pids, delay).await;
+                    sleep(TURN).await;
+                }
             }
             Kind::FillStore => {
                 self.ceph(move |ceph| ceph.set_quota(pool, 1)).await?;
@@ -50,7 +63,7 @@ impl Lane<'_> {
         self.ceph(LocalCeph::wait_until_clean).await.map(|()| true)
     }
 
-    async fn ceph<T: Send + 'static>(
+    pub(super) async fn ceph<T: Send + 'static>(
         &self,
         work: impl FnOnce(&LocalCeph) -> Result<T, SetupError> + Send + 'static,
     ) -> Result<T> {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 /// The name of the router's own address.
 pub const STORE: &str = "store";
 
-/// Packets from the first to the second.
+/// Packets from the first to the second, or to one port of it if it is written as `name:port`.
 pub type Path = (String, String);
 
 pub struct Network {
@@ -65,7 +65,10 @@ impl Network {
         }
         cuts.retain(|_, count| *count > 0);
         let rule = |(from, to): &Path| {
-            format!("ip saddr {} ip daddr {} drop\n", self.address(from), self.address(to))
+            let (to, port) = to
+                .split_once(':')
+                .map_or((&**to, String::new()), |(to, port)| (to, format!("tcp dport {port}")));
+            format!("ip saddr {} ip daddr {} {port} drop\n", self.address(from), self.address(to))
         };
         let rules: String = cuts.keys().map(rule).collect();
         let chain = |hook| format!("chain {hook} {{ type filter hook {hook} priority 0;\n{rules}}}\n");
