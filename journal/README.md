@@ -82,3 +82,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
 - 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
 - 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
+- 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
+- 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
+- 94 [`healthy` must be earned](94-healthy-must-be-earned.md)

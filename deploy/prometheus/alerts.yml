@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A migration, drain or purge is stuck or has been set aside. `rankfs status` names it.
+      - alert: RankfsJobsWait
+        expr: max(rankfs_warnings{code="client_waiting"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Jobs have long been waiting for a rank or the data pool. `rankfs status` names a client and the cause.
       - alert: RankfsManyEvictions
         expr: max by (rank) (increase(rankfs_rank_evictions_total[10m])) > 20
         labels: {severity: warning}

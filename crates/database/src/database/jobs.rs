@@ -137,7 +137,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Packed(packed) => return self.rows.recent.packed(packed, &mut self.rows.trash),
             Finished::Space(result) => return self.space_measured(result),
-            Finished::Append(result) => (Lane::Append, self.appended(result)),
+            Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {
                 self.publisher.cache_changed = true;
                 (Lane::Fetch, self.rows.fetcher.fetched(fetched, &mut self.rows.tables))
@@ -167,8 +167,8 @@ impl<L: Ledger> Database<L> {
         })
     }
 
-    fn appended(&mut self, result: Fallible<()>) -> Fallible<()> {
-        if self.journal.sent(result)? {
+    fn appended(&mut self, now: Instant, result: Fallible<()>) -> Fallible<()> {
+        if self.journal.sent(now, result)? {
             self.halt = Some(Halt::HandedOver);
         }
         self.install_checkpoint();

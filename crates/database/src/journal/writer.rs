@@ -181,13 +181,18 @@ impl Writer {
     }
 
     /// Whether the frame that is now durable was a handover.
-    pub fn sent(&mut self, result: Fallible<()>) -> Fallible<bool> {
+    pub fn sent(&mut self, now: Instant, result: Fallible<()>) -> Fallible<bool> {
         let append = self.append.as_mut().expect("an append was running");
         append.running = false;
         match result {
             Ok(()) => self.lease_end = append.first_sent + HOLDER_LEASE,
             Err(Failure::Fenced) if Breach::IgnoredFence.planted() => {}
             Err(failure) => return Err(failure),
+        }
+        if now >= self.lease_end {
+            // The store is slow. The changes that follow this append's replies would just miss a renewal that left
+            // at once, and wait for two appends.
+            self.renew_at = now + LINGER;
         }
         let handover = append.handover;
         self.durable = self.framed;

@@ -100,8 +100,8 @@ impl Rank {
     pub(crate) fn silent_clients(&self) -> Option<String> {
         let is_silent = |it: &Session| it.conn.is_some() && self.now.instant - it.heard >= REPORT_AFTER;
         let mut silent = self.sessions.iter().filter(|(_, session)| is_silent(session));
-        let (first, others) = (self.name_of(*silent.next()?.0), silent.count());
-        Some(format!("{first} and {others} other clients, which have fallen silent and may be cut off"))
+        let (first, count) = (self.name_of(*silent.next()?.0), 1 + silent.count());
+        Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))
     }
 
     /// A welcome waits for this note, so an absence in the journal proves that no lease has been granted since.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rankfs_proto::{
+    Kind,
     control::{Action, Phase},
     ops::Outcome,
 };
@@ -57,6 +58,19 @@ fn every_kind_of_call_completes() {
         scene.run_for(seconds(100));
         assert_eq!([scene.epoch(0), scene.epoch(1)], [1, 1]);
     });
+}
+
+#[test]
+fn each_change_of_a_series_takes_one_trip() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, latency) = (scene.dirs[0], seconds(1));
+    let file = scene.by(C).make(dir, "f", Kind::File);
+    scene.inflict(Fault::StoreSlow(latency));
+    scene.run_for(seconds(5));
+    let began = scene.now();
+    (0..10).for_each(|mode| _ = scene.by(C).change(chmod(file, mode)));
+    assert!(scene.now() - began < latency * 13, "{:?}", scene.now() - began);
+    scene.end();
 }
 
 #[test]

@@ -95,6 +95,10 @@ impl Lane<'_> {
         let stranded = self.random.random_ratio(1, 4);
         if stranded {
             paths.extend(both_ways(&side[..1], &[STORE.to_owned()]));
+            // Any other server would tell the followers of the successor within seconds.
+            let mut servers = self.stage.testbed.cluster.servers();
+            servers.retain(|server| *server != holder);
+            paths.extend(both_ways(&side[1..], &servers));
             fault.what += ", stranded";
         }
         let _harm = self.stage.begin(fault, &[holder]);
