@@ -44,4 +44,4 @@ On real processes and RADOS, through mounts, with a relay that held back the OSD
 Nobody was evicted or deposed. A holder that was killed at 5 s was replaced, and a `mkdir` was safe, after 60.5 s: a takeover is about ten trips to the store in a row.
 
 Those figures showed that a change which follows a reply took two appends, because an idle renewal had left just before it came. After a slow append, a renewal now waits 10 ms for company.
-SERIES
+The outside test of `mkdir`, fsync and `stat` in turn, with appends of 1.2 s, made 6 rounds in 40 s before that and 7 after.

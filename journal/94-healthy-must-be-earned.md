@@ -26,7 +26,7 @@ The successor could have excused them, as it does when it hears no monitor itsel
 Any server sends its map, and passes the client's report of its wait on. The map lists the standbys' addresses for this, since with one rank a client would otherwise know only the dead holder.
 
 **This blunted three tests,** which we had not foreseen. They strand a client with a deposed holder, and the client now found the successor and got right answers. Two in the simulator failed, and chaos's planted breach `NoLease` gave 1 finding where its last record had 28.
-They now cut that client off from the other servers too ([36](36-tests-that-were-changed.md#in-the-second-round)). ZOMBIE
+They now cut that client off from the other servers too ([36](36-tests-that-were-changed.md#in-the-second-round)). With the same seed, `NoLease` then gave 37, and a run with no breach kept every promise.
 
 ## What the monitors must survive
 Monitors pass every server's beacon on in one message. Hot paths of hundreds of kilobytes each took that over the limit of a message, so no monitor heard another, and no rank was taken over. A beacon now has a bound of 8 KiB. Its sender and each monitor
