@@ -3,16 +3,21 @@
 use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, process::Command};
 
 use rankfs::cluster::{Plan, StoreChoice};
-use rankfs_store::{Guard, SharedStore, StoreConfig};
+use rankfs_proto::control::ClientWaits;
+use rankfs_store::{
+    Guard, SharedStore, StoreConfig,
+    ceph::{DATA_POOL, METADATA_POOL},
+};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Harness, Load, eventually, small_plan};
+use crate::harness::{Harness, Load, eventually, fails, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
     rot_in_the_last_append_stops_the_rank_until_it_is_abandoned,
     damage_before_the_tail_stops_the_rank_and_says_where,
-    an_unreachable_store_is_waited_for
+    an_unreachable_store_is_waited_for,
+    a_data_pool_that_only_a_client_misses_is_reported
 );
 
 pub async fn nodes_and_clients_that_start_during_an_outage_wait_for_ceph(cluster: &mut Harness) {
@@ -39,6 +44,17 @@ pub async fn nodes_and_clients_that_start_during_an_outage_wait_for_ceph(cluster
     tokio::join!(fs.client().data_store(), resume).0.unwrap();
     cluster.wait_until_serving().await.unwrap();
     fs.client().close().await.unwrap();
+}
+
+pub async fn a_second_cluster_is_refused_either_pool(cluster: &mut Harness) {
+    let conf = cluster.ceph().unwrap().conf_path();
+    for (pool, holds) in [(METADATA_POOL, "holds the metadata of"), (DATA_POOL, "holds the data of")] {
+        fails(
+            &cluster.scratch().join(pool),
+            &format!("up --ceph-conf {} --pool {pool}", conf.display()),
+            holds,
+        );
+    }
 }
 
 pub async fn a_torn_tail_is_cut(cluster: &mut Harness) {
@@ -113,6 +129,29 @@ async fn an_unreachable_store_is_waited_for(cluster: &mut Harness) {
     fs::rename(&away, &store).unwrap();
     load.progress().await;
     load.finish().await;
+}
+
+async fn a_data_pool_that_only_a_client_misses_is_reported(cluster: &mut Harness) {
+    let (data, away) = (cluster.dir().join("store/data"), cluster.dir().join("away"));
+    cluster.mount(&cluster.scratch().join("mnt")).await.unwrap();
+    // In a process of its own, or any child of this one would wait for the file as it closed its copy.
+    let write = |name: &str| {
+        let file = format!("of={}/mnt/{name}", cluster.scratch().display());
+        Command::new("dd")
+            .args(["if=/dev/zero", &file, "bs=64k", "count=1", "conv=fsync", "status=none"])
+            .spawn()
+            .unwrap()
+    };
+    assert!(write("first").wait().unwrap().success());
+
+    fs::rename(&data, &away).unwrap();
+    let mut job = write("second");
+    let names_the_pool = |waits: &ClientWaits| waits.longest.cause.contains("the data pool");
+    cluster.wait_for(|status| status.waiting.clone().filter(names_the_pool)).await.unwrap();
+    assert!(cluster.run("status").contains("WARNING: a job has waited"));
+    fs::rename(&away, &data).unwrap();
+    assert!(job.wait().unwrap().success());
+    cluster.wait_for(|status| status.waiting.is_none().then_some(())).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -30,6 +30,7 @@ async fn every_scenario() {
         monitors::a_takeover_works_with_any_one_monitor_dead,
         monitors::the_rank_serves_with_every_monitor_dead,
         bad_input::bad_peers_and_bad_names_harm_nobody,
+        bad_store::a_second_cluster_is_refused_either_pool,
         bad_store::a_torn_tail_is_cut,
         bad_store::rot_in_the_last_append_stops_the_rank_until_it_is_abandoned,
         bad_store::damage_before_the_tail_stops_the_rank_and_says_where,
