@@ -122,8 +122,11 @@ async fn read<M: Machine + Send + 'static>(
         if decoded > 0 && reservation.take().is_some() {
             plain.shrink_to_fit();
         }
-        if let (Some(intake), None) = (&link.intake, &reservation) {
-            reservation = intake.reserve(&plain).await?;
+        match (&link.intake, &reservation) {
+            (Some(intake), None) => reservation = intake.reserve(&plain).await?,
+            // Others share this thread, and must not wait while megabytes are decrypted.
+            (_, Some(_)) => yield_now().await,
+            (None, None) => {}
         }
         if plain.is_empty() {
             plain.shrink_to(IDLE_BUFFER_BYTES);
