@@ -178,7 +178,7 @@ impl Inventor {
         let own = self.tokens.iter().find(|token| Some(token.file) == file).copied();
         let other = self.tokens.choose(&mut self.rng).copied();
         let altered = other.zip(file).map(|(token, file)| OpenToken { file, access: Access::Write, ..token });
-        let groups = if self.rng.random_bool(0.1) { self.count(MAX_GROUPS, 4) } else { 0 };
+        let groups = if self.rng.random_bool(0.3) { self.count(MAX_GROUPS, 4) } else { 0 };
         Caller {
             uid: self.one_of(&[0, 0, 0, 0, 1000]),
             gid: self.one_of(&[0, 1000]),

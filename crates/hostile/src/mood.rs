@@ -80,7 +80,7 @@ impl Mood {
         verbs.push(one_of(rng, &VERBS));
         verbs.extend(rng.random_bool(0.5).then_some(Verb::Make));
         let mut part_of = |most: usize| most.div_ceil(one_of(rng, &[1, 4, 32]));
-        Mood {
+        let mood = Mood {
             verbs,
             sessions: part_of(scale.sessions),
             burst: part_of(scale.burst),
@@ -99,6 +99,22 @@ impl Mood {
             acknowledges: rng.random_bool(0.8),
             finishes_joining: rng.random_bool(0.9),
             too_early: one_of(rng, &[0.0, 0.0, 0.0, 0.0, 0.5]),
+        };
+        if rng.random_bool(0.08) { mood.hoarding(scale) } else { mood }
+    }
+
+    /// Large changes that wait for a rank which does not exist. Chance alone seldom takes a rank to its limits.
+    fn hoarding(self, scale: &Scale) -> Mood {
+        Mood {
+            verbs: vec![Verb::Link, Verb::Rename],
+            sessions: scale.sessions,
+            trespass: 0.0,
+            astray: 0.5,
+            large: 1.0,
+            offend: 0.0,
+            finishes_joining: true,
+            too_early: 0.0,
+            ..self
         }
     }
 }

@@ -33,7 +33,6 @@ const CREDENTIAL: &str = "hostile";
 const ADMIN: ClientId = 0;
 
 pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
-    plan.shape.limits.memory = MemoryLimits::tiny();
     plan.episodes *= usize::from(dice.chance(0.7));
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
     let (targets, leaving) = set_scene(&mut cluster);

@@ -32,6 +32,8 @@ pub enum Jobs {
     Contents,
     /// A client that is confined to a path sends any well-formed message, and ranks have little memory for it
     Hostile,
+    /// Any call, to ranks that have room for three requests of each session, and put off the rest
+    LittleMemory,
 }
 
 #[derive(Clone, Debug)]
@@ -72,7 +74,8 @@ impl Plan {
     pub fn draw(dice: &mut Dice, jobs: Jobs) -> Plan {
         let plan = Plan::mixed(dice);
         match jobs {
-            Jobs::Mixed | Jobs::Hostile => plan,
+            Jobs::Mixed => plan,
+            Jobs::Hostile | Jobs::LittleMemory => plan.little_memory(),
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
@@ -93,6 +96,11 @@ impl Plan {
         self.blows.extend(swarm(dice, Blow::FOR_CONTENTS));
         self.shape.ranks = self.shape.ranks.min(3);
         Plan { spared: None, burst: dice.one_of(&[20, 50, 100]), ..self }
+    }
+
+    fn little_memory(mut self) -> Plan {
+        self.shape.limits.memory = rankfs_rank::MemoryLimits::tiny();
+        self
     }
 
     fn store_limits(mut self, dice: &mut Dice) -> Plan {

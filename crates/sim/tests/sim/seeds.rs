@@ -112,3 +112,8 @@ fn sixty_seeds_with_a_hostile_client_pass() {
     let total = all_pass(0..60, Jobs::Hostile);
     assert!(total.takeovers > 20, "too tame: {total:?}");
 }
+
+#[test]
+fn thirty_seeds_with_little_memory_pass() {
+    all_pass(0..30, Jobs::LittleMemory);
+}

@@ -1,5 +1,6 @@
 //! A credential allows what it says and no more, whatever its holder sends.
 
+mod bounds;
 pub mod ceph_keys;
 mod paths;
 
