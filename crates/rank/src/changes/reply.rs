@@ -26,6 +26,7 @@ impl Rank {
             (task, proposal);
         let id = request.id;
         let session = self.sessions.get_mut(&no).expect("its session was there when it was checked");
+        session.account.count_result();
         let conn = session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn));
         let journaled = session.range_journaled.max(plan.depends_on) <= self.db.durable();
         let early = conn.is_some() && journaled && self.may_reply_early(no, &plan);

@@ -16,6 +16,7 @@ pub struct Lessor {
     /// Directories in which it lacked a read grant. It gets one for next time; nobody waits for it.
     lacking: SmallVec<[Ino; 2]>,
     granted: Option<Ino>,
+    leased: usize,
 }
 
 impl Lessor {
@@ -28,6 +29,7 @@ impl Lessor {
                 && !view.capabilities.is_contended(topic, view.now)
                 && view.capabilities.add(cache, &[topic])
         });
+        self.leased += usize::from(cacheable);
         Leased { value, cacheable }
     }
 
@@ -66,10 +68,14 @@ impl Rank {
             cache: session.map(|session| session.cache),
             lacking: SmallVec::new(),
             granted: None,
+            leased: 0,
         }
     }
 
-    pub(crate) fn grant_reads(&mut self, Lessor { session, lacking, .. }: Lessor) {
+    pub(crate) fn grant_reads(&mut self, Lessor { session, lacking, leased, .. }: Lessor) {
+        if let Some(session) = self.sessions.get(&session) {
+            session.account.count_capabilities(leased + lacking.len());
+        }
         for dir in lacking {
             if self.db.throttled() || !self.has_room_for_read_grant(session) {
                 return;

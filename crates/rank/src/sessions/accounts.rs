@@ -1,7 +1,8 @@
 //! What a rank keeps for a client is charged, in bytes, to its session and to its credential.
 //!
 //! A request carries its [`Charge`] wherever it waits, and gives it back by being dropped, so no path can forget
-//! to. Results, grants and capabilities change in too many places for that, and are measured twice a second.
+//! to. Results, grants and capabilities end in too many places for that. They are counted as they
+//! come, and measured afresh twice a second.
 //!
 //! As a credential nears its limit it first gets no more capabilities, then no more sessions, and last is told
 //! to send its requests again later. Each session has paid for a few requests in advance, so one whose
@@ -107,11 +108,14 @@ impl Account {
         self.0.credential.total() < self.0.credential.limit / 4 * 3
     }
 
-    /// Counts them at once, since a session can bring back a million between two measurements.
-    pub fn reclaim(&self, capabilities: usize) -> bool {
-        let room = self.may_cache();
-        self.0.credential.measured.fetch_add(usize::from(room) * capabilities * CAPABILITY_BYTES, Relaxed);
-        room
+    /// Counts them until the next measurement, since a session can get a million before that.
+    pub fn count_capabilities(&self, count: usize) {
+        self.0.credential.measured.fetch_add(count * CAPABILITY_BYTES, Relaxed);
+    }
+
+    /// The same for a change's result.
+    pub fn count_result(&self) {
+        self.0.credential.measured.fetch_add(RESULT_BYTES, Relaxed);
     }
 
     fn charge(&self, bytes: usize) -> Charge {

@@ -139,9 +139,12 @@ impl Rank {
             return Err(Violation("a rejoin out of turn"));
         };
         // Of any other session this holder knows every capability, so it need not take the client's word.
-        if self.inherited.contains(no)
-            && !(account.reclaim(topics.len()) && self.capabilities.reclaim(*cache, topics))
-        {
+        if !self.inherited.contains(no) {
+            return Ok(());
+        }
+        if account.may_cache() && self.capabilities.reclaim(*cache, topics) {
+            account.count_capabilities(topics.len());
+        } else {
             self.empty_cache(no);
         }
         Ok(())
