@@ -8,7 +8,7 @@ broke the link. Two lists of a million topics, chosen to share one bucket, hung 
 for a create. Its limits are those that Linux applies before a file system sees a call, so a name may have 4,095 bytes here. With 255, a long name in a directory that cannot be searched would give the wrong one of two errors.
 
 **Counting.** A request carries a charge that is given back when it is dropped. I did not want a `release` call on each of the paths by which a task ends, since forgetting one was the defect. Results, grants and capabilities
-are instead measured twice a second, in a pass over the sessions. An early change stays charged until it is safe. Otherwise an honest session could collect more early replies than a successor would let it replay.
+are instead counted as they come, and measured afresh twice a second in a pass over the sessions. An early change stays charged until it is safe. Otherwise an honest session could collect more early replies than a successor would let it replay.
 
 **How the sender waits.** Four ways were considered, and only the last was built.
 1. *The client keeps a window in bytes.* That bounds a session, but no client knows what the others of its credential have spent.
@@ -23,7 +23,7 @@ is only a convenience. The limit is 512 MiB for a credential with a path and 4 G
 and a bulk release no longer searches the buckets at all. The worst that a capability left there can cause is a needless revoke.
 
 **Time is a resource too.** Sessions took turns task by task, so a credential with a thousand sessions had a thousand turns. Each limited credential now gets an equal share of the *work* (`tasks/tenants.rs`). The same went for the queue between the sockets
-and the rank, where each connection could have 512 messages of any size. A limited credential now has 2 MiB there over all its connections (`net/src/driver/intake.rs`). Here the connection does stop being read, but only until the rank has
+and the rank, where each connection could have 512 messages of any size. A limited credential now has 2 MiB, or a thousand messages, there over all its connections (`net/src/driver/intake.rs`). Here the connection does stop being read, but only until the rank has
 taken in what came before, which waits for nobody.
 
 **A wrong guess.** I charged 32 bytes for each reserved block id, and the simulator found a credential at four times its limit (seed 257 of the first hostile run): a small request could reserve 4,096 ids. The ledger had meanwhile come to keep

@@ -76,6 +76,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
 - 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)
 - 87 [Checking and charging at the door](87-charging-at-the-door.md)
+- 88 [A hostile client, and what it found](88-a-hostile-client.md)
 - 89 [The end of a segment: how far it may grow, and how its loss is seen](89-the-end-of-a-segment.md)
 - 90 [Compaction in steps, and counting dead bytes](90-compaction-in-steps.md)
 - 91 [Checking a cluster that is in use](91-checking-a-busy-cluster.md)

@@ -127,10 +127,12 @@ async fn attack(args: &Args, folder: &Path) -> Result<()> {
         "attacker    {messages} messages, {} MiB, {connections} connections; {changes_made} changes made, \
          {forbidden} forbidden requests answered, {deferred} deferred\n\
          bystanders  {waits}\n\
-         servers     {takeovers} takeovers; the largest grew by {} MiB, of {} allowed",
+         servers     {takeovers} takeovers; the largest grew by {} MiB, of {} allowed; \
+         their threads waited for a core for {}% as long as they ran",
         bytes >> 20,
         grown >> 20,
         MEMORY_LIMIT >> 20,
+        starvation(&cluster)?,
     ))?;
     if !broken.is_empty() {
         bail!("a promise was broken:\n{}", broken.join("\n"));
@@ -217,4 +219,15 @@ fn peak_memory(cluster: &LocalCluster) -> Result<u64> {
         let peak = procfs::process::Process::new(pid as i32)?.status()?.vmhwm.unwrap_or_default();
         Ok(most.max(peak << 10))
     })
+}
+
+/// In percent. If it is high, long waits say more about the machine than about the attack.
+fn starvation(cluster: &LocalCluster) -> Result<u64> {
+    let (mut waited, mut ran) = (0, 1);
+    for pid in cluster.servers().iter().filter_map(|name| cluster.pid(name)) {
+        for times in procfs::process::Process::new(pid as i32)?.tasks()?.flat_map(|task| task?.schedstat()) {
+            (waited, ran) = (waited + times.run_delay, ran + times.sum_exec_runtime);
+        }
+    }
+    Ok(100 * waited / ran)
 }
