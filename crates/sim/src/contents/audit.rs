@@ -30,6 +30,7 @@ pub fn conclude(
     kill_all: bool,
     dice: &mut Dice,
 ) {
+    clients.check_memory();
     // The end of a session frees all its unused blocks, and would hide those that a running client forgets.
     if dice.chance(0.3) {
         clients.expect(cluster, "every call finishes", |_, cluster| cluster.history.unfinished().is_empty());

@@ -10,7 +10,7 @@ use rankfs_client::{
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
-    Caller, Errno, Handle, Instant,
+    Attr, Caller, Errno, Handle, Instant,
     content::{Data, Extent},
     machine::{Effect, Job},
     mark,
@@ -118,6 +118,27 @@ impl Clients {
         self.openings.len() - 1
     }
 
+    /// Records the size that a mount would report, given what the opening read of the file's attributes.
+    pub fn stat(&mut self, cluster: &Cluster, opening: usize, attr: Attr) {
+        let Opening { client, opened: began, .. } = self.record.openings[opening];
+        let contents = &self.clients[&client].contents;
+        if !contents.is_size_unsure(attr) {
+            let (action, result) =
+                (Action::Stat(contents.with_own_writes(attr).core.size), Some(Ok(Bytes::new())));
+            let (time, ended) = (cluster.now(), self.record.tick());
+            self.record.calls.push(Call { opening, action, time, began, ended, result });
+        }
+    }
+
+    /// Once all is idle, only the caches may count against the bounds.
+    pub fn check_memory(&self) {
+        for (id, client) in &self.clients {
+            let (kept, most) =
+                (client.contents.memory(), self.settings.cache_bytes + self.settings.layout_bytes);
+            promise!(kept <= most, "client {id} is idle, and still charged for {kept} bytes");
+        }
+    }
+
     pub fn close(&mut self, cluster: &mut Cluster, opening: usize) {
         let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
         cluster.world.note(cluster.clients[client], format_args!("JOB closes opening {opening}"));
@@ -159,6 +180,7 @@ impl Clients {
             Action::Read(ref range) => {
                 Op::Read { opening, offset: range.start, length: (range.end - range.start) as usize }
             }
+            Action::Stat(_) => unreachable!("the machine has no such operation"),
             Action::Flush => Op::Flush { opening },
             Action::Fsync => Op::Fsync { opening },
             Action::Commit => Op::Commit { file: file.ino },

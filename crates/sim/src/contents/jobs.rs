@@ -192,9 +192,13 @@ impl Workload {
     fn take_answer(&mut self, cluster: &mut Cluster, clients: &mut Clients, index: usize) {
         let job = &mut self.jobs[index];
         let closes = match job.state {
-            State::Opening(call) => {
-                !matches!(cluster.history.records[call].result(), Some(Ok(Value::Attr(attr))) if attr.counts.links > 0)
-            }
+            State::Opening(call) => match cluster.history.records[call].result() {
+                Some(&Ok(Value::Attr(attr))) if attr.counts.links > 0 => {
+                    clients.stat(cluster, job.open.last().expect("it has a descriptor").opening, attr);
+                    false
+                }
+                _ => true,
+            },
             State::Calling(call) => {
                 let call = &clients.record.calls[call];
                 if call.failed() {

@@ -29,6 +29,8 @@ pub enum Action {
         zero: Range<u64>,
     },
     Read(Range<u64>),
+    /// The size that an `open` was shown, with its client's own writes laid over it. It is recorded with its answer.
+    Stat(u64),
     Flush,
     Fsync,
     Commit,

@@ -20,7 +20,7 @@ impl Entry<'_> {
     }
 }
 
-pub fn check(record: &Record, changes: &[Change<'_>], sights: &[Sight<'_>]) {
+pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight<'_>]) {
     let mut entries = Vec::new();
     for change in changes {
         if let Action::Write { stamp, length, .. } = change.call.action {
@@ -36,6 +36,21 @@ pub fn check(record: &Record, changes: &[Change<'_>], sights: &[Sight<'_>]) {
             matches!(change.call.action, Action::Truncate(_)) && change.call.began < sight.call.ended
         };
         let rotations: Vec<_> = changes.iter().filter(is_rotation).collect();
+        if let Action::Stat(size) = sight.call.action {
+            let possible = entries.iter().filter(|entry| entry.change.call.began < sight.call.ended);
+            let owed = possible
+                .clone()
+                .filter(|entry| rotations.is_empty() && entry.change.is_owed_to(sight, entry.seen()));
+            let length = |entry: &Entry<'_>| entry.length as u64;
+            let (least, most) =
+                (base + owed.map(length).sum::<u64>(), base + possible.map(length).sum::<u64>());
+            promise!(
+                (least..=most).contains(&size),
+                "{}",
+                complain(&format!("the size is not in {least}..={most}"), &[])
+            );
+            continue;
+        }
         let (mut shown, mut at) = (Vec::<usize>::new(), 0);
         while let Some(&first) = sight.bytes.get(at) {
             let is_here = |entry: &Entry<'_>| {

@@ -28,7 +28,7 @@ struct Change<'a> {
     is_kept: bool,
 }
 
-/// A read that succeeded.
+/// A read that succeeded, or a look at the size.
 struct Sight<'a> {
     call: &'a Call,
     client: ClientId,
@@ -49,7 +49,7 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
                     (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, _) => {
                         changes.push(Change::new(record, call, &calls[index..]));
                     }
-                    (Action::Read(_), Some(Ok(bytes))) => {
+                    (Action::Read(_) | Action::Stat(_), Some(Ok(bytes))) => {
                         sights.push(Sight {
                             call,
                             client: opening.client,
@@ -64,7 +64,7 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
         changes.sort_by_key(|change| change.call.began);
         sights.sort_by_key(|sight| sight.call.ended);
         match file.usage {
-            Usage::Log { .. } => logs::check(record, &changes, &sights),
+            Usage::Log { .. } => logs::check(record, file.base, &changes, &sights),
             Usage::Ranges | Usage::Private(_) => ranges::check(record, file.base, &changes, &sights),
         }
     }

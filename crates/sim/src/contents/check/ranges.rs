@@ -19,8 +19,11 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
     // By stamp and position, when another client first saw that byte.
     let mut seen = FxHashMap::<(Stamp, u64), Tick>::default();
     for sight in sights {
-        let Action::Read(asked) = &sight.call.action else { continue };
         let possible = &changes[..changes.partition_point(|change| change.call.began < sight.call.ended)];
+        if let Action::Stat(size) = sight.call.action {
+            check_length(record, base, possible, sight, Some(size), Some(size));
+        }
+        let Action::Read(asked) = &sight.call.action else { continue };
         let end = asked.start + sight.bytes.len() as u64;
         promise!(end <= asked.end, "too many bytes: {}", record.describe(sight.call));
         let near: Vec<_> =
@@ -47,14 +50,32 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
                 seen.entry((stamp, position)).or_insert(sight.call.ended);
             }
         }
-        let last_found = (end > asked.start).then(|| (end - 1, true));
-        for (position, exists) in last_found.into_iter().chain((end < asked.end).then_some((end, false))) {
-            let version =
-                |change| Some(Version { change, value: makes_exist(change, position)?, seen: NEVER });
-            let versions: Vec<_> = possible.iter().filter_map(version).collect();
-            let what = || format!("the file {} byte {position}", if exists { "has" } else { "ends before" });
-            check_register(record, sight, &versions, position < base, exists, what);
-        }
+        check_length(
+            record,
+            base,
+            possible,
+            sight,
+            (end > asked.start).then_some(end),
+            (end < asked.end).then_some(end),
+        );
+    }
+}
+
+/// Each position exists or does not, so the two that bound the length are checked like bytes.
+fn check_length(
+    record: &Record,
+    base: u64,
+    possible: &[Change<'_>],
+    sight: &Sight<'_>,
+    at_least: Option<u64>,
+    at_most: Option<u64>,
+) {
+    let last = at_least.and_then(|length| length.checked_sub(1)).map(|position| (position, true));
+    for (position, exists) in last.into_iter().chain(at_most.map(|position| (position, false))) {
+        let version = |change| Some(Version { change, value: makes_exist(change, position)?, seen: NEVER });
+        let versions: Vec<_> = possible.iter().filter_map(version).collect();
+        let what = || format!("the file {} byte {position}", if exists { "has" } else { "ends before" });
+        check_register(record, sight, &versions, position < base, exists, what);
     }
 }
 
