@@ -68,6 +68,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 74 [File contents as a state machine in which a writer waits](74-contents-as-a-state-machine.md)
 - 75 [A killed job's last commit goes beneath its rerun](75-beneath-the-rerun.md)
 - 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
+- 81 [File contents in the simulator](81-contents-in-the-simulator.md)
 - 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
 - 83 [A budget inside the view](83-a-budget-inside-the-view.md)
 - 84 [Moving what is too large for one step](84-moving-what-is-too-large-for-one-step.md)

@@ -1,0 +1,55 @@
+# File contents in the simulator
+
+**Problem.** The client's code for contents became a state machine, so that the simulator could run it. That is worth only as much as the judge. The simulator's reference
+for names replays every call in one order, and contents have no such order: a write takes effect between its call and some later flush, a killed job's write goes beneath
+later ones, and an eviction may take a flushed write back.
+
+## The reference
+1. **Follow the rank.** Apply each `Write` that a rank commits to an array of bytes, and compare reads with that. It is exact and cheap, but it checks the client against
+   its own commits. A client that drops a buffer and commits nothing would pass, and that was the defect to be found.
+2. **Use one writer for each file.** Then the expected bytes are known. But the hard parts of the design are about two clients.
+3. **Keep every change, and work out for each byte which of them a read may show.** The rules come from the promises, and are in `docs/promises.md`.
+
+I built the third, which is the second wherever a file has one writer. A file takes 255 writes at most, and each puts a different value at any one position, so a single byte names its write.
+Whether a position exists is checked in the same way as its value, and that checks the length. Logs are parsed into records instead, since an append has no offset until the rank gives it one.
+
+The judge's excuses come from what the client was told, and not from which faults were in force. A call may fail only if its client has heard of an eviction, or met a full store, since the
+file was opened. So a drain, a takeover or a bound excuses nothing, even in a seed that is full of other faults.
+
+## What went wrong with the test itself
+**A fifth of the first seeds never ended.** Jobs wrote near both ends of a chunk, so as to cross from one into the next. Compaction then joined the two ends into a block of 4 MiB, and the next
+compaction fetched it in the tiny settings' steps of 32 bytes. Jobs now write around every second boundary, so no chunk is written at both ends. The price is that the simulator never compacts across a wide hole.
+
+**The first deadline was for all the jobs together,** 60 s after the last fault. Seeds failed it while making steady progress through logs of 30 KiB, in the same small steps. Each call now has 60 s of its
+own, and logs are shorter. Both changes were made before the test had ever passed, and neither hides a call that hangs.
+
+**One client made all the files at first,** so the writers had few grants, and few of their commits were answered early. Now each client makes a directory of its own, and the run fails
+unless some eviction takes back an early commit.
+
+## What it found
+The first version of the machine lost nothing to a bound, leaked no block and deleted none early. About one seed in a hundred failed, and every failure involved a killed job.
+Those jobs' writes are *late*: the rank lays them beneath whatever was committed since their writer last looked.
+
+| What happened | Outcome |
+|---|---|
+| A job was killed, and that made late the writes of a living job on the same client and file. The living job flushed, and an older job's bytes stayed on top | Mended: only a killed opening's writes are late |
+| A late write went beneath its own client's earlier truncation, or its own job's earlier append, and was lost | Mended: a client never overtakes itself |
+| A client counted a late write in the size that it reported, although another client had truncated the file since and the rank would drop it | Mended: such a `stat` waits for the commit |
+| A job and then its rerun, on two clients, were both killed before either had committed, and the first ended on top | Allowed, and listed as a gap in `docs/promises.md` |
+
+The last is the one rule that was loosened after a failure. Both jobs had seen the same version of the file, so the rank has nothing to order them by. A clock would do it, but no promise rests on wall clocks. So would
+a round trip at each `open` for writing, which would slow every job for the sake of one that is killed twice. The judge allows it only if the later write was never flushed.
+
+## Planted breaches
+Each takes one safeguard out, and has a test in `breaches.rs` that demands the right verdict.
+
+| Breach | The defect that it puts back | First seed that fails |
+|---|---|---|
+| `ReservationsFail` | A writer that finds no block id fails, and does not wait. This lost thousands of open outputs | 0 |
+| `ErrorOnce` | A loss is reported once, so a child's `close` can take it | 13 |
+| `LateOnTop` | A killed job's write lands on its rerun's | 10 |
+
+`rankfs chaos` noticed `LateOnTop` on real mounts too, three times among 127 killed jobs. It did not notice `ReservationsFail`, in one run with 29,382 outputs. The real client commits early when ids
+grow scarce, and in that run it never reached the bound. That is the case for tiny bounds in one sentence: the simulator reaches this one hundreds of times in a seed.
+
+A seed costs about a tenth of a second of one core. `rankfs-sim run 100000 --jobs contents` fails if a seed does, or if one of the marked bounds was never reached.
