@@ -8,7 +8,7 @@ use rankfs_proto::{
     Caller, Handle, Instant, Kind, Name, Role, Topic,
     control::{Control, Duty, Phase, Reach, Release},
     machine::Event,
-    ops::{Change, NewNode},
+    ops::{Change, MAX_RESERVED_BLOCKS, NewNode, Outcome},
     session::{MAX_TOPICS, Request, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
@@ -215,4 +215,26 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_is_evicted_and_holds_up
         );
     }
     assert_eq!((inodes(&rig), [honest, deaf].map(|conn| rig.closed.contains(&conn))), (1, [false, true]));
+}
+
+#[test]
+fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
+    let journaled = |count| {
+        let mut rig = Rig::holder(&MemoryStore::new());
+        let conn = rig.join(0, 1);
+        rig.run(100);
+        let (caller, change) = (Caller::root(), Change::ReserveBlocks { rank: 0, count });
+        let request = Request { id: 0, acked: <_>::default(), caller, change, released: <_>::default() };
+        rig.say(conn, ToRank::Change(request));
+        rig.run(100);
+        let is_reserved = |told: &ToClient| matches!(told, ToClient::Reply { outcome: Outcome::Blocks { .. }, .. });
+        assert!(rig.told[&conn].iter().any(is_reserved));
+        rig.handle(Event::Closed { conn });
+        rig.run(60_000);
+        let counters = rig.beacons.last().unwrap().status.as_ref().unwrap().counters;
+        assert_eq!(counters.evictions_total, 1);
+        counters.journal_bytes
+    };
+    let (few, most) = (journaled(1), journaled(MAX_RESERVED_BLOCKS as u32));
+    assert!(most < few + 1000, "{most} bytes against {few}");
 }

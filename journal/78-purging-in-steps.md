@@ -1,0 +1,33 @@
+# Purging the largest file, and the longest queue
+
+**Problem.** One step of the purge took 128 unlinked files, and up to 4,096 chunks of each, as one task and one record. It wrote
+a row to the queue for every block. After `rm -r` of 130 files of 16 GiB that step outlasted the monitors' patience, each
+successor began the same step, and nothing was ever freed. Evicting a session likewise wrote a row for each block id that it had
+reserved, so 5,000 sessions with 4,096 ids each made 20 million rows. And one client that renewed its lease but never answered
+the census stopped all purging, with no warning.
+
+## The design (`0c6d507`)
+- **A step ends at its budget, in the middle of a file if need be.** The file's row in the queue is then overwritten with the key to
+  go on from. Starting each step at the file's first chunk would be simpler, but it would cross all the tombstones of the earlier
+  steps, which makes the whole quadratic.
+- **The inode goes first.** The old order removed chunks first and the inode last. With many steps, an old handle would read a
+  half-purged file, and get zeros. Now it gets ESTALE, and the rest of the rows are deleted by key range, whatever kind they are.
+- **Block ids are kept as ranges,** in a session's reservations and in the queues. Ending a session writes one row. A purge
+  writes one for every 256 blocks.
+- **Blocks have a queue of their own.** They need no census, so a dead client no longer keeps overwritten blocks for 45 s, and a data
+  pool that is down no longer stops the purge of inodes. Four jobs of 32 deletions work on it, so one object that hangs holds up
+  only its own job. What a truncation leaves behind is swept in the same steps, and frees its blocks through the same queue.
+
+SCALE
+
+## The client that will not answer
+Three things could be done with a session that ignores the census. Going on without it would purge an open file if the client was
+only slow. Waiting is what we did. **It is now evicted,** once it has renewed its lease for 45 s on the very connection where it was
+asked. An honest client answers before its next renewal, so it cannot get there by being slow or cut off.
+
+My first version counted every renewal, and the simulator failed 5 of 3,000 seeds with long outages or a troubled store: it had evicted live clients.
+In the one that I traced, the journal was stalled, the census was waiting in the holder's outbox, and renewals kept coming in.
+Only renewals that arrive while the holder has its own lease count now.
+
+A hostile client can still hold the purge up by reconnecting again and again, or by claiming to have 16 million files open.
+`status` names the first after 90 s, and the log tells of the second. An administrator must then revoke it.
