@@ -21,13 +21,17 @@ the census stopped all purging, with no warning.
 SCALE
 
 ## The client that will not answer
-Three things could be done with a session that ignores the census. Going on without it would purge an open file if the client was
-only slow. Waiting is what we did. **It is now evicted,** once it has renewed its lease for 45 s on the very connection where it was
-asked. An honest client answers before its next renewal, so it cannot get there by being slow or cut off.
+A session that has renewed its lease for 45 s, on the very connection where it was asked, and still has not answered, is not
+merely slow or cut off: an honest client answers before its next renewal.
 
-My first version counted every renewal, and the simulator failed 5 of 3,000 seeds with long outages or a troubled store: it had evicted live clients.
-In the one that I traced, the journal was stalled, the census was waiting in the holder's outbox, and renewals kept coming in.
-Only renewals that arrive while the holder has its own lease count now.
+My first version counted every renewal and evicted such a session, and the simulator failed 5 of 3,000 seeds with long outages or a
+troubled store: it had evicted live clients. In the one that I traced, the journal was stalled, the census was waiting in the holder's
+outbox, and renewals kept coming in. So only renewals that arrive while the holder has its own lease count.
+
+That version landed (`0c6d507`), and I then replaced the eviction too, when the outside script for this case hung on the closed
+connection. It made me see that evicting was needless. **The census now simply goes on without such a session,** and later ones do not
+wait for it either, until it answers one. An eviction costs a client its unlinked files as well, and its early replies and locks
+besides, and it needed an exception to the promise that only silence evicts.
 
 A hostile client can still hold the purge up by reconnecting again and again, or by claiming to have 16 million files open.
 `status` names the first after 90 s, and the log tells of the second. An administrator must then revoke it.

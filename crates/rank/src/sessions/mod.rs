@@ -186,8 +186,10 @@ impl Rank {
             self.is_serving() && self.sessions.get(&no).is_some_and(|session| session.is_welcomed_on(conn));
         // Without the holder's lease, the census may still be waiting to go out.
         if lease && self.has_lease() && self.chores.purge.renewed(no, self.now.instant) {
-            tracing::warn!("{} will not say what it has open, so it is evicted", self.name_of(no));
-            return self.expel_where(|_, session, _| session == no);
+            tracing::warn!(
+                "{} will not say what it has open, so purging goes on without it",
+                self.name_of(no)
+            );
         }
         if lease {
             self.extend_lease(no);

@@ -184,37 +184,39 @@ fn it_reports_a_silent_store_but_not_its_own_pause() {
 }
 
 #[test]
-fn a_client_that_renews_its_lease_and_ignores_the_census_is_evicted_and_holds_up_no_purge() {
+fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only_once() {
     let mut rig = Rig::holder(&MemoryStore::new());
     let (honest, deaf) = (rig.join(0, 1), rig.join(0, 1));
     rig.run(100);
-    let (dir, name) = (Handle::ROOT, Name::new("f"));
-    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
-    for (id, change) in
-        (0..).zip([Change::Make { dir, name: name.clone(), node }, Change::Unlink { dir, name }])
-    {
-        let request =
-            Request { id, acked: <_>::default(), caller: Caller::root(), change, released: <_>::default() };
-        rig.say(honest, ToRank::Change(request));
-        rig.run(100);
-    }
     let inodes = |rig: &Rig| rig.beacons.last().unwrap().status.as_ref().unwrap().counters.inodes;
-    for second in (0..72).step_by(3) {
-        for told in rig.told.remove(&honest).unwrap_or_default() {
-            if let ToClient::Census(census) = told {
-                rig.say(honest, ToRank::Holding { census, open: vec![] });
+    let (dir, name, mut ids) = (Handle::ROOT, Name::new("f"), 0..);
+    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
+    for expected_seconds in [45..66, 0..18] {
+        let make = Change::Make { dir, name: name.clone(), node: node.clone() };
+        for (change, id) in [make, Change::Unlink { dir, name: name.clone() }].into_iter().zip(&mut ids) {
+            let (acked, released) = Default::default();
+            rig.say(honest, ToRank::Change(Request { id, acked, caller: Caller::root(), change, released }));
+            rig.run(500);
+        }
+        assert_eq!(inodes(&rig), 2);
+        let purged_after = (0..90).step_by(3).find(|_| {
+            for told in rig.told.remove(&honest).unwrap_or_default() {
+                if let ToClient::Census(census) = told {
+                    rig.say(honest, ToRank::Holding { census, open: vec![] });
+                }
             }
-        }
-        for conn in [honest, deaf] {
-            rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
-        }
-        rig.run(3000);
+            for conn in [honest, deaf] {
+                rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
+            }
+            rig.run(3000);
+            inodes(&rig) == 1
+        });
         assert!(
-            second > 45 || (inodes(&rig) == 2 && !rig.closed.contains(&deaf)),
-            "too hasty, at {second} s"
+            purged_after.is_some_and(|seconds| expected_seconds.contains(&seconds)),
+            "{purged_after:?} s"
         );
     }
-    assert_eq!((inodes(&rig), [honest, deaf].map(|conn| rig.closed.contains(&conn))), (1, [false, true]));
+    assert!(rig.is_welcome(deaf));
 }
 
 #[test]
@@ -227,7 +229,8 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
         let request = Request { id: 0, acked: <_>::default(), caller, change, released: <_>::default() };
         rig.say(conn, ToRank::Change(request));
         rig.run(100);
-        let is_reserved = |told: &ToClient| matches!(told, ToClient::Reply { outcome: Outcome::Blocks { .. }, .. });
+        let is_reserved =
+            |told: &ToClient| matches!(told, ToClient::Reply { outcome: Outcome::Blocks { .. }, .. });
         assert!(rig.told[&conn].iter().any(is_reserved));
         rig.handle(Event::Closed { conn });
         rig.run(60_000);

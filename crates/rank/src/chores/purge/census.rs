@@ -39,7 +39,7 @@ impl Census {
         self.awaited.get_mut(&session).map(|awaited| *awaited = Awaited::default()).is_some()
     }
 
-    /// Whether the session has now ignored the question for so long that it counts as silent. A client answers at
+    /// Whether the session has now ignored the question for as long as an eviction takes. A client answers at
     /// once, on the connection that carries its renewals, so one that is merely slow or cut off never gets here.
     pub fn renewed(&mut self, session: SessionNo, now: Instant) -> bool {
         self.awaited.get_mut(&session).is_some_and(|awaited| {

@@ -9,6 +9,7 @@ mod inodes;
 use std::time::Duration;
 
 use rankfs_proto::{Ino, Instant, control::Service, session::ToClient};
+use rustc_hash::FxHashSet;
 
 use self::census::Census;
 pub use self::inodes::Purging;
@@ -29,6 +30,8 @@ pub struct Purger {
     pub(super) patrol: Patrol,
     state: State,
     last_census: u64,
+    /// Sessions that have ignored a census. They are still asked, but none is waited for until it has answered one.
+    deaf: FxHashSet<SessionNo>,
 }
 
 enum State {
@@ -46,7 +49,12 @@ enum State {
 impl Purger {
     pub(super) fn new(now: Instant, epoch: u64) -> Purger {
         let patrol = Patrol::new(Table::Purges.start(), Table::Purges.start(), now);
-        Purger { patrol, state: State::Resting { until: now }, last_census: epoch << 32 }
+        Purger {
+            patrol,
+            state: State::Resting { until: now },
+            last_census: epoch << 32,
+            deaf: FxHashSet::default(),
+        }
     }
 
     fn census(&mut self) -> Option<&mut Census> {
@@ -58,12 +66,19 @@ impl Purger {
         self.census().and_then(|census| census.rejoined(session).then_some(census.number))
     }
 
-    /// Whether the session is to be evicted, because it keeps itself alive and will not say what it has open.
+    /// Returns true if it gives up on the session, which keeps itself alive and will not say what it has open. That
+    /// can cost the session its unlinked files, and nobody else anything.
     pub fn renewed(&mut self, session: SessionNo, now: Instant) -> bool {
-        self.census().is_some_and(|census| census.renewed(session, now))
+        let is_deaf = self.census().is_some_and(|census| census.renewed(session, now));
+        if is_deaf {
+            self.excuse(session);
+            self.deaf.insert(session);
+        }
+        is_deaf
     }
 
     pub fn counted(&mut self, session: SessionNo, number: u64, open: Vec<Ino>) {
+        self.deaf.remove(&session);
         if let Some(census) = self.census().filter(|census| census.number == number) {
             census.answered(session, open);
         }
@@ -133,7 +148,8 @@ impl Rank {
         let purger = &mut self.chores.purge;
         purger.last_census += 1;
         let number = purger.last_census;
-        purger.state = State::Counting(Census::new(number, self.now.instant, self.sessions.keys().copied()));
+        let awaited = self.sessions.keys().copied().filter(|session| !purger.deaf.contains(session));
+        purger.state = State::Counting(Census::new(number, self.now.instant, awaited));
         self.tell_all_welcomed(ToClient::Census(number));
     }
 

@@ -66,6 +66,7 @@ pub async fn a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place
     // The credential that wrote a block can destroy it, but not change what is read.
     assert!(put(&owner, block));
     assert_eq!(on_a_mount(&reader, fs::read).unwrap_err().raw_os_error(), Some(Errno::Io as i32));
+    assert!(fs::read_to_string(reader.join("logs/mount.log")).unwrap().contains("cannot read /secret"));
     cluster.run("credential revoke owner");
     assert!(!put(&owner, block) && rados(&owner, DATA_POOL, &["ls"]).is_none());
     let issue = format!("credential issue owner --out {}", cluster.scratch().join("again").display());
