@@ -40,7 +40,8 @@ first two closer, which was not tried.
 | 2.6 | 4.3 | 5.2 | 5.5 | 1.5 |
 
 With segments of 4 KiB a random read would move a quarter of the bytes, but hashing would take twice as long and the index would
-be four times as large. SPEED
+be four times as large. With the copies that go with them, encrypting and reading whole blocks from memory came to 1.4 to 1.5 GB
+for each second of CPU time, in the development build on that loaded machine (`cargo run --example speed`).
 
 **The reference** is at most 62 bytes, where an id was at most 9: the place (8), the id, the size, the key (16), the digest (24) and a flag.
 A digest of 128 bits would stop a forger, but the block's own writer could find two contents with one digest in 2^64 steps, and

@@ -18,7 +18,16 @@ the census stopped all purging, with no warning.
   pool that is down no longer stops the purge of inodes. Four jobs of 32 deletions work on it, so one object that hangs holds up
   only its own job. What a truncation leaves behind is swept in the same steps, and frees its blocks through the same queue.
 
-SCALE
+**Measured** with `tests/cluster/purge.rs`, which gives files all their rows and stores only each one's last block. The store was a local
+one in memory, the build was the development one, and the machine's 32 cores had a load of about 150. So these are no speeds.
+
+| Files | Result |
+|---|---|
+| 130 of 16 GiB, which used to wedge the rank | All freed in 53 s, with no takeover. A bystander's slowest safe create took 228 ms |
+| 1,000 of 100 GiB | All 25.6 million rows were gone within 8 minutes, with no takeover. Blocks went at about 15,000 a second, and I stopped the run with more than half of them left, so it gave no figure for the bystander |
+
+Files that were removed meanwhile waited behind those rows, since the queue is served in order. The outside script in which thousands of
+sessions reserve 4,096 ids and hang up now passes: the 3,078 that got their ids were evicted with no takeover, and a bystander waited 0.3 s under that load.
 
 ## The client that will not answer
 A session that has renewed its lease for 45 s, on the very connection where it was asked, and still has not answered, is not
