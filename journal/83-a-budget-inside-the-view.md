@@ -36,6 +36,7 @@ message. Every tenth seed, and all of `--jobs large`, has files of 30 chunks and
 `Breach::UnboundedSurvey` takes out the survey's two checks, and both a script and a random seed notice.
 
 It found a mistake of mine at once. A survey that stopped early entered every unread sample in its tree, so the last pass was as large as ever: 588 units in a turn.
+Two seeds also built trees deep enough to get ELOOP from a rename, which the reference then had to learn ([entry 36](36-tests-that-were-changed.md)). After that, 2,500 new seeds of `--jobs large` passed.
 
 ## Results
 These are from a debug build on a machine with a load average of about 100 on 32 cores, so the times are upper bounds.

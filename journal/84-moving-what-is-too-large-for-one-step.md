@@ -19,7 +19,10 @@ is harmless and saves reading the cursor.
 Only a drain does this. Otherwise a large file stays where it is when its name moves, which costs its readers one more hop. My first limit
 for "large" was the old one, 4,096 rows. A directory of 1,000 files just over it moved in 0.5 s. But with files of 4,000 rows it had not finished after
 60 s and 473 transactions, and another job's create and unlink had gone from 9 to 24 ms (a debug build, on an overloaded machine). Four million rows are too much
-to move for the sake of a hop, so the limit is now 1,024 rows, or about 4 GiB.
+to move for the sake of a hop, so the limit is now 1,024 rows, or about 4 GiB. With files just under that, the move takes 16 s and 178 transactions, and the other job goes from 5 to 7 ms.
+
+In three runs with files of 4,100 rows, the other job's longest wait was 0.3, 0.1 and 0.1 s, against a target of 0.25. I did not record when the first of those came. In the second run the move
+was over after 0.5 s and the longest wait came 13 s later, so I put it down to the machine's load, which a run on a quiet one should confirm.
 
 ## Deep trees
 1. **Refuse to make a tree deeper than some limit.** Two renames join two legal trees into one that is not, so a rename would have to know the height of what it moves.
@@ -58,5 +61,5 @@ With the third, the three calls that had waited until the writer stopped, 14 s l
 operation often does not come back: it may now fail, and everyone would wait for nothing.
 
 ## Two tests that could not fail
-My first regression tests passed with their fixes taken out. The appender in one sent a write only after the last was answered, which left a gap for the vote.
+My first regression tests passed with their fixes taken out. The appender in one sent a write only after the last was answered, and was throttled by a tiny journal, which left gaps for the vote.
 In the other, the writer went on after the move and overwrote the stale rows. Both fail now without their fixes.
