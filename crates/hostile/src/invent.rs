@@ -82,6 +82,13 @@ impl Inventor {
             (ToClient::Answer { answer: Answer::Page { entries, .. }, .. }, Some((dir, _))) => {
                 entries.value.iter().take(MEMORY / 4).for_each(|it| self.found(*dir, &it.name, it.entry));
             }
+            (ToClient::Answer { answer: Answer::Directory(Some(whole)), .. }, Some((dir, _))) => {
+                whole
+                    .entries
+                    .iter()
+                    .take(MEMORY / 4)
+                    .for_each(|(name, entry)| self.found(*dir, name, *entry));
+            }
             (ToClient::Reply { outcome: Outcome::Node(attr), .. }, Some((dir, name))) => {
                 self.surplus += 1;
                 self.found(*dir, name, Entry { handle: attr.handle, kind: attr.core.kind });
@@ -119,6 +126,7 @@ impl Inventor {
             Verb::Lookup => query(Query::Lookup { dir: dir.ino, name, counts: flag }),
             Verb::Shadow => query(Query::Shadow { dir: dir.ino, name }),
             Verb::GetAttr => query(Query::GetAttr { node: node.ino, counts: flag }),
+            Verb::Parent if flag => query(Query::Directory { dir: dir.ino, limit: self.number() as u32 }),
             Verb::Parent => query(Query::Parent { dir: dir.ino }),
             Verb::List => {
                 let after = if self.rng.random() { Name::default() } else { name };

@@ -41,6 +41,7 @@ impl Judge {
             | Query::GetAttr { node: ino, .. } => self.outside.contains(ino),
             Query::Parent { dir: ino }
             | Query::List { dir: ino, .. }
+            | Query::Directory { dir: ino, .. }
             | Query::ReadLink { node: ino }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
@@ -97,6 +98,10 @@ impl Judge {
                 Answer::Entry(entry) => self.outside.contains(&entry.handle.ino),
                 Answer::Page { entries, .. } => {
                     entries.value.iter().any(|it| shows(&it.node) || self.is_not_inside(it.entry.handle.ino))
+                }
+                Answer::Directory(Some(whole)) => {
+                    whole.files.iter().map(|file| &file.core).chain([&whole.core]).any(is_theirs)
+                        || whole.entries.iter().any(|(_, entry)| self.is_not_inside(entry.handle.ino))
                 }
                 _ => false,
             },

@@ -62,6 +62,11 @@ impl Topic {
         Topic::name(dir, b"/own")
     }
 
+    /// A [`WholeDirectory`](crate::ops::WholeDirectory). Whatever changes any part of it changes this too.
+    pub fn directory(dir: Ino) -> Topic {
+        Topic::name(dir, b"/all")
+    }
+
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
     pub fn counts(ino: Ino) -> Topic {
         // With only the top bit to tell them apart, the two halves are neighbours in a hash table.

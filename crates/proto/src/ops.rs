@@ -44,11 +44,17 @@ pub enum Query {
         dir: Ino,
     },
     /// Names after `after` in byte order, without `.` and `..`. Needs read permission.
+    /// The answer is a `Page`, or a `Directory` if the first page would be all and can be leased so.
     List {
         dir: Ino,
         after: Name,
         limit: u32,
         attrs: bool,
+    },
+    /// A lease on the whole directory, if it is quiet and has no more than `limit` names.
+    Directory {
+        dir: Ino,
+        limit: u32,
     },
     ReadLink {
         node: Ino,
@@ -101,6 +107,25 @@ pub struct Listed {
     pub node: Option<Node>,
 }
 
+/// A directory, its names and its files, all under one capability.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeDirectory {
+    pub core: Core,
+    pub counts: Counts,
+    pub parent: Handle,
+    pub entries: Vec<(Name, Entry)>,
+    /// In the order of their names. It lacks subdirectories, files on other ranks, and links to files that were made elsewhere.
+    pub files: Vec<WholeFile>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeFile {
+    pub ino: Ino,
+    pub core: Core,
+    /// Missing if the file has several names.
+    pub counts: Option<Counts>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Error(Errno),
@@ -121,6 +146,8 @@ pub enum Answer {
         entries: Leased<Vec<Listed>>,
         next: Option<Name>,
     },
+    /// None: ask name by name.
+    Directory(Option<Box<WholeDirectory>>),
     /// A link target or an extended attribute, leased under the inode's core.
     Bytes(Leased<Bytes>),
     Names(Vec<Name>),

@@ -93,6 +93,7 @@ impl Query {
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),
             Query::GetAttr { .. }
             | Query::Parent { .. }
+            | Query::Directory { .. }
             | Query::ReadLink { .. }
             | Query::ListXattrs { .. }
             | Query::Extents { .. }

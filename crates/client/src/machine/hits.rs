@@ -25,6 +25,10 @@ impl ClientMachine {
             }
             Read::GetAttr { node } => Ok(Value::Attr(self.cached_attr(*node)?)),
             Read::Core { node } => Ok(Value::Core(self.cached_core(*node)?)),
+            Read::Parent { dir } => {
+                let handle = self.table_of(*dir)?.whole(dir.ino)?.parent;
+                Ok(Value::Entry(Entry { handle, kind: Kind::Directory }))
+            }
             Read::List { dir, after, limit, attrs } => {
                 Ok(Value::Page(self.cached_page(caller, *dir, after, *limit, *attrs)?))
             }
@@ -113,9 +117,16 @@ impl ClientMachine {
             .iter()
             .map(|(name, entry)| PageEntry { name: name.clone(), entry: *entry, attr: None })
             .collect();
+        let is_whole = self.table_of(dir)?.whole(dir.ino).is_some();
         for listed in entries.iter_mut().filter(|_| attrs) {
-            listed.attr = self.cached_attr(listed.entry.handle);
-            if listed.attr.is_none() && self.routes.rank_of(listed.entry.handle) == self.routes.rank_of(dir) {
+            let Entry { handle, kind } = listed.entry;
+            listed.attr = self.cached_attr(handle);
+            // A page seldom leases a subdirectory's attributes, so asking for it again would not bring them.
+            let is_to_be_had = !is_whole && kind != Kind::Directory;
+            if listed.attr.is_none()
+                && is_to_be_had
+                && self.routes.rank_of(handle) == self.routes.rank_of(dir)
+            {
                 return None;
             }
         }

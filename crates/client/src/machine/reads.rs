@@ -3,7 +3,7 @@
 
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
-    ops::{Answer, Listed, Node, Query},
+    ops::{Answer, Listed, Node, Query, WholeDirectory},
 };
 
 use super::{
@@ -30,11 +30,16 @@ pub(super) struct OpenRead {
     pub hedge: Hedge,
     /// A note of an earlier move has sent it elsewhere than its handle says.
     diverted: bool,
+    /// It is asking for this directory whole, with up to so many names, in the hope of answering from the cache.
+    whole: Option<(Handle, u32)>,
 }
 
 impl OpenRead {
     /// The next query, and the inode whose rank should get it.
     fn query(&self) -> (Handle, Query) {
+        if let Some((dir, limit)) = self.whole {
+            return (dir, Query::Directory { dir: dir.ino, limit });
+        }
         let counts = matches!(self.read, Read::Lookup { .. } | Read::GetAttr { .. });
         if let Some(Entry { handle, .. }) = self.found {
             return (handle, Query::GetAttr { node: handle.ino, counts });
@@ -74,20 +79,37 @@ impl ClientMachine {
         if let Some(hit) = self.cached(self.env.now, &caller, &read) {
             return self.env.finish(ticket, hit.map_err(Into::into));
         }
-        let found = match &read {
+        let (found, whole) = match &read {
             Read::Usage => return self.start_tally(ticket, caller),
             // At the directory's own rank, one look-up gets both the name and the inode.
             Read::Step { dir, name } | Read::Lookup { dir, name } => {
                 let entry = self.cached_entry(&caller, *dir, name).and_then(Result::ok);
-                entry.filter(|entry| self.routes.rank_of(entry.handle) != self.routes.rank_of(*dir))
+                let found =
+                    entry.filter(|entry| self.routes.rank_of(entry.handle) != self.routes.rank_of(*dir));
+                (found, found.is_none().then(|| self.note_miss(*dir, name)).flatten())
             }
-            _ => None,
+            _ => (None, None),
         };
         let hedge = Hedge::default();
         self.ask(
             ticket,
-            OpenRead { caller, read, found, rank: 0, round: 0, resume_at: None, hedge, diverted: false },
+            OpenRead {
+                caller,
+                read,
+                found,
+                rank: 0,
+                round: 0,
+                resume_at: None,
+                hedge,
+                diverted: false,
+                whole,
+            },
         );
+    }
+
+    fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, u32)> {
+        let limit = self.sessions.get_mut(&self.routes.rank_of(dir))?.cache.note_miss(dir.ino, name)?;
+        Some((dir, limit))
     }
 
     /// Sends the read's next query.
@@ -147,7 +169,7 @@ impl ClientMachine {
         if let Some(value) = self.cached_node(&open.read, entry) {
             return self.env.finish(ticket, Ok(value));
         }
-        open.found = Some(entry);
+        (open.found, open.whole) = (Some(entry), None);
         self.ask(ticket, open);
     }
 
@@ -167,6 +189,12 @@ impl ClientMachine {
     }
 
     fn advance(&mut self, ticket: Ticket, mut open: OpenRead, answer: Answer) {
+        if open.whole.take().is_some() {
+            return match self.cached(self.env.now, &open.caller, &open.read) {
+                Some(hit) => self.env.finish(ticket, hit.map_err(Into::into)),
+                None => self.ask(ticket, open),
+            };
+        }
         let rank = open.rank;
         let result = match answer {
             _ if matches!(open.read, Read::Raw { .. }) => Ok(Value::Raw(answer)),
@@ -201,6 +229,7 @@ impl ClientMachine {
                 let entries = entries.value.into_iter().map(|listed| page_entry(rank, listed)).collect();
                 Ok(Value::Page(Page { entries, next }))
             }
+            Answer::Directory(Some(whole)) => Ok(Value::Page(whole_page(rank, *whole))),
             Answer::Bytes(bytes) => Ok(Value::Bytes(bytes.value)),
             Answer::Names(names) => Ok(Value::Names(names)),
             Answer::Extents { core, extents, next_chunk } => {
@@ -235,4 +264,19 @@ fn attr(handle: Handle, node: &Node) -> Option<Attr> {
 fn page_entry(rank: RankId, listed: Listed) -> PageEntry {
     let attr = listed.node.and_then(|node| attr(Handle { rank, ..listed.entry.handle }, &node));
     PageEntry { name: listed.name, entry: listed.entry, attr }
+}
+
+fn whole_page(rank: RankId, WholeDirectory { entries, files, .. }: WholeDirectory) -> Page {
+    // The files are in the order of their names.
+    let mut files = files.into_iter().peekable();
+    let page_entry = |(name, entry): (_, Entry)| {
+        let (file, handle) =
+            (files.next_if(|file| file.ino == entry.handle.ino), Handle { rank, ..entry.handle });
+        PageEntry {
+            name,
+            entry,
+            attr: file.and_then(|file| Some(Attr { handle, core: file.core, counts: file.counts? })),
+        }
+    };
+    Page { entries: entries.into_iter().map(page_entry).collect(), next: None }
 }

@@ -197,7 +197,12 @@ impl Stage {
     }
 
     pub fn answer(&mut self, rank: RankId, answer: Answer) -> Query {
-        let (id, query) = self.query(rank);
+        let (mut id, mut query) = self.query(rank);
+        // This rank leases no directory whole.
+        if matches!(query, Query::Directory { .. }) {
+            self.tell(rank, ToClient::Answer { id, answer: Answer::Directory(None) });
+            (id, query) = self.query(rank);
+        }
         self.tell(rank, ToClient::Answer { id, answer });
         query
     }

@@ -33,6 +33,10 @@ impl Lessor {
         Leased { value, cacheable }
     }
 
+    pub fn may_cache_in(&mut self, view: &View, dir: Ino) -> bool {
+        self.cache.is_some() && self.has_grant(view, dir)
+    }
+
     pub fn without_new_grants<T>(&mut self, lease: impl FnOnce(&mut Lessor) -> T) -> T {
         let lacked = self.lacking.len();
         let leased = lease(self);

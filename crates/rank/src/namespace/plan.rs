@@ -19,7 +19,7 @@ pub struct Plan {
     pub local: Part,
     pub remote: BTreeMap<RankId, Part>,
     /// The local topics that it touched.
-    pub claims: SmallVec<[Claim; 10]>,
+    pub claims: SmallVec<[Claim; 12]>,
     pub notes: SmallVec<[Note; 4]>,
     /// It saw what this record wrote, and must not reveal that before the record is durable.
     pub depends_on: Seq,

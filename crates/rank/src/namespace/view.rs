@@ -22,6 +22,9 @@ use crate::{
 /// A scan that stops short has probably stepped over as many tombstones as it may. So many of those fill a step.
 const SHORT_SCANS_PER_STEP: usize = 32;
 
+/// How far back to look for a claim that need not be made twice.
+const RECENT_CLAIMS: usize = 16;
+
 /// What a task has fetched from other ranks so far, and what it will ask for next.
 #[derive(Default)]
 pub struct RemoteRows {
@@ -295,6 +298,12 @@ impl View<'_> {
         }
         claim.by_prefix = self.actor.zip(claim.scope).is_some_and(|(no, dir)| self.shares(no, dir, portion));
         self.plan.claims.push(claim);
+        // Changes in one directory do not conflict over this, but each must take it from those who have it.
+        if let Some(topic) = claim.scope.filter(|_| claim.revokes).map(Topic::directory)
+            && !self.plan.claims.iter().rev().take(RECENT_CLAIMS).any(|earlier| earlier.topic == topic)
+        {
+            self.plan.claims.push(Claim { topic, mode: Mode::Intent, ..claim });
+        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{Answer, Listed, MAX_PAGE_ENTRIES},
 };
 
-use super::attributes::Stat;
+use super::{attributes::Stat, directory::lease_whole};
 use crate::{
     coherence::Lessor,
     namespace::{Step, Stop, View, require},
@@ -24,6 +24,11 @@ pub fn list(
     limit: u32,
     attrs: bool,
 ) -> Step<Answer> {
+    if after.is_empty()
+        && let whole @ Some(_) = lease_whole(view, lessor, caller, dir, limit)?
+    {
+        return Ok(Answer::Directory(whole));
+    }
     let dir = view.home(dir)?;
     dir.directory()?;
     caller.may(READ, dir.core())?;

@@ -2,6 +2,7 @@
 
 mod attributes;
 mod contents;
+mod directory;
 mod list;
 mod lookup;
 mod manage;
@@ -140,6 +141,9 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
         Query::Parent { dir } => lookup::parent(view, *dir),
         Query::List { dir, after, limit, attrs } => {
             list::list(view, lessor, caller, *dir, after, *limit, *attrs)
+        }
+        Query::Directory { dir, limit } => {
+            Ok(Answer::Directory(directory::lease_whole(view, lessor, caller, *dir, *limit)?))
         }
         Query::GetAttr { node, counts } => attributes::getattr(view, lessor, *node, *counts),
         Query::GetXattr { node, name } => attributes::get_xattr(view, lessor, caller, *node, name),

@@ -38,6 +38,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         }
         Query::GetAttr { node, .. }
         | Query::Parent { dir: node }
+        | Query::Directory { dir: node, .. }
         | Query::List { dir: node, .. }
         | Query::ReadLink { node }
         | Query::GetXattr { node, .. }

@@ -28,7 +28,9 @@ pub fn shown_by_answer<'a>(query: &Query, answer: &'a Answer) -> impl Iterator<I
         (_, Answer::Page { entries, .. }) => (None, &entries.value[..]),
         _ => (None, &[][..]),
     };
-    one.into_iter().chain(many.iter().map(move |it| (it.entry.handle.ino, it.entry.kind, core(&it.node))))
+    let listed = many.iter().map(move |it| (it.entry.handle.ino, it.entry.kind, core(&it.node)));
+    let whole = if let Answer::Directory(Some(whole)) = answer { &whole.files[..] } else { &[] };
+    one.into_iter().chain(listed).chain(whole.iter().map(|file| (file.ino, file.core.kind, Some(&file.core))))
 }
 
 pub fn shown_by_outcome(outcome: &Outcome) -> Option<Shown<'_>> {

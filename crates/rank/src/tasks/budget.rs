@@ -23,6 +23,8 @@ pub struct Limits {
     pub task: usize,
     /// A file follows its name to another rank only if its locks and extents cost no more than this to read.
     pub small_file: usize,
+    /// A directory is leased whole only if nothing in it has changed for about this long.
+    pub quiet_seconds: u64,
     /// These alone are in bytes.
     pub memory: MemoryLimits,
 }
@@ -35,6 +37,7 @@ impl Default for Limits {
             step: 16 << 10,
             task: 64 << 10,
             small_file: 1024,
+            quiet_seconds: 2,
             memory: MemoryLimits::default(),
         }
     }
@@ -43,7 +46,14 @@ impl Default for Limits {
 impl Limits {
     /// So small that a directory of three names moves in steps.
     pub fn tiny() -> Limits {
-        Limits { turn: 32, step: 32, task: 512, small_file: 8, memory: MemoryLimits::default() }
+        Limits {
+            turn: 32,
+            step: 32,
+            task: 512,
+            small_file: 8,
+            quiet_seconds: 0,
+            memory: MemoryLimits::default(),
+        }
     }
 
     /// How many directories a request may walk up. It leaves room to do so more than once.

@@ -27,3 +27,4 @@ mod store;
 mod store_limits;
 mod takeover;
 mod undone;
+mod whole_directories;

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use rankfs_proto::{
     Core, Counts, Entry, Ino, Instant, Kind, Name, Topic, mark,
-    ops::{Answer, Change, Leased, Listed, Node, Outcome, Query},
+    ops::{Answer, Change, Leased, Listed, Node, Outcome, Query, WholeDirectory},
 };
 
-use super::{Cached, Extras, Listing, Slot, Stamp, Table};
+use super::{Cached, Extras, Listing, Slot, Stamp, Table, directories::Whole};
 
 /// One listing may fill this fraction of the cache.
 const LISTING_SHARE: usize = 4;
@@ -39,6 +39,9 @@ impl Table {
             (Query::Extents { file, .. }, Answer::Extents { core, .. }) => intake.leased_core(*file, core),
             (Query::List { dir, after, .. }, Answer::Page { entries, next }) => {
                 intake.page(*dir, after, entries, next)
+            }
+            (Query::Directory { dir, .. } | Query::List { dir, .. }, Answer::Directory(Some(whole))) => {
+                intake.directory(*dir, whole)
             }
             // Copied, because a decoded value may keep a whole receive buffer alive.
             (Query::ReadLink { node }, Answer::Bytes(target)) if target.cacheable => {
@@ -115,6 +118,14 @@ impl Intake<'_> {
         });
     }
 
+    fn directory(&mut self, dir: Ino, directory: &WholeDirectory) {
+        let whole = Whole::new(dir, directory);
+        self.wanted &= directory.entries.len() <= self.table.most_in_a_whole();
+        self.table.prune_homes();
+        self.table.directories.note_leased(&whole);
+        self.take(Topic::directory(dir), |value| *value = Cached::Directory(Box::new(whole)));
+    }
+
     fn node(&mut self, ino: Ino, node: &Node) {
         self.leased_core(ino, &node.core);
         if let Some(Leased { value, cacheable: true }) = node.counts {
@@ -137,6 +148,9 @@ impl Intake<'_> {
 
     /// Extras are of use only beside the core.
     fn extras(&mut self, ino: Ino, add: impl FnOnce(&mut Extras)) {
+        if let Some((core, _)) = self.table.covered(ino) {
+            self.core(ino, core);
+        }
         self.take(Topic::core(ino), |value| match value {
             Cached::Core { ino: of, extras, .. } if *of == ino => add(extras.get_or_insert_default()),
             _ => {}

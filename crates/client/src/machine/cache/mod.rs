@@ -3,6 +3,7 @@
 
 mod bars;
 mod clearance;
+mod directories;
 mod learn;
 mod own_names;
 mod touched;
@@ -13,7 +14,7 @@ use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Topic, mark,
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
-use self::{bars::Bars, values::Cached};
+use self::{bars::Bars, directories::Directories, values::Cached};
 pub(super) use self::{
     bars::Stamp,
     values::{Extras, Listing},
@@ -49,6 +50,7 @@ pub(super) struct Table {
     /// None: the lease has lapsed, or not begun.
     lease_end: Option<Instant>,
     bars: Bars,
+    directories: Directories,
     /// By directory, since the last renewal.
     idle_names_revoked: FxHashMap<Ino, usize>,
 }
@@ -63,6 +65,7 @@ impl Table {
             hand: 0,
             lease_end: None,
             bars: Bars::default(),
+            directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
         }
     }
@@ -169,7 +172,7 @@ impl Table {
     }
 
     pub fn core(&mut self, ino: Ino) -> Option<Core> {
-        self.core_and_extras(ino).map(|(core, _)| core)
+        self.core_and_extras(ino).map(|(core, _)| core).or_else(|| Some(self.covered(ino)?.0))
     }
 
     pub fn core_and_extras(&mut self, ino: Ino) -> Option<(Core, Option<&Extras>)> {
@@ -180,14 +183,17 @@ impl Table {
     }
 
     pub fn attr(&mut self, ino: Ino) -> Option<Attr> {
-        let counts = match self.get(Topic::counts(ino))? {
-            Cached::Counts { ino: of, counts, .. } if *of == ino => (*counts)?,
-            _ => return None,
+        let counts = match self.get(Topic::counts(ino)) {
+            Some(Cached::Counts { ino: of, counts: Some(counts), .. }) if *of == ino => *counts,
+            _ => self.covered(ino)?.1?,
         };
         Some(Attr { handle: Handle { ino, rank: self.rank }, core: self.core(ino)?, counts })
     }
 
     pub fn listing(&mut self, dir: Ino) -> Option<&Listing> {
+        if self.whole(dir).is_some() {
+            return self.whole(dir).map(|whole| &whole.listing);
+        }
         match self.get(Topic::counts(dir))? {
             Cached::Counts { ino, listing, .. } if *ino == dir => listing.as_deref(),
             _ => None,

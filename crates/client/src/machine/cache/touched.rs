@@ -17,6 +17,15 @@ impl Table {
 
     fn touched_by(&mut self, change: &Change) -> Released {
         let mut topics = Released::new();
+        if let Change::Make { dir, .. }
+        | Change::Unlink { dir, .. }
+        | Change::Rmdir { dir, .. }
+        | Change::Link { dir, .. }
+        | Change::Rename { from_dir: dir, .. } = change
+        {
+            self.directories.note_change(dir.ino);
+            topics.push(Topic::directory(dir.ino));
+        }
         match change {
             Change::Make { dir, name, .. } => topics.extend(name_topics(dir.ino, name)),
             Change::Unlink { dir, name } | Change::Rmdir { dir, name } => {
@@ -40,7 +49,8 @@ impl Table {
             Change::SetAttr { node, .. }
             | Change::SetXattr { node, .. }
             | Change::Write { file: node, .. } => {
-                topics.extend([Topic::core(node.ino), Topic::counts(node.ino)]);
+                let home = self.home_of(node.ino).unwrap_or(node.ino);
+                topics.extend([Topic::core(node.ino), Topic::counts(node.ino), Topic::directory(home)]);
             }
             Change::ReserveBlocks { .. }
             | Change::ReleaseBlocks { .. }

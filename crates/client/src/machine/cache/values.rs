@@ -4,6 +4,8 @@ use bytes::Bytes;
 use rankfs_proto::{Core, Counts, Entry, Ino, Name};
 use rustc_hash::FxHashSet;
 
+use super::directories::Whole;
+
 /// The unit of weight is about one slot.
 const SLOT_BYTES: usize = 96;
 const HASHES_PER_SLOT: usize = 12;
@@ -31,6 +33,7 @@ pub(super) enum Cached {
         dir: Ino,
         hashes: FxHashSet<u32>,
     },
+    Directory(Box<Whole>),
 }
 
 impl Cached {
@@ -39,6 +42,7 @@ impl Cached {
             Cached::Core { extras: Some(extras), .. } => extras.bytes().div_ceil(SLOT_BYTES),
             Cached::Counts { listing: Some(listing), .. } => listing.entries.len(),
             Cached::OwnNames { hashes, .. } => hashes.len() / HASHES_PER_SLOT,
+            Cached::Directory(whole) => whole.listing.entries.len() + whole.files.len(),
             _ => 0,
         }
     }

@@ -1,0 +1,123 @@
+//! Directories that are leased whole, and when to ask for one.
+//!
+//! Whoever holds a whole directory must be asked before anything in it changes, and a dead holder makes that change
+//! wait. So we get one only where we have shown an interest in the whole: by listing it, or by missing several names.
+//! A path that merely passes through does neither.
+
+use rankfs_proto::{
+    Core, Counts, Handle, Ino, Topic,
+    ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
+};
+use rustc_hash::FxHashMap;
+
+use super::{Cached, Listing, Table};
+
+/// We ask at this many misses. After each refusal it takes as many again as there have been in all.
+const MISSES_BEFORE_ASKING: u32 = 4;
+const MAX_DIRECTORIES_COUNTED: usize = 4096;
+/// One directory's names may fill this fraction of the cache, and its files as much again.
+const SHARE: usize = 8;
+
+pub(in crate::machine) struct Whole {
+    pub ino: Ino,
+    pub core: Core,
+    pub counts: Counts,
+    pub parent: Handle,
+    pub listing: Listing,
+    /// By inode number.
+    pub files: Vec<WholeFile>,
+}
+
+impl Whole {
+    pub(super) fn new(ino: Ino, directory: &WholeDirectory) -> Whole {
+        let WholeDirectory { core, counts, parent, entries, mut files } = directory.clone();
+        files.sort_unstable_by_key(|file| file.ino);
+        Whole { ino, core, counts, parent, listing: Listing { entries, next: None }, files }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Directories {
+    /// The directory whose lease covered each file when we last heard. That lease may have gone since.
+    homes: FxHashMap<Ino, Ino>,
+    misses: FxHashMap<Ino, Misses>,
+}
+
+struct Misses {
+    count: u32,
+    ask_at: u32,
+    /// A name that is missed over and over counts once.
+    last_name: Option<Topic>,
+}
+
+impl Directories {
+    pub(super) fn note_leased(&mut self, whole: &Whole) {
+        self.misses.remove(&whole.ino);
+        self.homes.extend(whole.files.iter().map(|file| (file.ino, whole.ino)));
+    }
+
+    /// It is no use asking for a directory that we are changing ourselves.
+    pub(super) fn note_change(&mut self, dir: Ino) {
+        let misses = self.misses_in(dir);
+        misses.count = 0;
+        misses.ask_at = misses.ask_at.max(2 * MISSES_BEFORE_ASKING);
+    }
+
+    fn misses_in(&mut self, dir: Ino) -> &mut Misses {
+        if self.misses.len() >= MAX_DIRECTORIES_COUNTED {
+            self.misses.clear();
+        }
+        self.misses.entry(dir).or_insert(Misses { count: 0, ask_at: MISSES_BEFORE_ASKING, last_name: None })
+    }
+}
+
+impl Table {
+    /// Counts a miss of a name. If it is time to ask for the whole, says for how many names at most.
+    pub fn note_miss(&mut self, dir: Ino, name: &[u8]) -> Option<u32> {
+        let limit = self.most_in_a_whole() as u32;
+        if limit == 0 || self.whole(dir).is_some() {
+            return None;
+        }
+        let (misses, name) = (self.directories.misses_in(dir), Some(Topic::name(dir, name)));
+        misses.count =
+            misses.count.saturating_add((std::mem::replace(&mut misses.last_name, name) != name).into());
+        (misses.count >= misses.ask_at).then(|| {
+            misses.ask_at = misses.count.saturating_mul(2);
+            limit
+        })
+    }
+
+    pub(super) fn most_in_a_whole(&self) -> usize {
+        (self.capacity / SHARE).min(MAX_PAGE_ENTRIES as usize)
+    }
+
+    pub(in crate::machine) fn whole(&mut self, dir: Ino) -> Option<&Whole> {
+        match self.get(Topic::directory(dir))? {
+            Cached::Directory(whole) if whole.ino == dir => Some(whole),
+            _ => None,
+        }
+    }
+
+    /// What a whole directory's lease says of the directory itself, or of one of its files.
+    pub(super) fn covered(&mut self, ino: Ino) -> Option<(Core, Option<Counts>)> {
+        let Some(home) = self.home_of(ino) else {
+            return self.whole(ino).map(|whole| (whole.core, Some(whole.counts)));
+        };
+        let files = &self.whole(home)?.files;
+        let file = files[files.binary_search_by_key(&ino, |file| file.ino).ok()?];
+        Some((file.core, file.counts))
+    }
+
+    pub(super) fn home_of(&self, file: Ino) -> Option<Ino> {
+        self.directories.homes.get(&file).copied()
+    }
+
+    /// Forgets the files of leases that have gone, once they outnumber all that the table holds.
+    pub(super) fn prune_homes(&mut self) {
+        if self.directories.homes.len() > 2 * self.weight {
+            let is_held =
+                |dir| self.slots.get(&Topic::directory(dir)).is_some_and(|slot| slot.value.weight() > 1);
+            self.directories.homes.retain(|_, dir| is_held(*dir));
+        }
+    }
+}
