@@ -5,7 +5,7 @@ use rankfs_proto::{Attr, Counts, Handle, Ino, RankId, Topic, mark, ops::SetTime}
 use super::{Adjust, Claim, Mode, Node, Step, Stop, View};
 use crate::{
     coherence::Portion,
-    rows::{Key, StoredCounts},
+    rows::{self, Key, StoredCounts},
     tasks::Wait,
     txn::Pending,
 };
@@ -61,14 +61,23 @@ impl View<'_> {
             if adjust.links != 0 && !is_directory {
                 self.require_a_sure_link(adjust)?;
             }
-            // With nobody absent, revoking what no one holds is cheaper than finding that out.
-            let revokes =
-                self.inherited.is_empty() || is_directory || self.stored_counts(handle)?.are_steady(false);
+            let revokes = is_directory || self.may_be_cached(handle)?;
             let portion = if is_directory { Portion::Common } else { Portion::File(adjust.ino) };
             self.claim(Claim::new(key.topic(), Mode::Intent, scope, revokes), portion)?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())
+    }
+
+    /// Whether a client could have a local file's counts in its cache.
+    fn may_be_cached(&mut self, file: Handle) -> Step<bool> {
+        let stored = if self.inherited.is_empty() {
+            // The answer decides nothing that the client is told, so the change need not depend on the row.
+            self.db.get(&Key::Counts(file.ino).encode())?.and_then(rows::decode)
+        } else {
+            Some(self.stored_counts(file)?)
+        };
+        Ok(stored.is_none_or(|counts| counts.are_steady(false)))
     }
 
     /// A local file may gain a link only while it keeps one that no open transaction can take away.

@@ -71,7 +71,9 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
     for ino in inos() {
         let Some(file) = view.local(ino)?.filter(|file| file.scope() == dir.ino) else { continue };
         let stored = view.stored_counts(file.handle())?;
-        let counts = stored.are_steady(false).then(|| Counts::from(stored));
+        // A transaction that began while the file had several names has not claimed the directory.
+        let is_steady = stored.are_steady(false) && !view.locks.is_changing(Topic::counts(ino));
+        let counts = is_steady.then(|| Counts::from(stored));
         if counts.is_some_and(|counts| !is_quiet(view, &counts)) {
             return Ok(None);
         }

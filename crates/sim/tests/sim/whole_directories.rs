@@ -74,3 +74,17 @@ fn every_change_in_a_directory_takes_its_lease_back_even_after_a_takeover() {
         scene.end();
     }
 }
+
+#[test]
+fn a_link_to_a_popular_file_takes_back_no_lease() {
+    let mut scene = Scene::new(2, 0);
+    let Shelf { dir, files, elsewhere } = shelf(&mut scene);
+    for name in ["one", "two"] {
+        scene.by(B).change(link(files[0], elsewhere, name));
+    }
+    scene.run_for(seconds(3));
+    scene.by(A).read(Read::List { dir, after: Name::default(), limit: 100, attrs: false }).unwrap();
+    scene.by(B).change(link(files[0], elsewhere, "three"));
+    assert!(scene.peek(A, &Caller::root(), &Read::Parent { dir }).is_some());
+    scene.end();
+}
