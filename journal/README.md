@@ -90,3 +90,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
 - 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
 - 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
+- 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
