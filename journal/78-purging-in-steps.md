@@ -26,7 +26,8 @@ one in memory, the build was the development one, and the machine's 32 cores had
 | 130 of 16 GiB, which used to wedge the rank | All freed in 53 s, with no takeover. A bystander's slowest safe create took 228 ms |
 | 1,000 of 100 GiB | All 25.6 million rows were gone within 8 minutes, with no takeover. Blocks went at about 15,000 a second, and I stopped the run with more than half of them left, so it gave no figure for the bystander |
 
-Files that were removed meanwhile waited behind those rows, since the queue is served in order. The outside script in which thousands of
+In the large run the holder took 4.2 GB, with a cache of 1 GiB and 500 threads for the local store, and it still grew by nearly 1 MB a second
+when only deletions were left. I did not find out why. Files that were removed meanwhile waited behind those rows, since the queue is served in order. The outside script in which thousands of
 sessions reserve 4,096 ids and hang up now passes: the 3,078 that got their ids were evicted with no takeover, and a bystander waited 0.3 s under that load.
 
 ## The client that will not answer
