@@ -17,6 +17,9 @@ at that moment, and a test against real servers makes it happen by script.
   was woken by a lock went to the head of the peers' lane, and the work that it caused at a peer queued there in order of arrival. Both now use the tenant's own share, and that seed's longest wait fell to under 1 s, on the same loaded machine. I changed both at once, so I
   do not know which mattered more.
 - *Spending between two measurements.* Results and capabilities were only measured twice a second, and three seeds in 5,000 took a credential past three times its limit in between, by forged replays or by look-ups. They are now counted as they come too.
+  Counting results as they came then overstated them, since acknowledged ones stayed in the count, and two seeds in 6,000 failed by that or by sessions that a successor had inherited and not yet charged. Both are now counted exactly.
+- *A way out of the path,* which was there before this work. Three seeds in 6,000 changed a directory after it had been moved out. The check of the path drops the rows that it read, so that the change can still be answered early. But a transaction
+  between ranks commits some time after its check, and nothing held the directories above meanwhile. A transaction now keeps those reads, and so holds shared locks on them until it ends.
 - *Reserved block ids* were charged one by one: see [entry 87](87-charging-at-the-door.md).
 
 The attacker was too weak at first. One thread could not make up messages as fast as a rank read them, and in four minutes no request was ever deferred. It now has four threads, and one mood in twelve hoards.

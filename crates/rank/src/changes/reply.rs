@@ -26,7 +26,6 @@ impl Rank {
             (task, proposal);
         let id = request.id;
         let session = self.sessions.get_mut(&no).expect("its session was there when it was checked");
-        session.account.count_result();
         let conn = session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn));
         let journaled = session.range_journaled.max(plan.depends_on) <= self.db.durable();
         let early = conn.is_some() && journaled && self.may_reply_early(no, &plan);
@@ -41,6 +40,9 @@ impl Rank {
         self.tell_chores(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(plan, rows, early.then_some(no));
+        if let Some(record) = self.db.ledger().sessions.get(&no) {
+            charge.account().count_results(record.results.len());
+        }
         self.accounts.keep_until_durable(seq, charge);
         if crosses_ranks {
             self.txns.withhold((no, id), conn);

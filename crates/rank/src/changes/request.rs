@@ -106,9 +106,13 @@ impl Rank {
         }
         view.time = task.replay.unwrap_or(view.time);
         // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
-        let permitted = if task.replay.is_some() { Ok(()) } else { permit(&mut view, task) };
+        let permitted = if task.replay.is_some() { Ok(None) } else { permit(&mut view, task) };
         view.plan.safe_only |= permitted.is_err();
-        let ran = permitted.and_then(|()| super::run(&mut view, &author, &request.change));
+        let ran = permitted.and_then(|grounds| {
+            let outcome = super::run(&mut view, &author, &request.change)?;
+            grounds.into_iter().for_each(|grounds| confine::hold_to(grounds, &mut view.plan));
+            Ok(outcome)
+        });
         let ran = ran.and_then(|outcome| view.count_plan().map(|()| outcome));
         let mut plan = view.plan;
         if let Err(Stop::Wait(wait)) = ran
@@ -151,11 +155,13 @@ fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
     Ok(outcome)
 }
 
-/// Whether the credential allows the change.
-fn permit(view: &mut View, task: &ChangeTask) -> Step<()> {
+/// Whether the credential allows the change, and what shows that it is inside the path.
+fn permit(view: &mut View, task: &ChangeTask) -> Step<Option<Plan>> {
     let ChangeTask { identity, request: Request { caller, change, .. }, .. } = task;
     authority::check_change(identity, change)?;
-    confine::check_change(view, identity, caller, change)?;
-    let Some((file, wanted)) = authority::needs(change) else { return Ok(()) };
-    authority::check_opened(view, identity, caller, file, wanted)
+    let grounds = confine::check_change(view, identity, caller, change)?;
+    if let Some((file, wanted)) = authority::needs(change) {
+        authority::check_opened(view, identity, caller, file, wanted)?;
+    }
+    Ok(grounds)
 }

@@ -114,8 +114,17 @@ impl Rank {
             setup;
         let inherited = || database.ledger().sessions.keys().copied();
         let mut capabilities = Capabilities::new(key.hash_seed());
+        let mut accounts = Accounts::new(limits.memory);
         let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
-            (no, Session::inherit(capabilities.open_cache(no), now.instant, record.absence))
+            (
+                no,
+                Session::inherit(
+                    capabilities.open_cache(no),
+                    accounts.open(&record.credential),
+                    now.instant,
+                    record.absence,
+                ),
+            )
         });
         let mut rank = Rank {
             id: rank,
@@ -127,7 +136,7 @@ impl Rank {
             counters: RankCounters::default(),
             links: FxHashMap::default(),
             sessions: sessions.collect(),
-            accounts: Accounts::new(limits.memory),
+            accounts,
             last_straggler: now.instant,
             hears_monitors: true,
             tasks: Tasks::default(),
@@ -158,6 +167,7 @@ impl Rank {
         if rank.id == 0 && rank.db.ledger().inodes == 0 {
             rank.make_root();
         }
+        rank.measure_accounts();
         rank.start_resolve();
         rank
     }

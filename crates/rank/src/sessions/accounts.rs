@@ -11,7 +11,7 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -77,13 +77,17 @@ impl Tenant {
 /// The counters are atomic only because the rank, as a whole, moves between threads.
 #[derive(Default)]
 struct CredentialAccount {
-    tenant: Tenant,
-    limit: usize,
+    /// Its tenant and its limit. A successor learns them from the first certificate that it sees.
+    terms: OnceLock<(Tenant, usize)>,
     requests: AtomicUsize,
     measured: AtomicUsize,
 }
 
 impl CredentialAccount {
+    fn limit(&self) -> usize {
+        self.terms.get().map_or(usize::MAX / 2, |&(_, limit)| limit)
+    }
+
     fn total(&self) -> usize {
         self.requests.load(Relaxed) + self.measured.load(Relaxed)
     }
@@ -93,19 +97,17 @@ impl CredentialAccount {
 struct SessionAccount {
     credential: Arc<CredentialAccount>,
     requests: AtomicUsize,
+    /// How many are counted in the credential's `measured`.
+    results: AtomicUsize,
 }
 
-/// One session's. The default, for a session that is not back since a takeover, has room for nothing.
-#[derive(Clone, Default)]
+/// One session's.
+#[derive(Clone)]
 pub struct Account(Arc<SessionAccount>);
 
 impl Account {
-    pub fn is_open(&self) -> bool {
-        self.0.credential.limit > 0
-    }
-
     pub fn may_cache(&self) -> bool {
-        self.0.credential.total() < self.0.credential.limit / 4 * 3
+        self.0.credential.total() < self.0.credential.limit() / 4 * 3
     }
 
     /// Counts them until the next measurement, since a session can get a million before that.
@@ -113,9 +115,11 @@ impl Account {
         self.0.credential.measured.fetch_add(count * CAPABILITY_BYTES, Relaxed);
     }
 
-    /// The same for a change's result.
-    pub fn count_result(&self) {
-        self.0.credential.measured.fetch_add(RESULT_BYTES, Relaxed);
+    /// The session's record now has this many.
+    pub fn count_results(&self, count: usize) {
+        let before = self.0.results.swap(count, Relaxed);
+        self.0.credential.measured.fetch_add(count * RESULT_BYTES, Relaxed);
+        self.0.credential.measured.fetch_sub(before * RESULT_BYTES, Relaxed);
     }
 
     fn charge(&self, bytes: usize) -> Charge {
@@ -128,7 +132,7 @@ impl Account {
     fn has_room(&self, limits: &MemoryLimits, bytes: usize, times: usize) -> bool {
         let (own, credential) = (self.0.requests.load(Relaxed), &self.0.credential);
         (own == 0 || own + bytes <= times * limits.session)
-            && credential.total() + bytes <= times * credential.limit
+            && credential.total() + bytes <= times * credential.limit()
     }
 }
 
@@ -138,8 +142,12 @@ pub struct Charge {
 }
 
 impl Charge {
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
     pub fn tenant(&self) -> Tenant {
-        self.account.0.credential.tenant
+        self.account.0.credential.terms.get().map_or(Tenant::default(), |&(tenant, _)| tenant)
     }
 }
 
@@ -169,19 +177,23 @@ impl Accounts {
     }
 
     pub fn has_room_for_session(&self, credential: &str) -> bool {
-        self.credentials.get(credential).is_none_or(|account| account.total() < account.limit / 8 * 7)
+        self.credentials.get(credential).is_none_or(|account| account.total() < account.limit() / 8 * 7)
     }
 
-    pub fn open(&mut self, identity: &Identity) -> Account {
-        let credential = self.credentials.entry(identity.name.clone()).or_insert_with(|| {
-            Arc::new(CredentialAccount {
-                tenant: Tenant::of(identity),
-                limit: if identity.path.is_some() { self.limits.confined } else { self.limits.unconfined },
-                ..CredentialAccount::default()
-            })
-        });
+    /// For each hello, before anything else is asked about its credential.
+    pub fn recognise(&mut self, identity: &Identity) {
+        let limit = if identity.path.is_some() { self.limits.confined } else { self.limits.unconfined };
+        self.credentials
+            .entry(identity.name.clone())
+            .or_default()
+            .terms
+            .get_or_init(|| (Tenant::of(identity), limit));
+    }
+
+    pub fn open(&mut self, credential: &str) -> Account {
+        let credential = self.credentials.entry(credential.to_owned()).or_default().clone();
         credential.measured.fetch_add(2 * self.limits.prepaid, Relaxed);
-        Account(Arc::new(SessionAccount { credential: credential.clone(), requests: AtomicUsize::new(0) }))
+        Account(Arc::new(SessionAccount { credential, ..SessionAccount::default() }))
     }
 
     /// For a request that holds `bytes`, from a session that has yet to acknowledge `results`. None if it must wait.
@@ -229,6 +241,7 @@ impl Accounts {
                 + record.results.len() * RESULT_BYTES
                 + (record.read_grants.len() + record.blocks.ranges()) * LEDGER_ITEM_BYTES
                 + capabilities * CAPABILITY_BYTES;
+            account.0.results.store(record.results.len(), Relaxed);
             account.0.credential.measured.fetch_add(bytes, Relaxed);
         }
     }
@@ -259,8 +272,10 @@ mod tests {
         let limits =
             MemoryLimits { prepaid: 2 << 10, session: 32 << 10, confined: 64 << 10, unconfined: 64 << 10 };
         let mut accounts = Accounts::new(limits);
-        let [first, second, third, stranger] = ["lab", "lab", "lab", "other"]
-            .map(|name| accounts.open(&Identity::unrestricted(Role::Client, name)));
+        let [first, second, third, stranger] = ["lab", "lab", "lab", "other"].map(|name| {
+            accounts.recognise(&Identity::unrestricted(Role::Client, name));
+            accounts.open(name)
+        });
         let fill = |account| Vec::from_iter(std::iter::from_fn(|| accounts.charge_request(account, 0, 0)));
         let charges = [&first, &second, &third, &stranger].map(fill);
         assert_eq!(charges.each_ref().map(Vec::len), [32, 20, 2, 32]);

@@ -53,11 +53,31 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
     }
 }
 
-pub fn check_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<()> {
+/// Returns the rows that the verdict rests on. They are not in the view's plan, because the directories above
+/// would cost the change its early reply.
+pub fn check_change(
+    view: &mut View,
+    identity: &Identity,
+    caller: &Caller,
+    change: &Change,
+) -> Step<Option<Plan>> {
+    if identity.path.is_none() {
+        return Ok(None);
+    }
     let by_token = judge_change(view, identity, caller, change)?;
-    // The directories above are not the change's concern: they would cost it its early reply.
-    view.plan = Plan { earns_no_grant: by_token, safe_only: by_token, ..Plan::default() };
-    Ok(())
+    let fresh = Plan { earns_no_grant: by_token, safe_only: by_token, ..Plan::default() };
+    Ok(Some(std::mem::replace(&mut view.plan, fresh)).filter(|_| !by_token))
+}
+
+/// A change at one rank is made in the turn in which it was judged. A transaction commits later, so it must keep
+/// the directories above from leaving the path until then.
+pub fn hold_to(grounds: Plan, plan: &mut Plan) {
+    if !plan.remote.is_empty() {
+        plan.claims.extend(grounds.claims);
+        for (rank, part) in grounds.remote {
+            plan.remote.entry(rank).or_default().reads.extend(part.reads);
+        }
+    }
 }
 
 /// Returns whether the change is to a file whose own directory is outside, where the credential gets no grant.

@@ -42,6 +42,7 @@ impl Rank {
             self.send_without_lease(conn, ToClient::Refused { reason: reason.to_owned() });
             return self.close(conn);
         }
+        self.accounts.recognise(&identity);
         match known {
             Some(no) if self.sessions.contains_key(&no) => self.attach(no, conn, identity, &hello),
             None if hello.new && self.sessions.len() >= MAX_SESSIONS => {
@@ -68,7 +69,10 @@ impl Rank {
         let client = self.key.client_id(&identity.name, hello.secret);
         let open = Note::Open { token: hello.token, client, label, credential: identity.name.clone() };
         self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
-        self.sessions.insert(no, Session::new(self.capabilities.open_cache(no), now, now));
+        self.sessions.insert(
+            no,
+            Session::new(self.capabilities.open_cache(no), self.accounts.open(&identity.name), now, now),
+        );
         no
     }
 
@@ -87,9 +91,6 @@ impl Rank {
         self.takeover.reconnected(no);
         self.links.insert(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
-        if !session.account.is_open() {
-            session.account = self.accounts.open(&identity);
-        }
         session.conn = Some(conn);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));

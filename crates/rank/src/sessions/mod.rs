@@ -81,13 +81,13 @@ pub struct Replay {
 }
 
 impl Session {
-    pub fn new(cache: CacheId, now: Instant, lease_end: Instant) -> Session {
+    pub fn new(cache: CacheId, account: Account, now: Instant, lease_end: Instant) -> Session {
         Session {
             conn: None,
             stage: Stage::Away,
             attempt: 0,
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
-            account: Account::default(),
+            account,
             heard: now,
             inherited_silence: None,
             lease_end,
@@ -103,9 +103,9 @@ impl Session {
     }
 
     /// Whatever lease it had has been running out for as long as it has been absent.
-    pub fn inherit(cache: CacheId, now: Instant, absence: Absence) -> Session {
+    pub fn inherit(cache: CacheId, account: Account, now: Instant, absence: Absence) -> Session {
         let lease = (Takeover::caches_lapse(now) - now).saturating_sub(absence.total);
-        Session { inherited_silence: Some(absence), ..Session::new(cache, now, now + lease) }
+        Session { inherited_silence: Some(absence), ..Session::new(cache, account, now, now + lease) }
     }
 
     pub fn is_welcomed_on(&self, conn: Conn) -> bool {

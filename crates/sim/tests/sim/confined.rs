@@ -4,9 +4,13 @@ use rankfs_proto::{
     Caller, Handle, Identity, Kind, Name, Role,
     ops::{Change, Outcome, SetAttr},
 };
-use rankfs_sim::{check::history::ClientId, dice::seconds};
+use rankfs_sim::{
+    check::{history::ClientId, wire::CueKind},
+    cluster::Cluster,
+    dice::{millis, seconds},
+};
 
-use crate::scene::{A, Scene, chmod, create, link, rename, unlink};
+use crate::scene::{A, C, Scene, at_every_step, chmod, create, link, rename, unlink};
 
 /// Returns a client that may not leave `/d0`.
 fn tenant(scene: &mut Scene) -> ClientId {
@@ -66,4 +70,36 @@ fn an_open_from_the_cache_asks_nobody_and_outlasts_roots_chmod() {
     scene.by(guest).lookup(dir, "log");
     assert_writable(&mut scene, guest, file);
     scene.end();
+}
+
+/// Returns whether the file arrived, though the directory was seen to be empty after it had left the path.
+fn move_into_a_directory_that_leaves(step: usize) -> Option<bool> {
+    let mut scene = Scene::new(2, 0);
+    let (tenant, inside) = (tenant(&mut scene), scene.dirs[0]);
+    let far = scene.by(A).mkdir_on(inside, "far", 1);
+    let leaving = scene.by(A).make(inside, "leaving", Kind::Directory);
+    let dir = scene.by(A).make(leaving, "d", Kind::Directory);
+    scene.by(tenant).change(create(far, "f"));
+    let call = scene.begin(tenant, rename((far, "f"), (dir, "f")));
+    let [near, far] = [0, 1].map(|rank| scene.server(rank));
+    let is_over = |cluster: &Cluster| cluster.history.records[call].is_finished();
+    if !scene.run_to_step(step, |cue| cue.kind == CueKind::PeerSends, is_over) {
+        return None;
+    }
+    let held_up = scene.block(far, &[near]);
+    let expel = scene.begin(C, rename((inside, "leaving"), (Handle::ROOT, "archive")));
+    scene.run_for(millis(100));
+    let before = scene.is_answered(expel).then(|| scene.exists(C, dir, "f"));
+    scene.lift(held_up);
+    scene.finish(call);
+    Some(before == Some(false) && scene.exists(C, dir, "f"))
+}
+
+#[test]
+fn a_transaction_does_not_commit_in_a_directory_that_has_left_the_path() {
+    at_every_step(4, |step| {
+        move_into_a_directory_that_leaves(step)
+            .inspect(|got_out| assert!(!got_out, "at step {step}"))
+            .is_some()
+    });
 }
