@@ -370,6 +370,7 @@ impl Inventor {
             mtime: self.time(),
             if_version: self.one_of(&[None, None, None, Some(version)]),
             seen: self.one_of(&[None, Some(seen)]),
+            superseded: vec![(version..size, self.number())],
             room: self.one_of(&[Room::default(), Room::MOST]),
         }
     }

@@ -57,6 +57,8 @@ pub struct Mount {
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
+        // Buffers of every size come and go on many threads, and each that is left would keep a huge page.
+        _ = rustix::thread::disable_transparent_huge_pages(true);
         let root = match client.paths(Caller::root()).resolve(&options.root, true).await {
             Ok(entry) if entry.kind == Kind::Directory => Ok(entry.handle),
             Ok(_) => Err(Errno::NotDirectory.into()),

@@ -11,6 +11,8 @@ pub const CHUNK_BYTES: u64 = 4 << 20;
 pub const MAX_FILE_BYTES: u64 = 1 << 50;
 /// The most chunks that one write may touch.
 pub const MAX_CHUNKS_WRITTEN: usize = 32;
+/// The most ranges that one write may call superseded.
+pub const MAX_SUPERSEDED: usize = 1024;
 /// Inline extents that touch are joined, up to this length.
 const MAX_JOINED_BYTES: usize = 4096;
 

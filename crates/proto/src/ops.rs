@@ -335,6 +335,9 @@ pub struct Write {
     pub if_version: Option<u64>,
     /// Without it, the extents go on top of whatever is there.
     pub seen: Option<Seen>,
+    /// Bytes that a late write of the same client has already replaced, each with the version that it saw. What that
+    /// write must go beneath, this earlier one must too.
+    pub superseded: Vec<(Range<u64>, u64)>,
     /// Fails with `Fragmented` if a chunk lacks this room.
     pub room: Room,
 }

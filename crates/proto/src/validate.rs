@@ -8,7 +8,7 @@
 
 use crate::{
     Caller, Errno, Handle, Name,
-    content::{Extent, Room, inline_bytes},
+    content::{Extent, MAX_SUPERSEDED, Room, inline_bytes},
     ids::MAX_RANKS,
     name::MAX_NAME,
     ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
@@ -125,7 +125,9 @@ impl Change {
             Change::Write { write, .. } => {
                 let read = if let WriteKind::Compact { read } = &write.kind { &read[..] } else { &[] };
                 at_most(read, 4 * usize::from(Room::MOST.extents), Errno::TooBig)?;
-                extents(&write.extents) + extents(read)
+                extents(&write.extents)
+                    + extents(read)
+                    + at_most(&write.superseded, MAX_SUPERSEDED, Errno::TooBig)?
             }
             Change::ReleaseBlocks { ids, .. } => at_most(ids, MAX_RESERVED_BLOCKS, Errno::TooBig)?,
             Change::SetAttr { .. }

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use rankfs_proto::{
-    content::{CHUNK_BYTES, Data, Extent, by_chunk, inline_bytes, within},
+    content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
     ops::Seen,
 };
@@ -257,6 +257,23 @@ impl Backlog {
     pub fn make_late(&mut self, writer: OpeningId, seen: Seen) {
         let own = self.pieces.iter_mut().filter(|piece| piece.writer == writer);
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
+    }
+
+    /// Where the commit's placed bytes are replaced by late pieces after it, and the versions that those saw.
+    pub fn superseded(&self, commit: &Commit) -> Vec<(Range<u64>, u64)> {
+        let later = self
+            .pieces
+            .range(commit.pieces..)
+            .filter(|piece| !commit.appends() && commit.loads.contains_key(&piece.chunk));
+        let late = later.filter_map(|piece| Some((Parts::runs(&piece.extents), piece.late?.version)));
+        let ranges = late.flat_map(|(runs, version)| runs.into_iter().map(move |run| (run.range(), version)));
+        ranges.take(MAX_SUPERSEDED).collect()
+    }
+
+    /// Versions after this one have been taken back, and will be given out again.
+    pub fn forget_versions_after(&mut self, version: u64) {
+        let late = self.pieces.iter_mut().filter_map(|piece| piece.late.as_mut());
+        late.for_each(|seen| seen.version = seen.version.min(version));
     }
 
     /// Whether a file at this version may hide some of its late pieces.

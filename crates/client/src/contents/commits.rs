@@ -56,6 +56,7 @@ impl Contents {
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(file.written)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
+            superseded: file.backlog.superseded(&commit),
             room: settings.room_for(file.has_compacted),
             ..Write::default()
         };

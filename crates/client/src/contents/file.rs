@@ -107,6 +107,7 @@ impl File {
     /// A change that was answered early has been taken back, and its version will be given out again.
     pub fn forget_a_version(&mut self) {
         (self.seen.version, self.changed) = (self.seen.version.saturating_sub(1), None);
+        self.backlog.forget_versions_after(self.seen.version);
     }
 
     /// The attributes as they will be once the backlog is committed.

@@ -68,25 +68,30 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     let late = seen.filter(|_| write.seen.is_some_and(|seen| seen.late));
     // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
     let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
-    let filled = write.extents.iter().filter(|extent| !matches!(extent.data, Data::Hole { .. }));
-    let size = match late.and_then(|seen| file.inode.cuts.truncated_since(seen)) {
-        Some(_) => file.core().size,
-        None => filled.map(Extent::end).fold(file.core().size, u64::max),
-    };
+    let (may_grow, mut size) =
+        (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
+    let mut changed = Vec::new();
     for (index, offered) in chunks {
-        let mut open = view.open_chunk(file, index)?;
+        let open = view.open_chunk(file, index)?;
         let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
-        let mut overtaken: Vec<_> = seen.into_iter().flat_map(changed_since).collect();
-        overtaken.push(size..u64::MAX);
-        overtaken.sort_unstable_by_key(|bytes| bytes.start);
-        let laid: Vec<_> = offered.iter().flat_map(|extent| outside(extent, &overtaken)).collect();
-        let length = |extents: &[Extent]| {
-            extents.iter().filter_map(|extent| extent.clip(0, size)).map(|e| e.length()).sum::<u64>()
-        };
-        if length(&laid) < length(&offered) {
+        let superseded = write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index);
+        let hidden = superseded.flat_map(|(bytes, version)| {
+            let later = changed_since(Origin::new(*version, author.client));
+            later.map(|later| later.start.max(bytes.start)..later.end.min(bytes.end))
+        });
+        let wanted = outside(&offered, hidden.collect());
+        let filled = wanted.iter().filter(|extent| may_grow && !matches!(extent.data, Data::Hole { .. }));
+        size = filled.map(Extent::end).fold(size, u64::max);
+        let laid = outside(&wanted, seen.into_iter().flat_map(changed_since).collect());
+        if laid != wanted {
             require(late.is_some(), Errno::Again)?;
             mark!("contents: the rank lays a late write beneath a later one");
         }
+        changed.push((open, offered, laid));
+    }
+    for (mut open, offered, laid) in changed {
+        // A hole beyond the end changes nothing.
+        let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
         laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
         open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
@@ -95,15 +100,17 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     Ok(())
 }
 
-/// The parts of an extent that lie in none of these ranges, which are sorted by their starts.
-fn outside(extent: &Extent, ranges: &[Range<u64>]) -> Vec<Extent> {
-    let (mut parts, mut from) = (Vec::new(), 0);
+/// The parts of the extents that lie in none of these ranges.
+fn outside(extents: &[Extent], mut ranges: Vec<Range<u64>>) -> Vec<Extent> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    let (mut gaps, mut from) = (Vec::new(), 0);
     for range in ranges {
-        parts.extend(extent.clip(from, range.start));
+        gaps.extend((from < range.start).then_some(from..range.start));
         from = from.max(range.end);
     }
-    parts.extend(extent.clip(from, u64::MAX));
-    parts
+    gaps.push(from..u64::MAX);
+    extents.iter().flat_map(|extent| gaps.iter().filter_map(|gap| extent.clip(gap.start, gap.end))).collect()
 }
 
 fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
@@ -161,7 +168,7 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
         if !changed.is_empty() {
             mark!("contents: a compaction spares what was written meanwhile");
         }
-        laid.extend(extent.clip(span.start, span.end).iter().flat_map(|extent| outside(extent, &changed)));
+        laid.extend(outside(extent.clip(span.start, span.end).as_slice(), changed));
     }
     open.lay(&offered, laid, Room::MOST)?;
     view.save_chunk(file, open)
