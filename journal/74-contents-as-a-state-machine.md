@@ -55,6 +55,14 @@ Having the rank say so in its reply would mend that, at the cost of a new kind o
 Dropping over 4 GiB took several changes, which others could see, and a hole took a change for each 256 chunks, even where there were none. Either is now one record. The inode lists the *cut*, a chunk's row
 carries the version that wrote it, and a row that is older than a cut which covers it is dead. The change deletes as many dead rows as fit in a step, and the purge deletes the rest.
 
+## Streaming
+256 MiB written with an `fsync` on one mount and read on another, in MiB a second, five runs in turn on one Ceph cluster. It was a development build on a machine with a load of 150, so only the ratio means anything.
+
+| | Write | Read |
+|---|---|---|
+| rankfs | 193, 232, 239, 228, 302 | 248, 330, 370, 455, 621 |
+| ceph-fuse | 156, 228, 261, 230, 236 | 241, 284, 280, 333, 397 |
+
 ## Errors, times and privileges
 - An opening that has lost bytes fails every later write, flush and `fsync`. Other openings of the file hear once, at `fsync`, as on Linux.
 - A commit carries the time of the last write, and that becomes both `mtime` and `ctime`, so `close` moves neither. If the file has changed since, or the client's clock is behind, the times move on by a nanosecond. They never go back, and a write never goes unnoticed.

@@ -28,6 +28,9 @@ The first version (`f730dbf`) failed about one seed in a hundred, all around kil
 - **A kill made all of the file's writes on that client late,** a live job's too, because buffers mixed the bytes of all openings. That job's flush then succeeded with its bytes beneath older ones. Each opening now has buffers of its own.
 - **A late write went beneath its own client's earlier changes.** I had allowed for one such change, the commit in flight. An abandoned truncation and a late append were two more. The lists now say which client made each change, and no client overtakes itself.
 - **`stat` showed the end of a late write** that the rank was about to drop beneath a truncation. It now waits for that commit, if the file has changed since.
+- **An older write carried a late one over the rerun,** in two seeds of a thousand. A live job and then a killed one had written the same bytes on one client. The live write was resent on top of the rerun's, and the late one then found only its own client's change there.
+  Cutting those bytes out of the live write would let its flush return before they were visible. So a commit lists the ranges that late writes have superseded, and there it goes beneath too (`4fe2b7e`).
+- **A version that an eviction took back** was given out again to the rerun, and a late write believed that it had seen it. The same commit lowers what late writes have seen when that happens.
 - **If the rerun is killed too** before either has committed, both have seen the same version, and either may end on top. Nothing but a clock could order them, so this is a documented limit.
 
 ## Other limits

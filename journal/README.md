@@ -67,6 +67,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
 - 74 [File contents as a state machine in which a writer waits](74-contents-as-a-state-machine.md)
 - 75 [A killed job's last commit goes beneath its rerun](75-beneath-the-rerun.md)
+- 76 [Where a mount's memory went](76-a-mounts-memory.md)
 - 77 [What a block is, and who may write it](77-what-a-block-is.md)
 - 78 [Purging the largest file, and the longest queue](78-purging-in-steps.md)
 - 79 [Finding leaked blocks without listing the pool](79-sweeping-without-listing.md)
