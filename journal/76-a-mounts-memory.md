@@ -28,5 +28,5 @@ My next guess was the local store's 267 threads, each with a heap of its own, bu
 | **mimalloc without huge pages** | 774 and 890 | 1,355 | 1,532 |
 | The C library's allocator | 654 | 931 | 978 |
 
-**Choice.** A mount turns huge pages off for its own process (`4fe2b7e`). The run above did that through the allocator's own setting. Both of the last two rows level off once the table of inodes is full.
+**Choice.** A mount turns huge pages off for its own process (`4fe2b7e`). The run above did that through the allocator's own setting. Both of the last two rows nearly level off once the table of inodes is full: after nine minutes and over a million files they were at 1,579 (after a peak of 1,729) and 1,008.
 The C library's allocator is better still, but one program is both the mount and the servers, and I did not measure what it would cost those. These runs lasted minutes. The hour of mixed load that the bound should be held to has not been run.
