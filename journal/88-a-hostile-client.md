@@ -10,7 +10,7 @@ I first meant to add it to the ordinary seeds. But the reference file system mus
 and hold each rank's account of the credential to a bound after every step. That last is the rank's own arithmetic, so the run against real servers measures resident memory instead.
 
 **Can it fail?** With tokens unchecked, the first seed fails. With no limit on requests, seed 30 did. With receipts unchecked, 1,000 seeds passed, since a takeover must follow within two seconds of a directory's leaving the path. Seeds now aim a kill
-at that moment, and a test against real servers makes it happen by script.
+at that moment, and then seed 3 fails. A test against real servers also makes it happen by script.
 
 **What it found.**
 - *Seconds of waiting for a stranger's rename.* With one seed, a bystander's rename between ranks took 3 to 6 s at the same point of two runs, while its other calls were quick. Tenants had equal shares of the sessions' lane, but a task that
@@ -23,6 +23,8 @@ at that moment, and a test against real servers makes it happen by script.
 - *Reserved block ids* were charged one by one: see [entry 87](87-charging-at-the-door.md).
 
 The attacker was too weak at first. One thread could not make up messages as fast as a rank read them, and in four minutes no request was ever deferred. It now has four threads, and one mood in twelve hoards.
+
+After those fixes (`de02979`), seeds 0 to 5,999 passed.
 
 **Against real servers,** with two ranks and a local store, on a machine with a load average of 100 to 190 on 32 cores:
 
