@@ -147,3 +147,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` is replaced by `a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it` and `after_a_lock_while_a_change_waits_in_the_top_directory` | It held the seeker back behind the top directory's lock while rank 0 was down. That wait was itself a defect, and the second new test forbids it, with the same fault ([96](96-workarounds-that-watch-nobody.md)). The first tells the kernel the same two sizes, and demands one renewal and then none, as before. Sizes told *during* a renewal are now checked only by the unit test in `kernel/sizes.rs` | |
 | Chaos's stranded `zombie` also cuts its clients off from the other servers | The fault is to keep clients with a deposed holder for longer than a cache lease. They now learnt of the successor from other servers after 5 s, and the planted `NoLease` gave 1 finding where its last record had 28. Its length, its share of the draws and every check are the same | |
 | In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | |
+| `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | |
+| `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | |

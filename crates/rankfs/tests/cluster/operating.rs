@@ -58,6 +58,8 @@ async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harne
     let holder = cluster.holder(0).await.unwrap();
     let mut dead = Raw::join(cluster, 0xdead, 0).await;
     let dir = within("a fresh grant", earn_a_fresh_grant(&mut dead)).await;
+    let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();
+    let id = sessions.iter().find(|at| at["label"] == "raw").unwrap()["client"].as_str().unwrap().to_owned();
     cluster.kill(&holder).await;
 
     let fs = cluster.client().await;
@@ -65,19 +67,16 @@ async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harne
     eventually("status gives the remedy", async || cluster.run("status").contains("`rankfs client evict`"))
         .await;
     eventually("the job is listed", async || {
-        cluster.run("blocked").contains("client 000000000000dead (raw), which has a grant")
+        cluster.run("blocked").contains(&format!("client {id} (raw), which has a grant"))
     })
     .await;
     let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();
-    assert!(
-        sessions.iter().any(|at| at["client"] == "000000000000dead" && at["absent"] == true),
-        "{sessions:?}"
-    );
+    assert!(sessions.iter().any(|at| at["client"] == id && at["absent"] == true), "{sessions:?}");
 
     cluster.refuses("client evict beef", "no rank knows");
-    assert!(cluster.run("client evict dead").contains("is evicted from rank 0"));
+    assert!(cluster.run(&format!("client evict {id}")).contains("is evicted from rank 0"));
     within("the job goes on", job).await.unwrap().unwrap();
-    assert!(!cluster.run("client list").contains("dead"));
+    assert!(!cluster.run("client list").contains(&id));
 }
 
 async fn a_live_client_is_evicted_once(cluster: &mut Harness) {

@@ -103,16 +103,20 @@ pub async fn a_client_that_is_cut_off_stops_using_its_cache() {
 }
 
 pub async fn a_client_that_reaches_only_a_deposed_server_reads_nothing_old() {
-    let rig = Rig::start(1, 1).await;
+    let rig = Rig::start(1, 0).await;
     let (reader, monitor_links) = connect_through_relays(&rig).await;
     cache_absence(&reader, "/", "cached").await;
     drop(monitor_links);
+    // Any server that the reader knew of would tell it of the takeover.
+    let successor = rig.add_server().unwrap();
 
     let deposed = rig.holder(0).await.unwrap();
     rig.pause(&deposed);
     for path in ["/cached", "/uncached"] {
         soon(rig.admin.create(path, 0o644)).await.unwrap();
     }
+    // So would the deposed one, if it had heard. Nobody is left who could serve the reader, or let it be served.
+    ["a", "b", "c", &successor].into_iter().for_each(|node| rig.pause(node));
     let read = async |path| timeout(Duration::from_secs(3), reader.stat(path)).await;
     let resume = async {
         pause(100).await;
