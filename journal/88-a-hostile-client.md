@@ -10,7 +10,8 @@ I first meant to add it to the ordinary seeds. But the reference file system mus
 and hold each rank's account of the credential to a bound after every step. That last is the rank's own arithmetic, so the run against real servers measures resident memory instead.
 
 **Can it fail?** With tokens unchecked, the first seed fails. With no limit on requests, seed 30 did. With receipts unchecked, 1,000 seeds passed, since a takeover must follow within two seconds of a directory's leaving the path. Seeds now aim a kill
-at that moment, and then seed 3 fails. A test against real servers also makes it happen by script.
+at that moment, and seed 3 then failed. That was luck: a few commits later a search of the first 2,000 seeds, which I had added as a test, did not pass, and the first 25 s of seeds showed nothing. So chance cannot be relied on
+for this, that search was taken out again, and a test against real servers makes the case happen by script.
 
 **What it found.**
 - *Seconds of waiting for a stranger's rename.* With one seed, a bystander's rename between ranks took 3 to 6 s at the same point of two runs, while its other calls were quick. Tenants had equal shares of the sessions' lane, but a task that

@@ -101,7 +101,7 @@ fn unbounded_segment() {
 
 #[test]
 fn what_a_hostile_client_would_exploit() {
-    for breach in [Breach::NoMemoryLimit, Breach::UncheckedTokens, Breach::UncheckedReplays] {
+    for breach in [Breach::NoMemoryLimit, Breach::UncheckedTokens] {
         Breach::plant(Some(breach));
         let mut failures = (0..MOST_SEEDS).filter_map(|seed| run_one(seed, Jobs::Hostile, Trace::OFF).err());
         let failure = failures.next().expect("every seed passed");
