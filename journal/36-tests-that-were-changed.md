@@ -149,3 +149,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | |
 | `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | |
 | `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | |
+| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
+| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |

@@ -35,3 +35,10 @@ Both runs used the code for contents of `6c1af07`, with two mounts and two clien
 The report shows the first three breaches of each promise, and those matched known defects. The errors were closes of a job's later outputs, from about the 4,300th; a session may hold 4,096 block ids.
 Readers of a log got a record twice, or part of one. Readers got zeros after a mapping's writer had unmapped it. An output was zeros although its `close` had succeeded. A killed job's
 write lay on top of its rerun's, which had been synced. And two jobs held one `flock`, just after another thread on one's mount had closed the same file.
+
+## What it says of the new code
+Nine runs of 25 to 90 s with the machine for contents kept every promise about contents, through 202 faults and 28 evictions. Two were on RADOS. Only the last two had the later fixes, and
+the simulator found defects that none of them met ([entry 81](81-contents-in-the-simulator.md)).
+
+The machine had four to six runnable processes for each core. In six of the seven runs with bystanders some call took over 250 ms, and the longest took 1.7 s. Such a machine can neither show that promise nor
+refute it, so `--starved` reports the verdict and does not fail on it. It needs a quiet one.

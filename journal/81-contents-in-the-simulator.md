@@ -27,7 +27,8 @@ own, and logs are shorter. Both changes were made before the test had ever passe
 unless some eviction takes back an early commit.
 
 ## What it found
-The first version of the machine lost nothing to a bound, leaked no block and deleted none early. About one seed in a hundred failed, and every failure involved a killed job.
+The first version of the machine lost nothing to a bound, leaked no block and deleted none early. About one seed in a hundred failed, and each of those involved a killed job.
+Each fix let rarer failures show, and one fix caused the next.
 Those jobs' writes are *late*: the rank lays them beneath whatever was committed since their writer last looked.
 
 | What happened | Outcome |
@@ -35,10 +36,18 @@ Those jobs' writes are *late*: the rank lays them beneath whatever was committed
 | A job was killed, and that made late the writes of a living job on the same client and file. The living job flushed, and an older job's bytes stayed on top | Mended: only a killed opening's writes are late |
 | A late write went beneath its own client's earlier truncation, or its own job's earlier append, and was lost | Mended: a client never overtakes itself |
 | A client counted a late write in the size that it reported, although another client had truncated the file since and the rank would drop it | Mended: such a `stat` waits for the commit |
+| A living job's write was refused, and sent again on top of a rerun's. That erased the rank's note of the rerun, so a killed job's later write from the same client landed on it too. The second fix caused this, in about 3 seeds of 1,000 | Mended: bytes that a late write has replaced go beneath whatever it does |
+| An eviction took two versions back, the rank gave one out again, and a late write took it for one that it had seen | Mended |
+| A client's own truncation replaced the rank's note of another's, and its late write then landed on that (seeds 13,031 and 14,784) | **Open** |
+| After an eviction, a new write shared a commit with blocks of the dead session, and failed with them, which was reported. A read that lay over such blocks got EIO (seeds 13,210, 15,958 and 16,520) | **Open** |
 | A job and then its rerun, on two clients, were both killed before either had committed, and the first ended on top | Allowed, and listed as a gap in `docs/promises.md` |
+
+Of seeds 10,000 to 17,999, run after the fixes above, seven failed: five by the two open defects, and two by the last row.
 
 The last is the one rule that was loosened after a failure. Both jobs had seen the same version of the file, so the rank has nothing to order them by. A clock would do it, but no promise rests on wall clocks. So would
 a round trip at each `open` for writing, which would slow every job for the sake of one that is killed twice. The judge allows it only if the later write was never flushed.
+Seed 14,440 showed the same thing with a living job's write in between, which the second killed job had overwritten on its own client. To the rank that looks exactly like the fourth row,
+where the other order is right, so it is allowed too. [Entry 36](36-tests-that-were-changed.md) lists both changes.
 
 ## Planted breaches
 Each takes one safeguard out, and has a test in `breaches.rs` that demands the right verdict.
@@ -47,9 +56,9 @@ Each takes one safeguard out, and has a test in `breaches.rs` that demands the r
 |---|---|---|
 | `ReservationsFail` | A writer that finds no block id fails, and does not wait. This lost thousands of open outputs | 0 |
 | `ErrorOnce` | A loss is reported once, so a child's `close` can take it | 13 |
-| `LateOnTop` | A killed job's write lands on its rerun's | 10 |
+| `LateOnTop` | A killed job's write lands on its rerun's | 0 |
 
-`rankfs chaos` noticed `LateOnTop` on real mounts too, three times among 127 killed jobs. It did not notice `ReservationsFail`, in one run with 29,382 outputs. The real client commits early when ids
+`rankfs chaos` noticed `LateOnTop` on real mounts too, three times among 127 killed jobs. It noticed `ErrorOnce` with five mounts and only forking jobs, after missing it in a run of mixed jobs. It did not notice `ReservationsFail`, in one run with 29,382 outputs. The real client commits early when ids
 grow scarce, and in that run it never reached the bound. That is the case for tiny bounds in one sentence: the simulator reaches this one hundreds of times in a seed.
 
 A seed costs about a tenth of a second of one core. `rankfs-sim run 100000 --jobs contents` fails if a seed does, or if one of the marked bounds was never reached.

@@ -117,3 +117,16 @@ fn sixty_seeds_with_a_hostile_client_pass() {
 fn thirty_seeds_with_little_memory_pass() {
     all_pass(0..30, Jobs::LittleMemory);
 }
+
+/// In each, a killed job's write once ended in the wrong order.
+#[test]
+fn seeds_that_found_bugs_in_contents_pass() {
+    let made_late_with_another_jobs = 1573;
+    let beneath_its_own_clients = [1760, 2601];
+    let on_top_after_a_living_jobs_was_sent_again = [1863, 4875];
+    let with_a_version_that_was_taken_back = 2829;
+    let seeds = beneath_its_own_clients.into_iter().chain(on_top_after_a_living_jobs_was_sent_again);
+    for seed in seeds.chain([made_late_with_another_jobs, with_a_version_that_was_taken_back]) {
+        run_one(seed, Jobs::Contents, Trace::OFF).map(drop).unwrap();
+    }
+}

@@ -74,8 +74,7 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
             );
             for before in shown.iter().map(|&before| entries[before].change) {
                 // A killed job's record goes wherever the end is when it arrives.
-                let is_late =
-                    change.flushed == NEVER && change.killed != NEVER && before.client != change.client;
+                let is_late = change.is_late() && before.client != change.client;
                 let is_out_of_order = change.precedes(before, entry.seen()) && !is_late;
                 promise!(
                     !is_out_of_order,

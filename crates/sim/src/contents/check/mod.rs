@@ -142,11 +142,21 @@ impl<'a> Change<'a> {
 
     /// Whether it must lie beneath the other, if both take effect.
     fn precedes(&self, later: &Change<'_>, seen: Tick) -> bool {
+        // Nothing can order the changes of two clients whose jobs were both killed before they had flushed.
+        self.precedes_openly(later, seen) || (self.killed < later.call.began && later.flushed != NEVER)
+    }
+
+    /// The same, for a reason other than that its job was killed on another client.
+    fn precedes_openly(&self, later: &Change<'_>, seen: Tick) -> bool {
         let began = later.call.began;
         if self.client == later.client {
             return self.acknowledged.min(self.killed) < began;
         }
-        // Nothing can order the changes of two clients whose jobs were both killed before they had flushed.
-        self.flushed.min(seen) < began || (self.killed < began && later.flushed != NEVER)
+        self.flushed.min(seen) < began
+    }
+
+    /// Whether its job was killed before it had flushed this.
+    fn is_late(&self) -> bool {
+        self.flushed == NEVER && self.killed != NEVER
     }
 }

@@ -96,8 +96,18 @@ fn check_register<T: PartialEq>(
     what: impl Fn() -> String,
 ) {
     let owed = || versions.iter().rev().filter(|version| version.change.is_owed_to(sight, version.seen));
+    // What a killed job has overwritten on its own client, before anybody flushed it, shares that job's fate.
+    let is_under_a_late_one = |change: &Change<'_>| {
+        let mut late = versions.iter().map(|version| version.change).filter(|late| late.is_late());
+        late.any(|late| {
+            late.client == change.client && (change.acknowledged..change.flushed).contains(&late.acknowledged)
+        })
+    };
+    let replaces = |later: &Change<'_>, &Version { change, seen, .. }: &Version<'_, T>| {
+        change.precedes_openly(later, seen) || (change.precedes(later, seen) && !is_under_a_late_one(later))
+    };
     let may_show = |version: &Version<'_, T>| {
-        version.value == found && !owed().any(|later| version.change.precedes(later.change, version.seen))
+        version.value == found && !owed().any(|later| replaces(later.change, version))
     };
     let is_right = versions.iter().rev().any(may_show) || (found == initial && owed().next().is_none());
     let story = || {
