@@ -5,7 +5,7 @@
 //!
 //! | The kernel keeps | Which goes wrong as | Remedy |
 //! |---|---|---|
-//! | A file's pages | Old contents after an `open` or a lock | [`pages`] |
+//! | A file's pages | Old contents after an `open`, a lock or an append | [`pages`] |
 //! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | One place for each directory | ESTALE from `rename` | [`directories`] |

@@ -15,6 +15,9 @@ pub(super) struct Size {
     /// Every answer that the kernel may have kept has had this size.
     sure: Option<u64>,
     renewal: Renewal,
+    /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
+    /// others' writes can come in between.
+    emptying: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,9 +67,20 @@ impl Kernel {
         )
     }
 
-    /// For an `open` with `O_TRUNC`.
-    pub fn note_emptied(&self, id: INodeNo) {
-        self.inodes.with(id, |known| known.size.set(0));
+    /// For the answer to an `open` with `O_TRUNC`.
+    pub fn begin_emptying(&self, id: INodeNo) {
+        self.inodes.with(id, |known| {
+            known.size.set(0);
+            known.size.emptying += 1;
+        });
+    }
+
+    /// Once that `open` has surely returned.
+    pub fn end_emptying(&self, id: INodeNo) {
+        self.inodes.with(id, |known| {
+            known.size.offer(0);
+            known.size.emptying = known.size.emptying.saturating_sub(1);
+        });
     }
 
     /// The kernel may take the end of a short read for the end of the file.
@@ -86,11 +100,11 @@ impl Kernel {
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), renewal: Renewal::Idle }
+        Size { sure: Some(size), renewal: Renewal::Idle, emptying: 0 }
     }
 
     fn is(&self, size: u64) -> bool {
-        self.sure == Some(size) && self.renewal == Renewal::Idle
+        self.sure == Some(size) && self.renewal == Renewal::Idle && (self.emptying == 0 || size == 0)
     }
 
     /// For an answer that the kernel cannot drop.
@@ -105,20 +119,20 @@ impl Size {
 
     /// Until a touch is answered, the renewal proves this size only if every answer agrees with it.
     fn begin_renewal(&mut self, size: u64) {
-        *self = Size { sure: Some(size), renewal: Renewal::Begun };
+        (self.sure, self.renewal) = (Some(size), Renewal::Begun);
     }
 
     /// Only the first touch of a renewal is sure to have been taken in when the renewal ends.
     pub fn note_touch(&mut self, size: u64) {
         if self.renewal == Renewal::Begun {
-            *self = Size { sure: Some(size), renewal: Renewal::Answered };
+            (self.sure, self.renewal) = (Some(size), Renewal::Answered);
         } else {
             self.offer(size);
         }
     }
 
     fn end_renewal(&mut self, succeeded: bool) {
-        *self = Size { sure: self.sure.filter(|_| succeeded), renewal: Renewal::Idle };
+        (self.sure, self.renewal) = (self.sure.filter(|_| succeeded), Renewal::Idle);
     }
 }
 

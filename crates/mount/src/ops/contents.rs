@@ -1,6 +1,9 @@
 //! Opening, reading and writing files.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
@@ -18,19 +21,18 @@ const FMODE_EXEC: i32 = 0x20;
 /// Where a write comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    Writer,
-    Appender,
+    /// A program's own call, which has `O_APPEND` or not, and `O_SYNC` or `O_DSYNC` or neither.
+    Program { appends: bool, syncs: bool },
     /// A page goes back where it came from, whatever the file was opened for, and whoever sends it.
     Mapping,
 }
 
 impl Source {
     pub fn of(how: WriteFlags, flags: OpenFlags) -> Source {
-        match (how.contains(WriteFlags::FUSE_WRITE_CACHE), flags.0 & libc::O_APPEND != 0) {
-            (true, _) => Source::Mapping,
-            (false, true) => Source::Appender,
-            (false, false) => Source::Writer,
+        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return Source::Mapping;
         }
+        Source::Program { appends: flags.0 & libc::O_APPEND != 0, syncs: flags.0 & libc::O_DSYNC != 0 }
     }
 }
 
@@ -39,28 +41,32 @@ pub struct OpenFile {
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
     version: Version,
-    appends: bool,
+    /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, and
+    /// would keep the bytes at its own guess of their place.
+    is_direct: bool,
+    /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
+    is_emptying: AtomicBool,
 }
 
 impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
         let id = mount.kernel.id(file.handle().ino);
-        OpenFile { id, file, version, appends: flags & libc::O_APPEND != 0 }
+        OpenFile { id, file, version, is_direct: flags & libc::O_APPEND != 0, is_emptying: false.into() }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
         let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, unchanged);
-        // Through its cache the kernel would cut an append in two where a page ends, and would keep the bytes at
-        // its own guess of their place.
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.appends);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.is_direct);
         flags
     }
 
-    /// Any request on the opening shows that the kernel has finished it, and dropped what it had to.
+    /// For a program's call on the opening, which shows that its `open` has returned.
     fn note_in_use(&self, mount: &Shared) {
-        mount.kernel.note_no_pages_before(self.id, self.version);
+        if self.is_emptying.swap(false, Relaxed) {
+            mount.kernel.end_emptying(self.id);
+        }
     }
 }
 
@@ -85,7 +91,8 @@ impl Call {
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
         let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version }, flags);
         if access.truncate {
-            self.mount.kernel.note_emptied(id);
+            open.is_emptying.store(true, Relaxed);
+            self.mount.kernel.begin_emptying(id);
         } else if access.read {
             self.refresh_size(&open, core).await;
         }
@@ -95,6 +102,9 @@ impl Call {
     pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
+        // By its first read, the kernel has dropped what it had to.
+        self.mount.kernel.note_no_pages_before(open.id, open.version);
+        self.mount.kernel.note_read(open.id);
         let bytes = open.file.read(offset, length as usize).await.inspect_err(|errno| {
             let (path, ino) = (self.mount.kernel.path(open.id), open.file.handle().ino);
             tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
@@ -109,12 +119,18 @@ impl Call {
     pub async fn write(self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
         let (open, length) = (self.mount.open_files.get(file)?, data.len());
         match source {
-            // `RWF_NOAPPEND` shows only in this way.
-            Source::Appender if !self.mount.kernel.surely_ends_after(open.id, offset) => {
-                open.file.write_as(Some(&self.caller), None, data).await?;
-            }
-            Source::Appender | Source::Writer => {
-                open.file.write_as(Some(&self.caller), Some(offset), data).await?
+            Source::Program { appends, syncs } => {
+                open.note_in_use(&self.mount);
+                // `RWF_NOAPPEND` shows only in this way.
+                let appends = appends && !self.mount.kernel.surely_ends_after(open.id, offset);
+                open.file.write_as(Some(&self.caller), (!appends).then_some(offset), data).await?;
+                // The kernel does these two things only for a write that goes through its cache.
+                if open.is_direct {
+                    self.mount.kernel.drop_overwritten_pages(open.id, offset, appends).await?;
+                    if syncs {
+                        open.file.fsync().await?;
+                    }
+                }
             }
             // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
             Source::Mapping => {
@@ -140,6 +156,7 @@ impl Call {
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
+        open.note_in_use(&self.mount);
         let (unlocked, flushed) = futures::join!(open.file.unlock_owner(lock_owner), open.file.flush());
         flushed.and(unlocked)
     }
@@ -151,6 +168,7 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
+        open.note_in_use(&self.mount);
         let (unlocked, flushed) = futures::join!(open.file.unlock_opening(), open.file.flush());
         flushed.and(unlocked)
     }

@@ -22,12 +22,13 @@ pub fn lock(view: &mut View, author: &Author, ino: Ino, lock: &FileLock) -> Step
     require(lock.first <= lock.last, Errno::Invalid)?;
     let mut new = HeldLock { client: author.client, rank: view.rank, session: author.session, lock: *lock };
     let mut table = FileLocks::open(view, ino)?;
-    if lock.mode != LockMode::Unlock && table.count() >= most {
+    let own = table.touched_by(author.client, lock)?;
+    let splits = own.iter().any(|old| old.lock.left_after(lock).count() > 1);
+    if (lock.mode != LockMode::Unlock || splits) && table.count() >= most {
         // The refusal keeps this change, so a table that is full of ended sessions' locks does not stay so.
         return table.sweep().map(|()| Outcome::Error(Errno::NoLocks));
     }
 
-    let own = table.touched_by(author.client, lock)?;
     for ended in table.conflicts(author.client, lock)?.map_err(|_| Errno::Again)? {
         table.remove(&ended)?;
     }

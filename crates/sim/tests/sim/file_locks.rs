@@ -8,7 +8,7 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 use rankfs_sim::{
-    cluster::Fault,
+    cluster::{Fault, Shape},
     dice::{Dice, seconds},
 };
 
@@ -95,4 +95,23 @@ fn a_long_list_of_a_dead_clients_shared_locks_stops_nobody() {
         }
         assert_eq!(take(&mut scene, B, file, wanted), Outcome::Done);
     }
+}
+
+#[test]
+fn a_directory_has_no_more_locks_than_can_move_with_it() {
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 0) }, 0);
+    let dir = scene.own_dir(A, 0);
+    let three = |mode, n: u64| record(mode, 1, 10 * n, 10 * n + 2);
+    let full = Outcome::Error(Errno::NoLocks);
+    for n in 0..1024 {
+        assert_eq!(take(&mut scene, A, dir, three(LockMode::Exclusive, n)), Outcome::Done);
+    }
+    assert_eq!(take(&mut scene, A, dir, three(LockMode::Exclusive, 1024)), full);
+    let middle = record(LockMode::Unlock, 1, 1, 1);
+    assert_eq!(take(&mut scene, A, dir, middle), full, "it would make two locks of one");
+
+    assert_eq!(scene.by(A).change(Change::Move { dir, to: 1, pinned: true }), Outcome::Done);
+    assert_eq!(take(&mut scene, A, dir, three(LockMode::Unlock, 1)), Outcome::Done);
+    assert_eq!(take(&mut scene, A, dir, middle), Outcome::Done);
+    assert!(in_the_way(&mut scene, B, dir, three(LockMode::Shared, 1023)).is_some());
 }

@@ -3,15 +3,16 @@
 use std::{
     fs::{self, File},
     io::{IoSlice, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rankfs_proto::content::CHUNK_BYTES;
 use rustix::{
-    fs::{FallocateFlags, fallocate},
+    fs::{FallocateFlags, OFlags, fallocate},
     io::{ReadWriteFlags, pwritev2},
 };
 
@@ -190,6 +191,51 @@ fn appends_are_never_torn_and_a_reader_beside_them_sees_each_once() {
     });
     let log = fs::read_to_string(mounts.b.join("log")).unwrap();
     assert!(is_sound(&log) && log.lines().count() == 160);
+}
+
+#[test]
+fn a_synchronous_append_outlives_its_mount() {
+    let mounts = Mounts::start();
+    let log = |name: &str, flags: OFlags| {
+        let mut options = File::options();
+        options.append(true).create(true).custom_flags(flags.bits() as i32).open(mounts.a.join(name)).unwrap()
+    };
+    let logs = [log("sync", OFlags::SYNC), log("dsync", OFlags::DSYNC), log("one call", OFlags::empty())];
+    for (log, flags) in
+        logs.iter().zip([ReadWriteFlags::empty(), ReadWriteFlags::empty(), ReadWriteFlags::DSYNC])
+    {
+        pwritev2(log, &[IoSlice::new(b"record")], 0, flags).unwrap();
+    }
+    mounts.runtime.block_on(mounts.cluster.kill("mount0"));
+    for name in ["sync", "dsync", "one call"] {
+        assert_eq!(fs::read_to_string(mounts.b.join(name)).unwrap(), "record", "{name}");
+    }
+}
+
+#[test]
+fn an_appender_whose_log_is_emptied_under_it_goes_on_appending() {
+    let mounts = Mounts::start();
+    let append = |path: PathBuf| File::options().append(true).open(path).unwrap();
+    for round in 0..20 {
+        let name = round.to_string();
+        fs::write(mounts.a.join(&name), [b'-'; 1000]).unwrap();
+        let (mut log, is_emptied) = (append(mounts.a.join(&name)), AtomicBool::new(false));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let _emptier = File::create(mounts.a.join(&name));
+                is_emptied.store(true, SeqCst);
+            });
+            while !is_emptied.load(SeqCst) {
+                log.write_all(b"early\n").unwrap();
+            }
+        });
+        log.sync_all().unwrap();
+        append(mounts.b.join(&name)).write_all(b"theirs\n").unwrap();
+        log.write_all(b"ours\n").unwrap();
+        drop(log);
+        let log = fs::read_to_string(mounts.b.join(&name)).unwrap();
+        assert_eq!(log.trim_start_matches("early\n"), "theirs\nours\n", "round {round}");
+    }
 }
 
 #[test]
