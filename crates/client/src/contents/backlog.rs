@@ -328,6 +328,12 @@ impl Backlog {
         self.pieces.remove(at)
     }
 
+    /// The pieces that are not with the rank, and whose blocks can no longer be committed.
+    pub fn stranded(&self, is_live: impl Fn(SessionId) -> bool) -> Vec<u64> {
+        let is_stranded = |piece: &&Piece| piece.reserved.as_ref().is_some_and(|ids| !is_live(ids.session));
+        self.pieces.range(self.committing..).filter(is_stranded).map(|piece| piece.serial).collect()
+    }
+
     /// Removes all that is not with the rank.
     pub fn remove_unsent(&mut self, settings: &Settings) -> Vec<Piece> {
         self.seal_all(settings);

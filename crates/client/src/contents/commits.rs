@@ -40,6 +40,10 @@ impl Contents {
             self.woken_files.remove(&ino);
             self.lose(ino, unsent, Errno::Io);
         }
+        // They would take with them whatever else was in their commit.
+        for serial in self.files[&ino].backlog.stranded(|session| client.is_live(session)) {
+            self.lose_piece(ino, serial, Errno::Io);
+        }
         let file = self.files.get_mut(&ino).expect("the caller has found it");
         if !file.is_between_commits() || file.compactor.is_needed() {
             return;

@@ -200,6 +200,9 @@ impl Contents {
             }
             Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),
             Notice::SessionEnded(end) => {
+                // Their blocks may have been that session's.
+                let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
+                self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
                 for lost in end.changes.iter().filter(|change| change.answered_early && change.fate.is_err())
                 {
                     let ino = lost.change.home().ino;

@@ -174,7 +174,7 @@ impl Contents {
         self.reservations.release(&mut self.outbox, reserved);
     }
 
-    fn lose_piece(&mut self, ino: Ino, serial: u64, errno: Errno) {
+    pub(super) fn lose_piece(&mut self, ino: Ino, serial: u64, errno: Errno) {
         let piece = self.woken(ino).backlog.remove(serial);
         self.lose(ino, piece.into_iter().collect(), errno);
     }

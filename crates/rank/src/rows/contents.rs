@@ -121,9 +121,17 @@ impl Cut {
 impl Cuts {
     /// False if there are too many that are not yet swept.
     pub fn add(&mut self, bytes: Range<u64>, origin: Origin) -> bool {
-        self.0.retain(|old| old.start < bytes.start || old.bytes().end > bytes.end);
-        let swept: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].unswept.is_none()).collect();
-        if swept.len() >= MAX_SWEPT_CUTS {
+        // The new cut sweeps for those that it covers. But another client's must still hide this client's late writes.
+        self.0.retain_mut(|old| {
+            let is_covered = bytes.start <= old.start && old.bytes().end <= bytes.end;
+            old.unswept = old.unswept.filter(|_| !is_covered);
+            !is_covered || old.origin.client != origin.client
+        });
+        loop {
+            let swept: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].unswept.is_none()).collect();
+            if swept.len() < MAX_SWEPT_CUTS {
+                break;
+            }
             let oldest = self.0.remove(swept[0]);
             let next = &mut self.0[swept[1] - 1];
             next.origin = next.origin.joined(oldest.origin);
@@ -167,6 +175,15 @@ impl Cuts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clients_own_truncation_does_not_make_its_late_write_forget_anothers() {
+        let mut cuts = Cuts::default();
+        for (version, client) in [(5, 2), (6, 1)] {
+            cuts.add(0..u64::MAX, Origin::new(version, client));
+        }
+        assert_eq!(cuts.truncated_since(Origin::new(4, 1)), Some(0));
+    }
 
     #[test]
     fn lists_that_overflow_still_cover_every_later_change() {
