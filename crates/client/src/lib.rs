@@ -11,6 +11,7 @@ pub mod file;
 mod lock_set;
 pub mod machine;
 mod paths;
+pub mod sealing;
 mod user;
 
 pub use client::{Client, Connector, Held, Options, Reply, StatFs};
@@ -20,4 +21,5 @@ pub use machine::{
     Value,
 };
 pub use paths::Paths;
+pub use sealing::{SealError, SealProgress};
 pub use user::current_user;

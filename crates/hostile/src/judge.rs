@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rankfs_proto::{
     Core, Errno, Ino,
     ops::{Answer, Change, Node, Outcome, Query},
+    seal::SealStep,
     session::ToClient,
 };
 
@@ -42,11 +43,13 @@ impl Judge {
             Query::Parent { dir: ino }
             | Query::List { dir: ino, .. }
             | Query::Directory { dir: ino, .. }
+            | Query::Sealed { dir: ino, .. }
             | Query::ReadLink { node: ino }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::Extents { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
+            Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
             Query::Usage => false,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => true,
         }
@@ -55,7 +58,9 @@ impl Judge {
     pub fn forbids_change(&self, change: &Change) -> bool {
         match change {
             Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => false,
-            Change::Move { .. } | Change::Spread { .. } => true,
+            Change::Move { .. }
+            | Change::Spread { .. }
+            | Change::Seal { step: SealStep::MakePermanent, .. } => true,
             _ => {
                 change.other().into_iter().chain([change.home()]).any(|handle| self.is_not_inside(handle.ino))
             }
@@ -98,6 +103,13 @@ impl Judge {
                 Answer::Entry(entry) => self.outside.contains(&entry.handle.ino),
                 Answer::Page { entries, .. } => {
                     entries.value.iter().any(|it| shows(&it.node) || self.is_not_inside(it.entry.handle.ino))
+                }
+                Answer::Sealed { dir, page } => {
+                    is_theirs(dir)
+                        || page
+                            .entries
+                            .iter()
+                            .any(|it| is_theirs(&it.attr.core) || self.is_not_inside(it.attr.handle.ino))
                 }
                 Answer::Directory(Some(whole)) => {
                     whole.files.iter().map(|file| &file.core).chain([&whole.core]).any(is_theirs)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Handle, Timestamp};
+use crate::{Handle, Timestamp, seal::Seal};
 
 pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
@@ -49,12 +49,13 @@ pub struct Core {
     /// Rises by one with each write or truncation.
     pub version: u64,
     pub has_xattrs: bool,
+    pub seal: Seal,
 }
 
 impl Core {
     /// Empty, and owned by root.
     pub fn new(kind: Kind, mode: u16) -> Core {
-        Core { kind, mode, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false }
+        Core { kind, mode, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false, seal: Seal::None }
     }
 
     /// The file got its size from an import, and has never been written. Its bytes are unknown, not zeros.

@@ -15,6 +15,7 @@ pub mod message;
 pub mod name;
 pub mod ops;
 pub mod probe;
+pub mod seal;
 pub mod session;
 pub mod time;
 pub mod token;

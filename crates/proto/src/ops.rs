@@ -1,6 +1,6 @@
 //! What a client can ask of a rank: queries, which read, and changes, which take effect exactly once.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use crate::{
     content::{Extent, Room},
     lock::FileLock,
     manage::{Manage, Report},
+    seal::{SealId, SealStep, SealedPage, Span, WriterSearch, Writers},
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
@@ -84,6 +85,16 @@ pub enum Query {
     Manage(Manage),
     /// For administrators: a step of a bulk import, as the rank's own module encodes it. The answer is `Bytes`.
     Import(Bytes),
+    /// Names of a sealed directory, with their attributes. `Stale` if it is not, or is being taken apart.
+    Sealed {
+        dir: Ino,
+        span: Span,
+    },
+    /// Whether any of this rank's clients has a file open for writing that this seal has marked.
+    Writers {
+        seal: SealId,
+        search: Option<WriterSearch>,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -170,6 +181,11 @@ pub enum Answer {
         next: Option<Bytes>,
     },
     Report(Report),
+    Sealed {
+        dir: Core,
+        page: Arc<SealedPage>,
+    },
+    Writers(Writers),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
@@ -248,6 +264,11 @@ pub enum Change {
         rank: RankId,
         ids: Vec<BlockId>,
     },
+    /// It is never answered early.
+    Seal {
+        node: Handle,
+        step: SealStep,
+    },
 }
 
 impl Change {
@@ -261,7 +282,7 @@ impl Change {
             | Change::Link { dir, .. }
             | Change::Move { dir, .. }
             | Change::Spread { dir, .. } => dir,
-            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => node,
+            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } | Change::Seal { node, .. } => node,
             Change::Write { file, .. } | Change::Lock { file, .. } => file,
             Change::ReserveBlocks { rank, .. } | Change::ReleaseBlocks { rank, .. } => {
                 Handle { ino: Ino::ROOT, rank }
@@ -379,4 +400,10 @@ pub enum Outcome {
     Error(Errno),
     /// Nothing was done, and the home inode is now at this rank: ask there, as a new request.
     Moved(RankId),
+    /// `marked` counts this step's names, and `complete` says that the directory has no more.
+    Sealing {
+        seal: SealId,
+        marked: u32,
+        complete: bool,
+    },
 }

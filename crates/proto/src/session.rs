@@ -131,6 +131,11 @@ pub enum ToRank {
     Goodbye,
     /// Somebody waits for the early replies so far to be safe. Without this they take a few milliseconds longer.
     Flush,
+    /// Answers a census of writers: the files that the client has open for writing, each with its token if it has one.
+    Writing {
+        census: u64,
+        open: Vec<(Ino, Option<OpenToken>)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,6 +189,8 @@ pub enum ToClient {
     /// The rank keeps too much for this session or its credential already, and has not taken the request.
     /// Send it again after a pause, with the same id.
     Busy(Deferred),
+    /// Somebody is about to seal a tree. Answer with `Writing`.
+    WriterCensus(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use crate::{
     ids::MAX_RANKS,
     name::MAX_NAME,
     ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
+    seal::{MAX_WRITERS, SealStep, Span},
     session::{Acked, MAX_TOPICS, Request, ToRank, WINDOW},
 };
 
@@ -54,6 +55,7 @@ impl ToRank {
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
             ToRank::Rejoin(topics) | ToRank::Release(topics) => at_most(topics, MAX_TOPICS, Errno::TooBig),
             ToRank::Holding { open, .. } => Ok(size_of_val(&open[..])),
+            ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),
         }
@@ -85,8 +87,10 @@ impl Caller {
 impl Query {
     pub fn check(&self) -> Checked {
         match self {
+            Query::Writers { seal, .. } if seal.top.rank >= MAX_RANKS => Err(Errno::Stale),
             Query::Lookup { name: it, .. }
             | Query::Shadow { name: it, .. }
+            | Query::Sealed { span: Span::After(it) | Span::Only(it), .. }
             | Query::List { after: it, .. } => name(it),
             Query::GetXattr { name, .. } => xattr_name(name),
             // Only an administrator's are run, and anyone's are charged for.
@@ -99,6 +103,7 @@ impl Query {
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::Usage
+            | Query::Writers { .. }
             | Query::Manage(_) => Ok(0),
         }
     }
@@ -116,6 +121,7 @@ impl Change {
             }
             Change::Unlink { name: it, .. }
             | Change::Rmdir { name: it, .. }
+            | Change::Seal { step: SealStep::Remove(it), .. }
             | Change::Link { name: it, .. } => name(it)?,
             Change::Rename { from_name, to_name, .. } => name(from_name)? + name(to_name)?,
             Change::SetXattr { name, value, .. } => {
@@ -133,6 +139,7 @@ impl Change {
             Change::SetAttr { .. }
             | Change::ReserveBlocks { .. }
             | Change::Lock { .. }
+            | Change::Seal { .. }
             | Change::Move { .. }
             | Change::Spread { .. } => 0,
         };

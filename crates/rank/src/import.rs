@@ -112,7 +112,10 @@ pub(crate) fn attach(view: &mut View, top: Ino) -> Step<()> {
     let mut top = view.home(top)?;
     let wanted = existing(view.node(top.parent()))?;
     let parent = match wanted.filter(|dir| dir.directory().is_ok_and(|dir| !dir.removed)) {
-        Some(parent) => parent,
+        Some(mut parent) => match view.unmark(&mut parent) {
+            Err(Stop::Fail(Errno::NotPermitted)) => view.node(Handle::ROOT)?,
+            unmarked => unmarked.map(|()| parent)?,
+        },
         None => view.node(Handle::ROOT)?,
     };
     let (mut name, mut clashes) = (top.directory()?.name.clone(), 0);

@@ -90,12 +90,14 @@ fn run(seeds: Range<u64>, jobs: Jobs, threads: usize, max_failures: u64) -> bool
     failed == 0
 }
 
-/// Whether every rare branch was reached. Those of file contents are for runs of contents, and the rest for the others.
+/// Whether every rare branch was reached. File contents and seals have their own, for their own runs.
 fn print_marks(jobs: Jobs) -> bool {
     let mut marks = BTreeMap::<_, u64>::new();
-    for mark in rankfs_proto::probe::marks()
-        .filter(|mark| mark.name.starts_with("contents: ") == (jobs == Jobs::Contents))
-    {
+    let is_for_this_run = |name: &str| {
+        let own = [("contents: ", Jobs::Contents), ("seal: ", Jobs::Sealing)];
+        own.into_iter().all(|(prefix, kind)| name.starts_with(prefix) == (jobs == kind))
+    };
+    for mark in rankfs_proto::probe::marks().filter(|mark| is_for_this_run(mark.name)) {
         *marks.entry(mark.name).or_default() += mark.hits.load(Ordering::Relaxed);
     }
     marks.iter().for_each(|(name, hits)| println!("{hits:>12}  {name}"));

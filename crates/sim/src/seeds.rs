@@ -16,6 +16,7 @@ use crate::{
     cluster::Cluster,
     contents,
     random::{self, Jobs},
+    sealing,
     world::Trace,
 };
 
@@ -80,8 +81,11 @@ pub fn catch<T>(run: impl FnOnce() -> T) -> Result<T, String> {
 }
 
 pub fn run_one(seed: u64, jobs: Jobs, trace: Trace) -> Result<Tally, String> {
-    let run =
-        || if jobs == Jobs::Contents { contents::run(seed, trace) } else { random::run(seed, jobs, trace) };
+    let run = || match jobs {
+        Jobs::Contents => contents::run(seed, trace),
+        Jobs::Sealing => sealing::run(seed, trace),
+        _ => random::run(seed, jobs, trace),
+    };
     catch(|| Tally::of(&run()))
 }
 

@@ -4,6 +4,7 @@ mod changes;
 mod contents;
 mod reads;
 mod reply;
+mod seals;
 mod shell;
 
 use std::{
@@ -203,7 +204,13 @@ impl Client {
     /// attributes afterwards: if it still has a link then, the hold came in time.
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
-        Held { client: Arc::downgrade(&self.0), ino }
+        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go }
+    }
+
+    /// Keeps a file from being sealed. Hold it first, and read its core afterwards, to see whether it is marked already.
+    pub(crate) fn hold_for_writing(&self, ino: Ino) -> Held {
+        self.0.driver.read(|shell, _| shell.machine.begin_writing(ino));
+        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::end_writing }
     }
 
     /// Checks a permission as a rank would for this credential, for what no rank is asked about.
@@ -274,12 +281,13 @@ impl Drop for Awaited<'_> {
 pub struct Held {
     client: Weak<Inner>,
     ino: Ino,
+    release: fn(&mut ClientMachine, Ino),
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
-            client.driver.read(|shell, _| shell.machine.let_go(self.ino));
+            client.driver.read(|shell, _| (self.release)(&mut shell.machine, self.ino));
         }
     }
 }

@@ -61,6 +61,16 @@ impl Client {
         read!(self, caller, Read::Lookup { dir, name: Name::new(name) }, Attr)
     }
 
+    /// For a directory that was reached through a sealed top. Link counts and ctimes are as they were at sealing.
+    pub async fn sealed_lookup(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Attr> {
+        read!(self, caller, Read::SealedLookup { dir, name: Name::new(name) }, Attr)
+    }
+
+    /// The same for a page of names, each with its attributes. It needs read and search permission.
+    pub async fn sealed_list(&self, caller: &Caller, dir: Handle, after: &[u8]) -> Result<Page> {
+        read!(self, caller, Read::SealedList { dir, after: Name::new(after) }, Page)
+    }
+
     pub async fn getattr(&self, caller: &Caller, node: Handle) -> Result<Attr> {
         read!(self, caller, Read::GetAttr { node }, Attr)
     }

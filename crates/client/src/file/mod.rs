@@ -15,6 +15,7 @@ use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},
     ops::{SetAttr, SetTime},
+    seal::SealStep,
 };
 use rustc_hash::FxHashMap;
 
@@ -83,11 +84,9 @@ impl Files {
         // This holds the inode, so if it is still there below it stays.
         let file = self.share(caller, handle, access);
         let mut core = self.0.client.core(caller, handle).await?;
-        match core.kind {
-            Kind::File => self.0.client.may(caller, access.wanted(), &core)?,
-            Kind::Directory => return Err(Errno::IsDirectory),
-            Kind::Symlink => return Err(Errno::Loop),
-            _ => return Err(Errno::Unsupported),
+        self.may_open(caller, &core, access)?;
+        if access.write && core.seal.has_marks() {
+            self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
         }
         if access.truncate {
             let empty =
@@ -97,6 +96,24 @@ impl Files {
             self.settle_size(Attr { handle, core, counts: Counts::default() }).await;
         }
         Ok((file, core))
+    }
+
+    /// Opens a file of a sealed tree whose top the client holds, with no request.
+    pub fn open_sealed(&self, caller: &Caller, attr: &Attr, access: Access) -> Result<File> {
+        self.may_open(caller, &attr.core, access)?;
+        if access.write || access.truncate {
+            return Err(Errno::NotPermitted);
+        }
+        Ok(self.share(caller, attr.handle, access))
+    }
+
+    fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {
+        match core.kind {
+            Kind::File => self.0.client.may(caller, access.wanted(), core),
+            Kind::Directory => Err(Errno::IsDirectory),
+            Kind::Symlink => Err(Errno::Loop),
+            _ => Err(Errno::Unsupported),
+        }
     }
 
     /// Makes a file and opens it or, unless `exclusive`, opens the one that has the name. The error is

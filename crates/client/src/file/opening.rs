@@ -7,7 +7,7 @@ use rankfs_proto::{Caller, Handle, content::CHUNK_BYTES};
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
-    Client,
+    Client, Held,
     contents::{Done, Op, OpeningId, Settings},
 };
 
@@ -17,13 +17,15 @@ pub struct File {
     pub(super) caller: Caller,
     pub(super) locker: Locker,
     opening: OpeningId,
-    is_writable: bool,
+    /// If it is open for writing.
+    writing: Option<Held>,
 }
 
 impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
         let opening = inode.shared.client.open_contents(caller.clone(), inode.handle);
-        File { inode, caller, locker: Locker::default(), opening, is_writable }
+        let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
+        File { inode, caller, locker: Locker::default(), opening, writing }
     }
 
     pub fn handle(&self) -> Handle {
@@ -91,7 +93,7 @@ impl File {
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
     /// writes. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
-        if self.is_writable { self.run(Op::Flush { opening: self.opening }).await } else { Ok(()) }
+        if self.writing.is_some() { self.run(Op::Flush { opening: self.opening }).await } else { Ok(()) }
     }
 
     /// Returns once the writes, and the changes that made and named the file, are safe.

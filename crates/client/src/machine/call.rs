@@ -85,6 +85,10 @@ pub enum Read {
     Step { dir: Handle, name: Name },
     /// `Attr`. If the inode is on another rank than `dir`, its attributes are read after the name.
     Lookup { dir: Handle, name: Name },
+    /// `Attr`, as it was at sealing. `dir` must have been reached through a sealed top.
+    SealedLookup { dir: Handle, name: Name },
+    /// `Page`, whose entries all have such attributes.
+    SealedList { dir: Handle, after: Name },
     /// `Attr`.
     GetAttr { node: Handle },
     /// `Core`. For a directory above a healthy subtree, it works while the directory's rank is down.

@@ -177,6 +177,7 @@ fn update_handles(change: &mut Change, routes: &Routes) {
         | Change::Rmdir { dir: home, .. }
         | Change::Move { dir: home, .. }
         | Change::Spread { dir: home, .. }
+        | Change::Seal { node: home, .. }
         | Change::SetAttr { node: home, .. }
         | Change::SetXattr { node: home, .. }
         | Change::Write { file: home, .. }

@@ -16,7 +16,18 @@ impl ClientMachine {
     /// The read's result, if the cache has it. `now` must have been read after the call began.
     pub fn cached(&mut self, now: Instant, caller: &Caller, read: &Read) -> Option<Result<Value, Errno>> {
         self.env.now = now;
-        let hit = match read {
+        let hit = if self.is_of_sealed(caller, read) {
+            self.cached_sealed(caller, read)?
+        } else {
+            self.cached_under_lease(caller, read)?
+        };
+        hit.iter().for_each(|value| self.sealed.note(value));
+        self.env.stats.cache_hits += 1;
+        Some(hit)
+    }
+
+    fn cached_under_lease(&mut self, caller: &Caller, read: &Read) -> Hit<Value> {
+        Some(match read {
             Read::Step { dir, name } | Read::Lookup { dir, name } => {
                 match self.cached_entry(caller, *dir, name)? {
                     Ok(entry) => Ok(self.cached_node(read, entry)?),
@@ -38,9 +49,7 @@ impl ClientMachine {
             Read::GetXattr { node, name } => self.cached_xattr(caller, *node, name)?,
             Read::ListXattrs { node } if !self.cached_core(*node)?.has_xattrs => Ok(Value::Names(Vec::new())),
             _ => return None,
-        };
-        self.env.stats.cache_hits += 1;
-        Some(hit)
+        })
     }
 
     /// Walks from `dir` through cached directories, and returns where it got to and the rest of the path.
@@ -68,7 +77,15 @@ impl ClientMachine {
     }
 
     pub(super) fn cached_entry(&mut self, caller: &Caller, dir: Handle, name: &Name) -> Hit<Entry> {
+        if self.sealed.core(dir.ino).is_some() {
+            let attr = self.cached_sealed_attr(caller, dir.ino, name)?;
+            return Some(attr.map(|attr| Entry { handle: attr.handle, kind: attr.core.kind }));
+        }
         let core = self.cached_core(dir)?;
+        if core.seal.is_top() {
+            self.sealed.note_top(dir.ino, core);
+            return None;
+        }
         if let Err(errno) = self.may_enter(caller, EXECUTE, &core).and_then(|()| name.check()) {
             return Some(Err(errno));
         }
@@ -152,7 +169,7 @@ impl ClientMachine {
         if dir.kind == Kind::Directory { self.may(caller, wanted, dir) } else { Err(Errno::NotDirectory) }
     }
 
-    fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
+    pub(super) fn may(&self, caller: &Caller, wanted: u16, core: &Core) -> Result<(), Errno> {
         if self.env.config.root_squash {
             return caller.squashed().may(wanted, core);
         }

@@ -6,6 +6,7 @@
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
@@ -27,6 +28,7 @@ mod parting;
 mod reads;
 mod recent;
 mod routes;
+mod sealed;
 mod session;
 mod shadows;
 mod shares;
@@ -48,6 +50,7 @@ use rankfs_proto::{
     Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
+    seal::MAX_WRITERS,
     session::{ToClient, ToRank},
 };
 use rustc_hash::FxHashMap;
@@ -60,6 +63,7 @@ use self::{
     parting::Partings,
     reads::OpenRead,
     routes::Routes,
+    sealed::SealedCache,
     session::Session,
     syncs::Syncs,
     tokens::Tokens,
@@ -92,6 +96,9 @@ pub struct ClientMachine {
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
+    /// How often each file is open for writing.
+    writing: BTreeMap<Ino, usize>,
+    sealed: SealedCache,
     parting: Partings,
     life: Life,
     /// The credential has been revoked, which is for good.
@@ -105,6 +112,7 @@ impl ClientMachine {
         ClientMachine {
             monitors: Monitors::new(&mut env),
             tokens: Tokens::new(&env.config),
+            sealed: SealedCache::new(env.config.cache_entries),
             env,
             routes: Routes::default(),
             sessions: BTreeMap::new(),
@@ -115,6 +123,7 @@ impl ClientMachine {
             syncs: Syncs::default(),
             locks: Locks::default(),
             held: BTreeMap::new(),
+            writing: BTreeMap::new(),
             parting: Partings::default(),
             life: Life::Open,
             revoked: false,
@@ -152,7 +161,11 @@ impl ClientMachine {
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
-        self.env.notices.pop_front()
+        let notice = self.env.notices.pop_front()?;
+        if let Notice::Done { result: Ok(value), .. } = &notice {
+            self.sealed.note(value);
+        }
+        Some(notice)
     }
 
     /// Keeps an unlinked inode from being purged, and any inode open to this credential, until as many calls of `let_go`.
@@ -169,6 +182,17 @@ impl ClientMachine {
                 self.tokens.let_go(ino);
                 self.locks.closed(ino);
             }
+        }
+    }
+
+    /// Keeps a file that is held from being sealed, until as many calls of `end_writing`.
+    pub fn begin_writing(&mut self, file: Ino) {
+        *self.writing.entry(file).or_default() += 1;
+    }
+
+    pub fn end_writing(&mut self, file: Ino) {
+        if let Some(writers @ 2..) = self.writing.remove(&file) {
+            self.writing.insert(file, writers - 1);
         }
     }
 
@@ -290,6 +314,10 @@ impl ClientMachine {
             ToClient::Revoke { serial, topics } => session.on_revoke(serial, &topics, env),
             ToClient::Census(census) => {
                 env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
+            }
+            ToClient::WriterCensus(census) => {
+                let open = self.writing.keys().take(MAX_WRITERS).map(|&file| (file, self.tokens.get(file)));
+                env.send(conn, ToRank::Writing { census, open: open.collect() });
             }
             ToClient::Leave => {
                 session.leaving = true;

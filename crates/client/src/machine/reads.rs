@@ -4,10 +4,11 @@
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
     ops::{Answer, Listed, Node, Query, WholeDirectory},
+    seal::Span,
 };
 
 use super::{
-    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value, routes,
+    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value, routes, sealed,
     session::{Asked, Purpose},
     shadows::Hedge,
 };
@@ -32,11 +33,16 @@ pub(super) struct OpenRead {
     diverted: bool,
     /// It is asking for this directory whole, with up to so many names, in the hope of answering from the cache.
     whole: Option<(Handle, u32)>,
+    /// It is asking for these names of a sealed directory.
+    sealed: Option<(Handle, Span)>,
 }
 
 impl OpenRead {
     /// The next query, and the inode whose rank should get it.
     fn query(&self) -> (Handle, Query) {
+        if let Some((dir, span)) = self.sealed.clone() {
+            return (dir, Query::Sealed { dir: dir.ino, span });
+        }
         if let Some((dir, limit)) = self.whole {
             return (dir, Query::Directory { dir: dir.ino, limit });
         }
@@ -59,6 +65,7 @@ impl OpenRead {
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
+            Read::SealedLookup { .. } | Read::SealedList { .. } => unreachable!("they have a span"),
             Read::Usage => unreachable!("usage is a tally"),
         }
     }
@@ -79,7 +86,9 @@ impl ClientMachine {
         if let Some(hit) = self.cached(self.env.now, &caller, &read) {
             return self.env.finish(ticket, hit.map_err(Into::into));
         }
+        let sealed = self.sealed_span(&caller, &read);
         let (found, whole) = match &read {
+            _ if sealed.is_some() => (None, None),
             Read::Usage => return self.start_tally(ticket, caller),
             // At the directory's own rank, one look-up gets both the name and the inode.
             Read::Step { dir, name } | Read::Lookup { dir, name } => {
@@ -103,6 +112,7 @@ impl ClientMachine {
                 hedge,
                 diverted: false,
                 whole,
+                sealed,
             },
         );
     }
@@ -169,7 +179,7 @@ impl ClientMachine {
         if let Some(value) = self.cached_node(&open.read, entry) {
             return self.env.finish(ticket, Ok(value));
         }
-        (open.found, open.whole) = (Some(entry), None);
+        (open.found, open.whole, open.sealed) = (Some(entry), None, None);
         self.ask(ticket, open);
     }
 
@@ -189,6 +199,11 @@ impl ClientMachine {
     }
 
     fn advance(&mut self, ticket: Ticket, mut open: OpenRead, answer: Answer) {
+        if !matches!(answer, Answer::Moved(_))
+            && let Some((dir, span)) = open.sealed.take()
+        {
+            return self.advance_sealed(ticket, open, (dir, span), answer);
+        }
         if open.whole.take().is_some() {
             return match self.cached(self.env.now, &open.caller, &open.read) {
                 Some(hit) => self.env.finish(ticket, hit.map_err(Into::into)),
@@ -239,6 +254,45 @@ impl ClientMachine {
             _ => Err(Errno::Io.into()),
         };
         self.env.finish(ticket, result);
+    }
+
+    /// A look-up asks for one page, and then for its name alone if that page lacks it or may not be read.
+    fn advance_sealed(
+        &mut self,
+        ticket: Ticket,
+        mut open: OpenRead,
+        (dir, span): (Handle, Span),
+        answer: Answer,
+    ) {
+        if let Answer::Sealed { dir: core, page } = &answer {
+            self.sealed.learn(dir.ino, *core, span.clone(), page);
+        }
+        let name = match &open.read {
+            Read::Step { name, .. } | Read::Lookup { name, .. } | Read::SealedLookup { name, .. } => {
+                Some(name)
+            }
+            _ => None,
+        };
+        let result = match (answer, name) {
+            (Answer::Sealed { page, .. }, None) => Ok(Value::Page(sealed::listing(&open.read, &page))),
+            (Answer::Sealed { page, .. }, Some(name)) if page.reaches(name) => {
+                page.find(name).map(|found| sealed::looked_up(&open.read, found.attr)).ok_or(Errno::NotFound)
+            }
+            (Answer::Sealed { .. } | Answer::Error(Errno::Denied), Some(name))
+                if matches!(span, Span::After(_)) =>
+            {
+                open.sealed = Some((dir, Span::Only(name.clone())));
+                return self.ask(ticket, open);
+            }
+            (Answer::Error(Errno::Stale), _) if std::mem::take(&mut open.diverted) => {
+                self.routes.forget(dir.ino);
+                open.sealed = Some((dir, span));
+                return self.detour(ticket, open);
+            }
+            (Answer::Error(errno), _) => Err(errno),
+            _ => Err(Errno::Io),
+        };
+        self.env.finish(ticket, result.map_err(Into::into));
     }
 
     fn detour(&mut self, ticket: Ticket, mut open: OpenRead) {

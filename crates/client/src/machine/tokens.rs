@@ -64,7 +64,7 @@ impl Tokens {
         caller.token = self.get(file);
     }
 
-    fn get(&self, file: Ino) -> Option<OpenToken> {
+    pub fn get(&self, file: Ino) -> Option<OpenToken> {
         self.held.get(&file).copied().unwrap_or_else(|| self.recent.get(file).copied())
     }
 }

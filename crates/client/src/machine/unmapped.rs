@@ -53,6 +53,8 @@ fn highest_rank(call: &Call) -> RankId {
         Call::Read { read, .. } => match read {
             Read::Step { dir, .. }
             | Read::Lookup { dir, .. }
+            | Read::SealedLookup { dir, .. }
+            | Read::SealedList { dir, .. }
             | Read::Parent { dir }
             | Read::List { dir, .. } => dir.rank,
             Read::GetAttr { node }

@@ -280,7 +280,7 @@ pub fn handle(ino: u64, rank: RankId) -> Handle {
 }
 
 pub fn attr(handle: Handle, kind: Kind) -> Attr {
-    let core = Core { kind, mode: 0o750, uid: 10, gid: 10, rdev: 0, size: 0, version: 0, has_xattrs: false };
+    let core = Core { uid: 10, gid: 10, ..Core::new(kind, 0o750) };
     Attr { handle, core, counts: Counts { links: 1, ..Counts::default() } }
 }
 

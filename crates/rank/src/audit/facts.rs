@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::{
     TxnId,
     changes::Xattrs,
-    rows::{Chunk, HeldLock, Key, LockTable, Place, Purge, Shadow, StoredCounts, decode},
+    rows::{Chunk, HeldLock, Key, LockTable, Mark, Place, Purge, Shadow, StoredCounts, decode, is_hidden},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +68,11 @@ pub fn facts_of(rank: RankId, key: &[u8], value: &[u8]) -> impl Iterator<Item = 
 
 fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
     let fact = match key {
+        // The root does not count a removed tree.
+        Key::Entry(dir @ Ino::ROOT, name) if is_hidden(&name) => {
+            let Entry { handle, kind } = decode(value)?;
+            (handle.ino, Says::Named { dir, name, kind, at: handle.rank })
+        }
         Key::Entry(dir, name) => {
             let Entry { handle, kind } = decode(value).filter(|_| name.check().is_ok())?;
             let subdirectory = kind == Kind::Directory;
@@ -82,6 +87,8 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
+        Key::Marks(ino) => (ino, decode::<Vec<Mark>>(value).map(|_| Says::Part)?),
+        Key::Dismantle(dir) => (dir, Says::Unfinished("is being deleted with its sealed tree".into())),
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),
         Key::Chunk(ino, _) => {
@@ -96,7 +103,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
             Purge::Orphan(ino) => (ino, Says::Orphaned),
             Purge::Remains(ino, _) => (ino, Says::Purged),
-            Purge::Stub(..) | Purge::Cut(_) | Purge::Blocks(_) => return Some(Facts::new()),
+            Purge::Stub(..) | Purge::Cut(_) | Purge::Tree(_) | Purge::Blocks(_) => return Some(Facts::new()),
         },
         Key::Session(..) => return Some(Facts::new()),
         Key::Transaction(txn) => (Ino(0), Says::Transaction(txn)),

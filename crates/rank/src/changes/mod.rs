@@ -10,6 +10,7 @@ mod reply;
 mod request;
 mod reserve_blocks;
 mod rmdir;
+mod seal;
 mod setattr;
 mod unlink;
 mod write;
@@ -56,6 +57,7 @@ fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
         Change::ReserveBlocks { count, .. } => reserve_blocks::reserve_blocks(view, author.session, *count),
         Change::Lock { file, lock } => lock::lock(view, author, file.ino, lock),
         Change::Move { dir, to, pinned } => placement::start_move(view, dir.ino, *to, *pinned),
+        Change::Seal { node, step } => seal::seal(view, author, node.ino, step),
         Change::Spread { dir, on } => placement::spread(view, dir.ino, *on),
     }
 }

@@ -2,7 +2,7 @@
 
 use rankfs_proto::{Caller, Errno, Ino, Name, ops::Outcome};
 
-use crate::namespace::{Node, Step, View, require, shadows};
+use crate::namespace::{Node, Step, View, require};
 
 pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Outcome> {
     let dir = view.home(dir)?;
@@ -18,12 +18,8 @@ pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Ou
 
 /// Ends a directory that is about to lose its name.
 pub fn remove_empty(view: &mut View, mut dir: Node) -> Step<()> {
-    let shadowed_on = dir.directory()?.shadows.clone();
+    dir.directory()?;
+    view.unmark(&mut dir)?;
     require(view.exact_counts(&dir)?.entries == 0, Errno::NotEmpty)?;
-    for rank in shadowed_on {
-        shadows::remove(view, &mut dir, rank)?;
-    }
-    dir.directory_mut()?.removed = true;
-    view.save(&dir)?;
-    view.count_links(&dir, -2)
+    view.end_directory(dir)
 }

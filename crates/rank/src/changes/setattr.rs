@@ -14,6 +14,10 @@ use crate::namespace::{Adjust, Node, Step, View, require};
 pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Step<Outcome> {
     let caller = author.caller;
     let mut node = view.home(ino)?;
+    view.unmark(&mut node)?;
+    if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+        node.check_not_permanent()?;
+    }
     let old = *node.core();
     check_times(caller, &old, set)?;
     require(set.if_version.is_none_or(|version| version == old.version), Errno::Again)?;

@@ -28,6 +28,8 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         view.node(file)?
     };
     file.check_has_contents()?;
+    // Nothing shows that a compaction holds the same bytes, so it is no exception.
+    view.unmark(&mut file)?;
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;

@@ -28,6 +28,7 @@ pub fn set_xattr(
     mode: XattrMode,
 ) -> Step<Outcome> {
     let mut node = view.home(ino)?;
+    view.unmark(&mut node)?;
     if value.is_none() && **name == *CAPABILITIES {
         // Linux removes them in the name of whoever writes or gives away the file.
         require(caller.owns(node.core()) || caller.may(WRITE, node.core()).is_ok(), Errno::NotPermitted)?;

@@ -3,12 +3,15 @@
 
 mod balance;
 mod cast;
+mod census;
 mod collect;
+mod dismantle;
 mod drain;
 mod export;
 mod patrol;
 mod purge;
 mod unshadow;
+mod writers;
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -27,6 +30,7 @@ use self::{
     drain::Drain,
     patrol::Patrol,
     purge::{Purger, Purging},
+    writers::WriterCensus,
 };
 use crate::{
     Rank, RankDone,
@@ -56,6 +60,7 @@ pub enum Chore {
     Gather(Ino),
     Sweep(Ino),
     Attach(Ino),
+    Dismantle(Ino),
     /// Drops shadows from `dir` upwards, and leaves off at `next`.
     Unshadow {
         dir: Ino,
@@ -85,6 +90,7 @@ impl Chore {
             Key::Gather(dir) => Chore::Gather(dir),
             Key::Sweep(ino) => Chore::Sweep(ino),
             Key::Arrival(dir) => Chore::Attach(dir),
+            Key::Dismantle(dir) => Chore::Dismantle(dir),
             _ => return None,
         })
     }
@@ -99,6 +105,7 @@ impl Chore {
             &Chore::Gather(dir) => TaskName("the search for subtrees to move below", Some(dir)),
             &Chore::Sweep(ino) => TaskName("the sweep after the migration of", Some(ino)),
             &Chore::Attach(dir) => TaskName("the import of", Some(dir)),
+            &Chore::Dismantle(dir) => TaskName("the deletion of the removed sealed directory", Some(dir)),
             &Chore::Unshadow { dir, .. } => TaskName("the dropping of the shadow of", Some(dir)),
             &Chore::SweepLocks(file) => TaskName("the sweep of the file locks of", Some(file)),
             Chore::Cast(cast) => TaskName("the casting of shadows above", Some(cast.dir())),
@@ -138,6 +145,7 @@ pub struct Chores {
     drain: Drain,
     pub purge: Purger,
     pub collector: Collector,
+    pub writers: WriterCensus,
     pub balancer: Balancer,
 }
 
@@ -153,6 +161,7 @@ impl Chores {
             purge: Purger::new(now, epoch),
             collector: Collector::new(now, data, ledger),
             balancer: Balancer::new(now),
+            writers: WriterCensus::new(now, epoch),
         }
     }
 
@@ -184,6 +193,7 @@ impl Chores {
             &Chore::Gather(dir) => return self.export_finished(&Key::Gather(dir)),
             &Chore::Sweep(dir) => return self.export_finished(&Key::Sweep(dir)),
             &Chore::Attach(dir) => return self.export_finished(&Key::Arrival(dir)),
+            &Chore::Dismantle(dir) => return self.export_finished(&Key::Dismantle(dir)),
             &Chore::SweepLocks(file) => return self.lock_sweeps.extend([(file, true)]),
             Chore::Cast(_) => return,
             Chore::Unshadow { .. } => &mut self.shadows,
@@ -330,6 +340,7 @@ impl Rank {
             Chore::Export(dir) => export::export(&mut view, *dir, heir.is_some())?,
             Chore::Gather(dir) => export::gather(&mut view, *dir)?,
             Chore::Sweep(dir) => export::sweep(&mut view, *dir)?,
+            Chore::Dismantle(dir) => dismantle::dismantle(&mut view, *dir)?,
             Chore::SweepLocks(file) => FileLocks::open(&mut view, *file)?.sweep()?,
             Chore::Attach(dir) => import::attach(&mut view, *dir)?,
             Chore::Unshadow { dir, next } => *next = unshadow::unshadow(&mut view, *dir, heir.is_some())?,

@@ -78,6 +78,7 @@ impl Portion<'_> {
             | Key::Counts(ino)
             | Key::Target(ino)
             | Key::Xattrs(ino)
+            | Key::Marks(ino)
             | Key::Locks(ino)
             | Key::Lock(ino, _)
             | Key::Chunk(ino, _)

@@ -15,6 +15,11 @@ impl View<'_> {
         if rank == self.rank {
             self.require_current_counts(ino)?;
         }
+        self.peek_counts(Handle { ino, rank })
+    }
+
+    /// For a caller that has no use for the link count or the ctime.
+    pub fn peek_counts(&mut self, Handle { ino, rank }: Handle) -> Step<StoredCounts> {
         self.peek(rank, &Key::Counts(ino))?.ok_or(Stop::Retry)
     }
 
@@ -96,8 +101,13 @@ impl View<'_> {
         Ok(())
     }
 
-    /// Notes that a directory has gained or lost names, and subdirectories among them.
+    /// Notes that a directory has gained or lost names, and subdirectories among them. It fails if the directory is sealed.
     pub fn count_entries(&mut self, dir: &Node, entries: i32, links: i32) -> Step<()> {
+        if dir.core().seal.has_marks() {
+            // Read again, since the operation may have cast shadows of it.
+            let mut dir = self.node(dir.handle())?;
+            self.unmark(&mut dir)?;
+        }
         let touch = Adjust::touch(dir.ino, self.time);
         self.adjust(dir.rank, Adjust { entries, links, mtime: Some(SetTime::Now), ..touch })
     }

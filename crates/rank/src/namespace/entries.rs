@@ -32,7 +32,8 @@ impl View<'_> {
             (Key::Entry(_, name), Some(entry)) => Ok((name, entry)),
             _ => Err(Errno::Io.into()),
         });
-        let entries: Vec<_> = entries.collect::<Step<_>>()?;
+        let mut entries: Entries = entries.collect::<Step<_>>()?;
+        entries.retain(|(name, _)| !rows::is_hidden(name));
         Ok((entries, scanned.resume.as_deref().and_then(next_after)))
     }
 

@@ -8,6 +8,7 @@ mod counts;
 mod entries;
 mod inherited;
 mod lock_table;
+mod marks;
 mod moves;
 mod nodes;
 mod plan;
@@ -18,6 +19,7 @@ use rankfs_proto::{Errno, Handle, RankId};
 
 pub use chunks::blocks_in;
 pub use lock_table::FileLocks;
+pub use marks::Standing;
 pub use nodes::Node;
 pub use plan::{Adjust, Claim, Mode, Part, Plan, Rows};
 pub use view::{RemoteRows, View};

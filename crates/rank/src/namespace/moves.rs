@@ -126,8 +126,9 @@ impl View<'_> {
     fn side_rows(&mut self, node: &Node) -> Step<Vec<(Key, Value)>> {
         let target = (node.core().kind == Kind::Symlink).then_some(Key::Target(node.ino));
         let xattrs = node.core().has_xattrs.then_some(Key::Xattrs(node.ino));
+        let marks = node.core().seal.has_marks().then_some(Key::Marks(node.ino));
         let mut found = Vec::new();
-        for key in [Key::Counts(node.ino)].into_iter().chain(target).chain(xattrs) {
+        for key in [Key::Counts(node.ino)].into_iter().chain(target).chain(xattrs).chain(marks) {
             found.extend(self.get_raw(self.rank, key.clone())?.map(|value| (key, value)));
         }
         Ok(found)

@@ -5,6 +5,7 @@ use rankfs_proto::{
     access::{EXECUTE, WRITE},
     ids::MAX_RANKS,
     mark,
+    seal::Seal,
 };
 
 use super::{Step, Stop, View, require, shadows};
@@ -74,7 +75,12 @@ impl Node {
     /// Whether the caller may take `child`'s name out of this directory.
     pub fn check_remove(&self, caller: &Caller, child: &Node) -> Step<()> {
         caller.may(WRITE, self.core())?;
-        Ok(caller.check_sticky(self.core(), child.core())?)
+        caller.check_sticky(self.core(), child.core())?;
+        child.check_not_permanent()
+    }
+
+    pub fn check_not_permanent(&self) -> Step<()> {
+        require(self.core().seal != Seal::Permanent, Errno::NotPermitted)
     }
 
     /// For operations on contents.
@@ -135,6 +141,16 @@ impl View<'_> {
     pub fn save(&mut self, node: &Node) -> Step<()> {
         self.save_alone(node)?;
         shadows::refresh(self, node)
+    }
+
+    /// Ends an empty directory that is about to lose its name.
+    pub fn end_directory(&mut self, mut dir: Node) -> Step<()> {
+        for rank in dir.directory()?.shadows.clone() {
+            shadows::remove(self, &mut dir, rank)?;
+        }
+        dir.directory_mut()?.removed = true;
+        self.save(&dir)?;
+        self.count_links(&dir, -2)
     }
 
     /// For a change that no shadow shows, and that therefore need not wait for the ranks that keep one.

@@ -115,6 +115,21 @@ pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
     cast(view, parent, ranks(dir))
 }
 
+/// The names that lead from the root to a directory, or that did before its sealed tree was removed.
+pub fn path(view: &mut View, dir: Handle) -> Step<Vec<Name>> {
+    let mut names = Vec::new();
+    climb(view, dir, |ino, name| {
+        match ino {
+            Ino::ROOT => {}
+            _ if rows::is_hidden(name) => names.extend(rows::steps_of(name).rev()),
+            _ => names.push(name.clone()),
+        }
+        true
+    })?;
+    names.reverse();
+    Ok(names)
+}
+
 /// Shows `visit` each directory from `dir` up to the root, with its name, until it returns false.
 /// It stays on one rank for as long as that rank has the directories or their shadows.
 /// A path that is too long for one task gives `Loop`, as does a circle of rows fetched at different times.

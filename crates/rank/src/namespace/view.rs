@@ -14,6 +14,7 @@ use crate::{
     coherence::{Capabilities, Grant, Inherited, Portion, Undurable, Vacating},
     ledger::Ledger,
     quarantine::Quarantine,
+    queries::ReadyPages,
     rows::{self, Key, Place, SessionNo, Table},
     tasks::{Budget, Wait, cost_of_row},
     txn::Locks,
@@ -56,6 +57,7 @@ pub struct View<'a> {
     pub vacating: &'a mut Vacating,
     pub quarantine: &'a Quarantine,
     pub budget: &'a mut Budget,
+    pub ready_pages: &'a mut ReadyPages,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
     /// The last few local inodes that it read, as they are stored.
@@ -318,11 +320,13 @@ impl View<'_> {
             | Key::Counts(ino)
             | Key::Target(ino)
             | Key::Xattrs(ino)
+            | Key::Marks(ino)
             | Key::Locks(ino)
             | Key::Lock(ino, _)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
             Key::Sweep(_)
             | Key::Gather(_)
+            | Key::Dismantle(_)
             | Key::Arrival(_)
             | Key::Session(..)
             | Key::Purge(..)

@@ -11,7 +11,7 @@ use super::attributes::Stat;
 use crate::{
     coherence::Lessor,
     namespace::{Step, View, require},
-    rows::{Key, Shadow},
+    rows::{Key, Shadow, is_hidden},
 };
 
 pub fn lookup(
@@ -45,6 +45,9 @@ pub fn shadow(view: &mut View, lessor: &mut Lessor, caller: &Caller, dir: Ino, n
         return Ok(Answer::Lookup { dir, entry: Leased { value: None, cacheable: false }, node: None });
     }
     caller.may(EXECUTE, &parent.core)?;
+    if is_hidden(name) {
+        return Ok(Answer::NoShadow);
+    }
     let Some(ino) = view.get(view.rank, Key::ShadowName(dir, name.clone()))? else {
         return Ok(Answer::NoShadow);
     };

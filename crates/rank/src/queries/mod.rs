@@ -7,19 +7,22 @@ mod list;
 mod lookup;
 mod manage;
 mod rank;
+mod sealed;
 
 use std::sync::Arc;
 
 use rankfs_proto::{
-    Caller, Errno, Identity,
+    Caller, Errno, Identity, Ino,
     machine::Conn,
     manage::Manage,
     mark,
     ops::{Answer, Query},
+    seal::WriterSearch,
     session::{ToClient, WINDOW},
     token::Access,
 };
 
+pub use self::sealed::ReadyPages;
 use crate::{
     Rank,
     coherence::Lessor,
@@ -75,6 +78,15 @@ impl Rank {
             }
             _ => None,
         };
+        let writers = match task.query {
+            Query::Writers { search, .. } if allowed.is_ok() => {
+                let afresh =
+                    WriterSearch { rank: self.id, census: self.chores.writers.next_number(), from: Ino(0) };
+                let search = search.filter(|search| search.rank == self.id).unwrap_or(afresh);
+                Some((search, self.writers_as_of(search.census)))
+            }
+            _ => None,
+        };
         let mut lessor = self.lessor(task.session);
         let mut view = self.view(Some(task.session), remote);
         if let Query::Manage(Manage::Evict { .. }) = task.query {
@@ -82,7 +94,7 @@ impl Rank {
         }
         let result = match report {
             Some(report) => Ok(report),
-            None => allowed.and_then(|()| run(&mut view, &mut lessor, task)),
+            None => allowed.and_then(|()| run(&mut view, &mut lessor, task, writers)),
         };
         let answer = match result {
             Ok(answer) => answer,
@@ -126,13 +138,16 @@ impl Rank {
     }
 }
 
+/// How far a search for writers has come, and the files that its census found if that has ended.
+type Census = (WriterSearch, Option<Arc<[Ino]>>);
+
 /// About how much memory it holds. Numbers take several times more there than on the wire.
 fn bytes_in(answer: &Answer) -> usize {
     4 * postcard::experimental::serialized_size(answer).unwrap_or_default()
 }
 
 /// Each of these reads everything first and leases last, when it is sure to answer.
-fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
+fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask, writers: Option<Census>) -> Step<Answer> {
     let caller = &task.caller;
     confine::check_query(view, &task.identity, caller, &task.query)?;
     match &task.query {
@@ -155,6 +170,11 @@ fn run(view: &mut View, lessor: &mut Lessor, task: &QueryTask) -> Step<Answer> {
             contents::extents(view, lessor, *file, *first_chunk)
         }
         Query::TestLock { file, lock } => contents::test_lock(view, task.session, *file, lock),
+        Query::Sealed { dir, span } => sealed::read(view, caller, *dir, span),
+        Query::Writers { seal, .. } => {
+            let (search, open) = writers.ok_or(Errno::Invalid)?;
+            sealed::find_writer(view, *seal, search, open.as_deref())
+        }
         Query::Usage => rank::usage(view),
         Query::Rows { from } => rank::rows(view, from),
         Query::Import(request) => import::answer(view, request),

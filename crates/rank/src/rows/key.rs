@@ -48,6 +48,10 @@ pub enum Key {
     Watched { due: u64, seq: Seq, at: u64 },
     /// Never stored. A dump of the rows ends with one for each transaction that the ledger has open.
     Transaction(TxnId),
+    /// A list of [`Mark`](super::Mark)s.
+    Marks(Ino),
+    /// A [`Dismantle`](super::Dismantle).
+    Dismantle(Ino),
 }
 
 /// A key's first byte.
@@ -96,6 +100,7 @@ impl Key {
             Key::Counts(ino) => Table::Inodes.key(ino.0, &[1], &[]),
             Key::Target(ino) => Table::Inodes.key(ino.0, &[2], &[]),
             Key::Xattrs(ino) => Table::Inodes.key(ino.0, &[3], &[]),
+            Key::Marks(ino) => Table::Inodes.key(ino.0, &[3], &[0]),
             Key::Locks(ino) => Table::Inodes.key(ino.0, &[4], &[]),
             Key::Lock(ino, place) => Table::Inodes.key(ino.0, &[4], place),
             Key::Chunk(ino, index) => Table::Inodes.key(ino.0, &[5], &index.to_be_bytes()),
@@ -105,6 +110,7 @@ impl Key {
             Key::Sweep(dir) => Table::Exports.key(dir.0, &[1], &[]),
             Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
             Key::Gather(dir) => Table::Exports.key(dir.0, &[3], &[]),
+            Key::Dismantle(dir) => Table::Exports.key(dir.0, &[4], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
             Key::Freed(seq, at) => Table::Freed.key(*seq, &[], &at.to_be_bytes()),
@@ -125,6 +131,7 @@ impl Key {
             (2, [1]) => Key::Counts(ino),
             (2, [2]) => Key::Target(ino),
             (2, [3]) => Key::Xattrs(ino),
+            (2, [3, 0]) => Key::Marks(ino),
             (2, [4]) => Key::Locks(ino),
             (2, [4, place @ ..]) => Key::Lock(ino, Name::new(place)),
             (2, [5, rest @ ..]) => Key::Chunk(ino, index(rest)?),
@@ -134,6 +141,7 @@ impl Key {
             (5, [1]) => Key::Sweep(ino),
             (5, [2]) => Key::Arrival(ino),
             (5, [3]) => Key::Gather(ino),
+            (5, [4]) => Key::Dismantle(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
             (8, rest) => Key::Freed(number, index(rest)?),
@@ -168,9 +176,12 @@ impl Key {
     pub fn topic(&self) -> Topic {
         match self {
             Key::Entry(dir, name) | Key::ShadowName(dir, name) => Topic::name(*dir, name),
-            Key::Inode(ino) | Key::Target(ino) | Key::Xattrs(ino) | Key::Chunk(ino, _) | Key::Shadow(ino) => {
-                Topic::core(*ino)
-            }
+            Key::Inode(ino)
+            | Key::Target(ino)
+            | Key::Marks(ino)
+            | Key::Xattrs(ino)
+            | Key::Chunk(ino, _)
+            | Key::Shadow(ino) => Topic::core(*ino),
             Key::Counts(ino) => Topic::counts(*ino),
             Key::Lock(ino, _) => Key::Locks(*ino).topic(),
             _ => Topic::name(Ino(0), &self.encode()),
@@ -207,6 +218,8 @@ mod tests {
             Key::Sweep(ino),
             Key::Arrival(ino),
             Key::Gather(ino),
+            Key::Marks(ino),
+            Key::Dismantle(ino),
             Key::Session(3, 9),
             Key::Purge(5, 6),
             Key::Freed(5, 6),

@@ -3,6 +3,7 @@
 mod contents;
 mod garbage;
 mod key;
+mod seals;
 
 use rankfs_database::{Key as RawKey, Seq, Value};
 use rankfs_proto::{Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock};
@@ -13,6 +14,7 @@ pub use self::{
     contents::{Chunk, Cuts, Origin},
     garbage::{BlockIds, Garbage, LateUpload},
     key::{Key, Table},
+    seals::{Dismantle, Mark, Stage, hidden_name, is_hidden, steps_of},
 };
 
 /// Numbers a rank's sessions. It is never reused.
@@ -212,6 +214,8 @@ pub enum Purge {
     Remains(Ino, RawKey),
     /// These need no census, so they have queues of their own.
     Blocks(Garbage),
+    /// The top of a removed sealed tree.
+    Tree(Handle),
 }
 
 impl Purge {

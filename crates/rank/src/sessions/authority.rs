@@ -5,6 +5,7 @@ use rankfs_proto::{
     control::RankMap,
     ops::{Change, Query, SetAttr},
     probe::Breach,
+    seal::SealStep,
     token::{Access, ClusterKey, OpenToken},
 };
 
@@ -34,9 +35,9 @@ pub fn vet(identity: &Identity, key: &ClusterKey, caller: &mut Caller) {
 /// The file that a change needs to be open, and for what.
 pub fn needs(change: &Change) -> Option<(Handle, Access)> {
     match *change {
-        Change::Write { file, .. } | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => {
-            Some((file, Access::Write))
-        }
+        Change::Seal { node: file, step: SealStep::OpenForWriting }
+        | Change::Write { file, .. }
+        | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => Some((file, Access::Write)),
         Change::Lock { file, .. } => Some((file, Access::Read)),
         _ => None,
     }
@@ -58,6 +59,7 @@ pub fn check_opened(
 }
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
+    require(!(identity.read_only && matches!(query, Query::Writers { .. })), Errno::NotPermitted)?;
     require(
         identity.role == Role::Admin
             || !matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
@@ -67,7 +69,7 @@ pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
 
 pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {
     match change {
-        Change::Move { .. } | Change::Spread { .. } => {
+        Change::Move { .. } | Change::Spread { .. } | Change::Seal { step: SealStep::MakePermanent, .. } => {
             require(identity.role == Role::Admin, Errno::NotPermitted)
         }
         Change::Lock { .. } => Ok(()),

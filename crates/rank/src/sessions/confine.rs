@@ -3,7 +3,7 @@
 //! A file that the credential has found inside stays open to it through its token, wherever it goes.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Identity, Ino, Name,
+    Caller, Errno, Handle, Identity,
     ops::{Change, Query},
 };
 
@@ -40,6 +40,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::Parent { dir: node }
         | Query::Directory { dir: node, .. }
         | Query::List { dir: node, .. }
+        | Query::Sealed { dir: node, .. }
         | Query::ReadLink { node }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node }
@@ -48,6 +49,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             let node = view.home(node)?.handle();
             if has_token(caller, node) { Ok(()) } else { require_inside(view, path, node) }
         }
+        Query::Writers { seal, .. } => require_inside(view, path, seal.top),
         Query::Usage => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
@@ -110,17 +112,12 @@ fn require_inside(view: &mut View, path: &str, node: Handle) -> Step<()> {
 }
 
 fn position<'a>(view: &mut View, path: &'a str, dir: Handle) -> Step<Position<'a>> {
-    let mut names = Vec::<Name>::new();
-    let climbed = shadows::climb(view, dir, |ino, name| {
-        names.extend((ino != Ino::ROOT).then(|| name.clone()));
-        true
-    });
-    match climbed {
+    let mut names = match shadows::path(view, dir) {
         Err(Stop::Fail(_)) => return Ok(Position::Outside),
-        other => other?,
-    }
+        names => names?.into_iter(),
+    };
     for wanted in path.split('/').filter(|part| !part.is_empty()) {
-        match names.pop() {
+        match names.next() {
             None => return Ok(Position::OnTheWay(wanted.as_bytes())),
             Some(name) if *name != *wanted.as_bytes() => return Ok(Position::Outside),
             Some(_) => {}

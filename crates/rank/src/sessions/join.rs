@@ -214,5 +214,8 @@ impl Rank {
         if let Some(census) = self.chores.purge.rejoined(no) {
             self.send_without_lease(conn, ToClient::Census(census));
         }
+        if let Some(census) = self.chores.writers.rejoined(no) {
+            self.send_without_lease(conn, ToClient::WriterCensus(census));
+        }
     }
 }

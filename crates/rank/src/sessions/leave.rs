@@ -81,6 +81,7 @@ impl Rank {
         }
         self.inherited.remove(no);
         self.chores.purge.excuse(no);
+        self.chores.writers.excuse(no);
         self.tasks.wake(Wait::Session(no));
 
         let late = if tombstone { LateUpload::Evicted } else { LateUpload::InFlight };

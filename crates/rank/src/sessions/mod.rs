@@ -148,6 +148,7 @@ impl Rank {
             (ToRank::Revoked { serial }, _) => self.revokes_answered(no, serial),
             (ToRank::Release(topics), _) => self.capabilities.release_in_bulk(session.cache, &topics),
             (ToRank::Holding { census, open }, _) => self.chores.purge.counted(no, census, open),
+            (ToRank::Writing { census, open }, _) => self.count_writer(no, census, open),
             (ToRank::Flush, _) => self.db.hurry(session.last_early),
             (ToRank::Goodbye, _) => self.goodbye(no, conn),
             (ToRank::Hello(_), _) => return Err(Violation("a second hello")),
@@ -190,6 +191,9 @@ impl Rank {
                 "{} will not say what it has open, so purging goes on without it",
                 self.name_of(no)
             );
+        }
+        if lease && self.has_lease() {
+            self.chores.writers.renewed(no, self.now.instant);
         }
         if lease {
             self.extend_lease(no);

@@ -30,7 +30,10 @@ pub fn shown_by_answer<'a>(query: &Query, answer: &'a Answer) -> impl Iterator<I
     };
     let listed = many.iter().map(move |it| (it.entry.handle.ino, it.entry.kind, core(&it.node)));
     let whole = if let Answer::Directory(Some(whole)) = answer { &whole.files[..] } else { &[] };
-    one.into_iter().chain(listed).chain(whole.iter().map(|file| (file.ino, file.core.kind, Some(&file.core))))
+    let whole = whole.iter().map(|file| (file.ino, &file.core));
+    let sealed = if let Answer::Sealed { page, .. } = answer { &page.entries[..] } else { &[] };
+    let sealed = sealed.iter().map(|entry| (entry.attr.handle.ino, &entry.attr.core));
+    one.into_iter().chain(listed).chain(whole.chain(sealed).map(|(ino, core)| (ino, core.kind, Some(core))))
 }
 
 pub fn shown_by_outcome(outcome: &Outcome) -> Option<Shown<'_>> {

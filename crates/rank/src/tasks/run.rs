@@ -183,6 +183,7 @@ impl Rank {
             quarantine: &self.quarantine,
             vacating: &mut self.vacating,
             budget: &mut self.budget,
+            ready_pages: &mut self.ready_pages,
             remote,
             plan: Plan::default(),
             recent: Default::default(),

@@ -17,6 +17,7 @@ mod mon;
 mod mount;
 mod pin;
 mod rank;
+mod seal;
 mod server;
 mod session;
 mod spread;
@@ -71,6 +72,8 @@ enum Command {
     Pin(pin::Args),
     /// Place each new child of a directory on a rank chosen by its name
     Spread(spread::Args),
+    /// Make a tree immutable, so that every client can cache it for good; or remove such a tree
+    Seal(seal::Args),
     /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
     Import(import::Args),
     /// Verify the whole namespace; the exit status is not 0 on any damage
@@ -126,6 +129,7 @@ impl Cli {
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
+            Command::Seal(args) => block_on(seal::run(dir, args)),
             Command::Import(args) => block_on(import::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),

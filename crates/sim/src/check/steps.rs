@@ -186,7 +186,7 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         Read::ListXattrs { node } => Query::ListXattrs { node: node.ino },
         Read::Extents { file, first_chunk } => Query::Extents { file: file.ino, first_chunk },
         Read::TestLock { file, lock } => Query::TestLock { file: file.ino, lock },
-        Read::Usage | Read::Raw { .. } => return None,
+        Read::Usage | Read::Raw { .. } | Read::SealedLookup { .. } | Read::SealedList { .. } => return None,
     };
     Some(Fact::Refused(query, errno))
 }

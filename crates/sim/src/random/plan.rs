@@ -34,6 +34,8 @@ pub enum Jobs {
     Hostile,
     /// Any call, to ranks that have room for three requests of each session, and put off the rest
     LittleMemory,
+    /// Trees are sealed, read and removed, while clients try to change them and move them between ranks
+    Sealing,
 }
 
 #[derive(Clone, Debug)]
@@ -74,7 +76,7 @@ impl Plan {
     pub fn draw(dice: &mut Dice, jobs: Jobs) -> Plan {
         let plan = Plan::mixed(dice);
         match jobs {
-            Jobs::Mixed => plan,
+            Jobs::Mixed | Jobs::Sealing => plan,
             Jobs::Hostile | Jobs::LittleMemory => plan.little_memory(),
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),

@@ -183,9 +183,12 @@ impl FileSystem {
             }
             Change::ReserveBlocks { .. }
             | Change::ReleaseBlocks { .. }
+            | Change::Seal { .. }
             | Change::Move { .. }
             | Change::Spread { .. } => {
-                unreachable!("placement is not part of a file system's state")
+                unreachable!(
+                    "placement is not part of a file system's state, and sealing has a check of its own"
+                )
             }
         }
         found

@@ -31,6 +31,7 @@ fn file(number: u64, links: u32) -> Attr {
         size: 0,
         version: 0,
         has_xattrs: false,
+        seal: Default::default(),
     };
     Attr { handle: Handle { ino: Ino(number), rank: 0 }, core, counts: Counts { links, ..Counts::default() } }
 }

@@ -61,6 +61,12 @@ fn a_hundred_seeds_of_file_contents_pass() {
 }
 
 #[test]
+fn sixty_seeds_of_sealing_pass() {
+    let total = all_pass(0..60, Jobs::Sealing);
+    assert!(total.takeovers > 60, "too tame: {total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let trace = Trace::on();

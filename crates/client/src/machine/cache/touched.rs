@@ -55,6 +55,7 @@ impl Table {
             Change::ReserveBlocks { .. }
             | Change::ReleaseBlocks { .. }
             | Change::Lock { .. }
+            | Change::Seal { .. }
             | Change::Move { .. }
             | Change::Spread { .. } => {}
         }

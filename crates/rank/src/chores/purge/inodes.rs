@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Ino, RankId, control::Service, mark};
+use rankfs_proto::{Errno, Handle, Ino, RankId, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
     quarantine::TaskName,
-    rows::{self, Key, Place, Purge, Stamp, Table},
+    rows::{self, Dismantle, Key, Place, Purge, Stamp, Table},
 };
 
 /// A small file's purge costs about half of this. Reading gets half of a step, since deleting costs as much again.
@@ -32,7 +32,7 @@ impl Purging {
     /// None if nothing is queued.
     pub fn new(queued: impl Iterator<Item = (Key, Purge)>, holds: impl Fn(Ino) -> bool) -> Option<Purging> {
         let item = |(key, purge)| {
-            let held = matches!(purge, Purge::Orphan(ino) | Purge::Stub(ino, _) if holds(ino));
+            let held = matches!(purge, Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Tree(Handle { ino, .. }) if holds(ino));
             Item { key, purge, held }
         };
         let items: Vec<_> = queued.map(item).collect();
@@ -74,6 +74,9 @@ impl Purging {
                 }
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
                 Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
+                Purge::Tree(top) => {
+                    view.put(view.rank, Key::Dismantle(top.ino), &Dismantle::at(top.rank)).map(|()| None)?
+                }
                 Purge::Blocks(_) => None,
             };
             view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;

@@ -3,7 +3,6 @@
 //! Opening a file never reaches the rank. Instead a census asks every session what it has open, and what was
 //! queued well before it began and is on nobody's list goes.
 
-mod census;
 mod inodes;
 
 use std::time::Duration;
@@ -11,9 +10,8 @@ use std::time::Duration;
 use rankfs_proto::{Ino, Instant, control::Service, session::ToClient};
 use rustc_hash::FxHashSet;
 
-use self::census::Census;
 pub use self::inodes::Purging;
-use super::{Chore, patrol::Patrol};
+use super::{Chore, census::Census, patrol::Patrol};
 use crate::{
     Rank,
     rows::{self, SessionNo, Table},

@@ -59,6 +59,16 @@ impl Census {
         self.awaited.keys().copied()
     }
 
+    pub fn awaits(&self, session: SessionNo) -> bool {
+        self.awaited.contains_key(&session)
+    }
+
+    pub fn into_sorted(self) -> Vec<Ino> {
+        let mut held = Vec::from_iter(self.held);
+        held.sort_unstable();
+        held
+    }
+
     pub fn has_overflowed(&self) -> bool {
         self.held.len() > MAX_HELD
     }

@@ -1,0 +1,49 @@
+//! Sealed trees, and permanent names. Each change here is safe when it returns.
+
+use std::time::Duration;
+
+use rankfs_proto::{Caller, Handle, Name, RankId, ops::Change, seal::SealStep};
+
+use super::Client;
+use crate::{
+    Result, SealError, SealProgress, Value,
+    machine::Call,
+    sealing::{self, Calls},
+};
+
+impl Client {
+    /// Makes a tree immutable, all or nothing. The caller must own all of it, and nobody may be changing it.
+    pub async fn seal(&self, caller: &Caller, top: Handle, progress: &SealProgress) -> Result<(), SealError> {
+        sealing::seal(self, caller, top, progress).await
+    }
+
+    /// Takes a sealed tree's name away. The tree lasts while any client [holds](Client::hold) its top.
+    /// The error is `Invalid` if the name is not that of a top.
+    pub async fn remove_sealed(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<()> {
+        self.seal_step(caller, dir, SealStep::Remove(Name::new(name))).await
+    }
+
+    /// For administrators: makes a directory's name, owner and mode permanent. The error is `Invalid` if its
+    /// parent's are not, and `Denied` if not everyone may search its parent.
+    pub async fn seal_name(&self, caller: &Caller, dir: Handle) -> Result<()> {
+        self.seal_step(caller, dir, SealStep::MakePermanent).await
+    }
+
+    pub(crate) async fn seal_step(&self, caller: &Caller, node: Handle, step: SealStep) -> Result<()> {
+        self.change(caller, Change::Seal { node, step }).await?.done()?.into_safe().await
+    }
+}
+
+impl Calls for Client {
+    async fn call(&self, call: Call) -> Result<Value> {
+        Ok(Client::call(self, call).await?.value)
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
+    fn ranks(&self) -> Vec<RankId> {
+        self.map().living().collect()
+    }
+}

@@ -1,0 +1,79 @@
+//! What sealing stores beside an inode.
+
+use rankfs_proto::{Ino, Name, RankId, Timestamp, name::MAX_NAME, seal::SealId};
+use serde::{Deserialize, Serialize};
+
+/// A directory has one. A file has one for each tree that it is linked into.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub seal: SealId,
+    /// These two go on changing through a file's other names, and the tree shows them as they were.
+    pub links: u32,
+    pub ctime: Timestamp,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// A directory whose names up to this one are complete.
+    Marking(Name),
+    /// All below it is marked.
+    Complete,
+    /// A directory of a removed tree that has begun to lose its names.
+    Dismantling,
+}
+
+/// A directory of a removed tree that nobody holds, whose names are to go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dismantle {
+    /// Where it was last seen.
+    pub rank: RankId,
+    /// The names up to this one have been dealt with.
+    pub after: Name,
+}
+
+impl Dismantle {
+    pub fn at(rank: RankId) -> Dismantle {
+        Dismantle { rank, after: Name::default() }
+    }
+}
+
+/// The name that a removed tree has in the root. No request can name it, and no listing shows it.
+///
+/// It ends in the tree's old `path`, so that a confined credential can go on reading what it could. If that does not
+/// fit, it ends in a name that no path has.
+pub fn hidden_name(top: Ino, path: &[Name]) -> Name {
+    let mut hidden = format!("/{top}").into_bytes();
+    for name in path {
+        hidden.push(b'/');
+        if hidden.len() + name.len() + 2 > MAX_NAME {
+            hidden.push(0);
+            break;
+        }
+        hidden.extend_from_slice(name);
+    }
+    Name::new(hidden)
+}
+
+pub fn is_hidden(name: &[u8]) -> bool {
+    name.starts_with(b"/")
+}
+
+/// The steps of the path that a hidden name stands for.
+pub fn steps_of(name: &[u8]) -> impl DoubleEndedIterator<Item = Name> {
+    let steps = name.split(|&byte| byte == b'/').skip(2);
+    steps.map(Name::new).collect::<Vec<_>>().into_iter()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hidden_name_stands_for_the_old_path_or_for_none_at_all() {
+        let [short, long] = [Name::new("a"), Name::new([b'x'; 250])];
+        let steps = |path: &[Name]| steps_of(&hidden_name(Ino(7), path)).collect::<Vec<_>>();
+        assert_eq!(steps(&[short.clone(), short.clone()]), [short.clone(), short.clone()]);
+        assert_eq!(steps(&[short.clone(), long, short.clone()]), [short, Name::new([0])]);
+    }
+}

@@ -1,0 +1,90 @@
+//! `rankfs seal`: seals a tree, removes a sealed one, or makes a directory's name permanent.
+
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use indicatif::{HumanCount, ProgressBar};
+use rankfs_client::{Paths, SealProgress, current_user};
+use rankfs_proto::Errno;
+
+use super::session;
+use crate::admin::subtree::directory;
+
+const REDRAW: Duration = Duration::from_millis(100);
+/// Between two lines of progress, where there is no terminal.
+const REDRAWS_PER_LINE: u64 = 50;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory, from the root of the file system
+    path: PathBuf,
+    /// Delete a sealed tree; its space is freed once no mount has it
+    #[arg(long, conflicts_with = "name")]
+    remove: bool,
+    /// Make just this directory's name, owner and mode permanent, which cannot be undone (for administrators)
+    #[arg(long)]
+    name: bool,
+    /// The name of a credential in the cluster's folder [default: client, or admin with --name]
+    #[arg(long, value_name = "NAME")]
+    credential: Option<String>,
+}
+
+pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> Result<()> {
+    let credential = credential.as_deref().unwrap_or(if name { "admin" } else { "client" });
+    let work = async |paths: &Paths| match (remove, name) {
+        (true, _) => remove_tree(paths, &path).await,
+        (_, true) => make_permanent(paths, &path).await,
+        _ => seal(paths, &path).await,
+    };
+    let verb = if remove { "remove" } else { "seal" };
+    let done = session::run(dir, credential, current_user(), work).await;
+    done.with_context(|| format!("cannot {verb} {}", path.display()))
+}
+
+async fn seal(paths: &Paths, path: &Path) -> Result<()> {
+    let (top, progress) = (directory(paths, path.as_os_str().as_bytes()).await?, SealProgress::default());
+    tokio::select! {
+        sealed = paths.client().seal(paths.caller(), top, &progress) => Ok(sealed?),
+        () = show_progress(|| format!("{}: {} names", progress.stage(), HumanCount(progress.inodes()))) => unreachable!(),
+    }
+}
+
+/// On standard error, until it is dropped.
+async fn show_progress(describe: impl Fn() -> String) {
+    let spinner = ProgressBar::new_spinner();
+    for redraw in 1u64.. {
+        tokio::time::sleep(REDRAW).await;
+        if !spinner.is_hidden() {
+            spinner.set_message(describe());
+        } else if redraw % REDRAWS_PER_LINE == 0 {
+            eprintln!("rankfs: {}", describe());
+        }
+    }
+}
+
+async fn remove_tree(paths: &Paths, path: &Path) -> Result<()> {
+    let (dir, name) = paths.resolve_parent(path.as_os_str().as_bytes()).await?;
+    paths.client().remove_sealed(paths.caller(), dir, name).await.map_err(|error| match error.errno() {
+        Errno::Invalid => anyhow!("it is not the top of a sealed tree"),
+        Errno::NotPermitted => anyhow!("only its owner, or root, can remove a sealed tree"),
+        _ => error.into(),
+    })
+}
+
+async fn make_permanent(paths: &Paths, path: &Path) -> Result<()> {
+    let dir = directory(paths, path.as_os_str().as_bytes()).await?;
+    let Err(error) = paths.client().seal_name(paths.caller(), dir).await else { return Ok(()) };
+    let parent = path.parent().unwrap_or(Path::new("/")).display();
+    match error.errno() {
+        Errno::Invalid => {
+            bail!("its parent's name is not permanent: run `rankfs seal --name {parent}` first")
+        }
+        Errno::Denied => bail!("not everyone may search {parent}, so names in it cannot be cached"),
+        Errno::NotPermitted => bail!("it is in a sealed tree, or this is not an administrator's credential"),
+        _ => Err(error.into()),
+    }
+}
