@@ -151,3 +151,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | |
 | The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
 | The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |
+| The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |

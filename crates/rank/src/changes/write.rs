@@ -34,6 +34,11 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
 
+    if file.rank != view.rank {
+        // The times in the reply follow from the old ones, so nobody may set those before the write commits.
+        view.exact_counts(&file)?;
+    }
+
     file.inode.core.version += 1;
     match &write.kind {
         WriteKind::Place => place(view, author, &mut file, write)?,

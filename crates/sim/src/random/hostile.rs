@@ -77,6 +77,7 @@ pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
         // A successor inherits the write grants that the client still has there.
         if let Some(holder) = cluster.holder(0).filter(|_| kills && !expelled.is_empty())
             && cluster.history.records[expelled[0]].is_finished()
+            && cluster.can_suffer(&Fault::Kill(holder))
         {
             let kill = cluster.inflict(Fault::Kill(holder));
             cluster.lift(kill);
