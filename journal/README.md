@@ -91,4 +91,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
 - 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
 - 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
+- 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
 - 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
