@@ -87,7 +87,7 @@ and the baseline 57,986, with no wrong answer, eviction or deposed server. `mdte
 - **`programs` is 6 to 18% slower** in every stage but the delete, against either of the old runs, with nearly the same requests. So the cost is probably in each call.
 - **A streaming read takes 3.2 s where it took 1.9,** by the medians, though the old code's first read was the slowest of all. We suspect that read-ahead
   became synchronous, or that blocks are now decrypted and verified. We have tested neither guess.
-- Takeovers cost nothing more. The stages of `mdtest` moved by a third or more in both directions, and at two seconds each we draw nothing from them.
+- Takeovers stall no longer than before. The stages of `mdtest` moved both ways, from 31% slower to 56% faster, and at two seconds each we draw nothing from them.
 
 Twenty warm starts of Python ask the ranks only 233 times, and still take nearly four times as long as from a local disk. That time is spent between the kernel and
 the mount, so fewer requests alone will not bring it down.
