@@ -131,8 +131,15 @@ static THREADS: PerProcess<Runtime> = PerProcess::new(|| {
 
 /// Runs `work` on a pool of threads, once the future is polled.
 fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
+    on_threads_of(&THREADS, work)
+}
+
+fn on_threads_of<T: Send + 'static>(
+    pool: &'static PerProcess<Runtime>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> BoxFuture<'static, T> {
     Box::pin(async {
-        let done = THREADS.get().spawn_blocking(work).await;
+        let done = pool.get().spawn_blocking(work).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     })
 }

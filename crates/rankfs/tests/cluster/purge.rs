@@ -63,6 +63,10 @@ async fn removing_1000_files_of_100_gib_frees_them_all_and_delays_nobody() {
         assert!(began.elapsed() < Duration::from_secs(3600), "the blocks are still there");
     }
     println!("freed in {:.0?}, and the slowest safe create took {slowest:.0?}", began.elapsed());
-    assert_eq!(cluster.status().await.unwrap().ranks[0].epoch, 1);
+    let rank = cluster.status().await.unwrap().ranks.remove(0);
+    let process = std::fs::read_to_string(format!("/proc/{}/status", rank.pid.unwrap())).unwrap();
+    let memory = process.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmRSS"));
+    println!("the holder: {:?}, {:?}", Vec::from_iter(memory), rank.status.unwrap().counters);
+    assert_eq!(rank.epoch, 1);
     assert!(slowest <= Duration::from_millis(250));
 }

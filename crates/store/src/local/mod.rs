@@ -23,12 +23,24 @@ use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 
 use self::{folder::Folder, object::Tail};
-use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
+use crate::{Guard, Pending, PerProcess, SetupError, Space, Store, StoreError, on_threads_of, sleep};
 
 /// How many journals' files stay open between appends.
 const MAX_TAILS: usize = 64;
+
+/// The allocator keeps a megabyte or more for each thread, and a pool that stays busy only ever gains threads. So
+/// their number is small, and further operations wait their turn.
+static WORKERS: PerProcess<Runtime> = PerProcess::new(|| pool("store-local", 64));
+/// Deletions come by the million. They have threads of their own, so that no append waits behind them.
+static DELETERS: PerProcess<Runtime> = PerProcess::new(|| pool("store-delete", 32));
+
+fn pool(name: &str, threads: usize) -> Runtime {
+    let built = Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build();
+    built.expect("a runtime can be started")
+}
 
 #[derive(Clone)]
 pub struct LocalStore(Arc<Shared>);
@@ -54,8 +66,17 @@ impl LocalStore {
         name: &str,
         operation: impl FnOnce(&Shared, &str) -> Result<T, StoreError> + Send + 'static,
     ) -> Pending<T> {
+        self.run_on(&WORKERS, name, operation)
+    }
+
+    fn run_on<T: Send + 'static>(
+        &self,
+        pool: &'static PerProcess<Runtime>,
+        name: &str,
+        operation: impl FnOnce(&Shared, &str) -> Result<T, StoreError> + Send + 'static,
+    ) -> Pending<T> {
         let (shared, name) = (self.0.clone(), name.to_owned());
-        off_thread(move || {
+        on_threads_of(pool, move || {
             shared.folder.check_reachable()?;
             // Objects that went away with their whole folder are not missing, nor have they changed.
             operation(&shared, &name).or_else(|error| shared.folder.check_reachable().and(Err(error)))
@@ -113,7 +134,7 @@ impl Store for LocalStore {
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
-        self.run(name, |shared, name| {
+        self.run_on(&DELETERS, name, |shared, name| {
             // An open file would keep its space.
             shared.tails.lock().remove(name);
             shared.folder.delete(name)

@@ -17,6 +17,22 @@ fn conforms() {
     finish(conformance::run(&LocalStore::open(tempdir().unwrap().path()).unwrap()));
 }
 
+/// With hundreds of threads, a server that was purging once took three gigabytes more than it used.
+#[test]
+fn a_flood_of_operations_takes_few_threads() {
+    let dir = tempdir().unwrap();
+    let store = LocalStore::open(dir.path()).unwrap();
+    finish(futures::future::try_join_all((0..2000).map(|number| {
+        let name = number.to_string();
+        futures::future::try_join(store.create(&name, 1, "x".into()), store.delete(&format!("absent{name}")))
+    })))
+    .unwrap();
+    let names = fs::read_dir("/proc/self/task").unwrap();
+    let names = names.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("comm")).ok());
+    let threads = names.filter(|name| name.starts_with("store")).count();
+    assert!((1..128).contains(&threads), "{threads} threads");
+}
+
 #[test]
 fn a_seal_fences_stopped_and_killed_processes() {
     let dir = tempdir().unwrap();
