@@ -104,6 +104,8 @@ impl<'v, 'a> FileLocks<'v, 'a> {
 
     pub fn add(&mut self, held: &HeldLock) -> Step<()> {
         self.table.count += 1;
+        // A row that was known to be absent leaves no tombstone if it goes again soon, as most locks do.
+        self.keys(held).into_iter().for_each(|key| self.view.prefetch(self.view.rank, key));
         self.keys(held).into_iter().try_for_each(|key| self.view.put(self.view.rank, key, held))
     }
 

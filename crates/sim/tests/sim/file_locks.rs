@@ -2,6 +2,7 @@
 //! tests judge the answers themselves.
 
 use rankfs_client::machine::{Read, Value};
+use rankfs_database::Tuning;
 use rankfs_proto::{
     Errno, Handle, Kind,
     lock::{FileLock, LockFamily, LockMode},
@@ -114,4 +115,22 @@ fn a_directory_has_no_more_locks_than_can_move_with_it() {
     assert_eq!(take(&mut scene, A, dir, three(LockMode::Unlock, 1)), Outcome::Done);
     assert_eq!(take(&mut scene, A, dir, middle), Outcome::Done);
     assert!(in_the_way(&mut scene, B, dir, three(LockMode::Shared, 1023)).is_some());
+}
+
+/// Each later request would step over their tombstones, until that set off a merge of all the rank's tables.
+#[test]
+fn locks_that_come_and_go_leave_nothing_to_compact() {
+    let tuning = Tuning { scan_rows: 256, ..Tuning::default() };
+    let mut scene = Scene::with(Shape { tuning, ..Shape::new(1, 0) }, 0);
+    let file = new_file(&mut scene);
+    assert_eq!(take(&mut scene, A, file, record(LockMode::Shared, 0, 0, 0)), Outcome::Done);
+    for owner in 1..400 {
+        for mode in [LockMode::Exclusive, LockMode::Unlock] {
+            assert_eq!(
+                take(&mut scene, B, file, record(mode, owner, 1000 - owner, 1000 - owner)),
+                Outcome::Done
+            );
+        }
+    }
+    assert_eq!(scene.objects("rank.0.table"), [""; 0]);
 }
