@@ -26,6 +26,8 @@ pub enum Jobs {
     Outages,
     /// Any call, on a store that is slow, fills up, or hangs on some of its objects
     StoreLimits,
+    /// Any call, while clients are left with a deposed holder, and look at all that the others change
+    Zombies,
     /// Any call, among deep trees and large files that are often pinned and drained
     Large,
     /// Writes and reads of file contents, through the machine for them, with tiny bounds
@@ -84,6 +86,7 @@ impl Plan {
             Jobs::Contents => plan.contents(dice),
             Jobs::StoreLimits => plan.store_limits(dice),
             Jobs::Large => plan.large(dice),
+            Jobs::Zombies => plan.zombies(),
         }
     }
 
@@ -92,6 +95,12 @@ impl Plan {
         self.blows.extend(swarm(dice, Blow::AMONG_LARGE_THINGS));
         self.calls.extend(swarm(dice, &[(Kind::Write, 20), (Kind::Lock, 10), (Kind::MoveDirectory, 10)]));
         Plan { jobs: Jobs::Large, ..self }
+    }
+
+    fn zombies(mut self) -> Plan {
+        self.blows.push(Blow::FOR_ZOMBIES);
+        self.shape.standbys = self.shape.standbys.max(1);
+        Plan { spared: None, most_blows_at_once: 1, burst: 50, private: 0.0, read_back: 1.0, ..self }
     }
 
     fn contents(mut self, dice: &mut Dice) -> Plan {

@@ -48,8 +48,10 @@ pub enum ToNetwork {
     Isolate,
     /// A holder loses the monitors, but perhaps not the store or some clients.
     Depose,
-    /// A holder and a client are left behind together, with nobody to tell them.
+    /// A holder and a client are left behind together, with no monitor to tell them.
     Strand,
+    /// The same for longer than a cache lease, and no other server can tell the client either.
+    StrandAlone,
     /// A holder loses some of the others, which leaves transactions in doubt.
     Estrange,
     Partition,
@@ -154,6 +156,9 @@ impl Blow {
 
     /// Only a drain moves a large file.
     pub const AMONG_LARGE_THINGS: &[(Blow, u32)] = &[(Blow::Admin(ByAdmin::Drain), 100)];
+
+    /// Besides the first.
+    pub const FOR_ZOMBIES: (Blow, u32) = (Blow::Network(ToNetwork::StrandAlone), 1000);
 
     /// Besides the first.
     pub const AT_STORE_LIMITS: &[(Blow, u32)] = &[
@@ -273,10 +278,15 @@ impl Storm {
                     [cluster.monitors.clone(), more, Vec::from_iter(long.then_some(STORE))].concat(),
                 )
             }
-            ToNetwork::Strand => {
+            ToNetwork::Strand | ToNetwork::StrandAlone => {
                 let target = Target { ways: Ways::Both, ..target };
+                let mut informants = cluster.monitors.clone();
                 lasts = self.dice.one_of(&[lasts, PAST_CACHE_LEASE]);
-                self.inflict(cluster, target.cut(client, cluster.monitors.clone()), lasts);
+                if blow == ToNetwork::StrandAlone {
+                    informants.extend(cluster.servers.iter().filter(|&&other| other != server));
+                    lasts = PAST_CACHE_LEASE;
+                }
+                self.inflict(cluster, target.cut(client, informants), lasts);
                 target.cut(
                     server,
                     cluster.others(server, true).into_iter().filter(|&node| node != client).collect(),
