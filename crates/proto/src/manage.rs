@@ -28,7 +28,6 @@ pub enum Report {
     Done,
 }
 
-pub const MAX_CLIENTS_PER_PAGE: usize = 4096;
 pub const MAX_BLOCKED: usize = 1000;
 pub const MAX_LABEL_BYTES: usize = 128;
 

@@ -39,7 +39,7 @@ impl Rank {
         match goal {
             Goal::Change(change) => self.conclude_change(change, proposal, rows),
             Goal::Chore(chore) => {
-                self.chores.committed(&chore, self.now.instant);
+                self.chores.committed(&chore, &proposal.plan, self.now.instant);
                 if let Some(dir) = proposal.plan.vacates {
                     self.counters.directories_exported_total += 1;
                     self.vacating.has_left(dir);

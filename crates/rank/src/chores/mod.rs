@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use rankfs_database::Database;
 use rankfs_proto::{Ino, Instant, machine::Effect, ops::Outcome};
 use rankfs_store::SharedStore;
 
@@ -37,7 +38,7 @@ use crate::{
     commit::Proposal,
     import,
     ledger::Ledger,
-    namespace::{FileLocks, RemoteRows, Step},
+    namespace::{FileLocks, Plan, RemoteRows, Step},
     quarantine::TaskName,
     rows::{Key, SessionNo, Table},
     tasks::{Goal, Task, Wait},
@@ -144,7 +145,7 @@ pub struct Chores {
     lock_sweeps: BTreeMap<Ino, bool>,
     drain: Drain,
     pub purge: Purger,
-    pub collector: Collector,
+    collector: Collector,
     pub writers: WriterCensus,
     pub balancer: Balancer,
 }
@@ -180,11 +181,16 @@ impl Chores {
         self.exports.hurry(now);
     }
 
-    pub fn committed(&mut self, chore: &Chore, now: Instant) {
+    pub fn committed(&mut self, chore: &Chore, plan: &Plan, now: Instant) {
         // A purge may only be queueing the same items again.
-        if !matches!(chore, Chore::Purge(_)) {
+        if !matches!(chore, Chore::Purge(_)) || plan.local.inodes_added < 0 {
             self.drain.progressed_at = Some(now);
         }
+    }
+
+    pub fn collected(&mut self, now: Instant, db: &mut Database<Ledger>, collected: Collected) {
+        self.drain.progressed_at = Some(now);
+        self.collector.finish(now, db, collected);
     }
 
     fn finished(&mut self, chore: &Chore) {

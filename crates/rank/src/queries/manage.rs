@@ -4,7 +4,7 @@ use std::{fmt::Debug, io::Write};
 
 use itertools::Itertools;
 use rankfs_proto::{
-    manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, MAX_CLIENTS_PER_PAGE, Manage, Report},
+    manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, Manage, Report},
     time::EVICT_AFTER,
 };
 use rustc_hash::FxHashMap;
@@ -45,7 +45,7 @@ impl Rank {
     fn clients(&mut self, wanted: impl Fn(SessionNo, &SessionRecord) -> bool) -> Vec<ClientInfo> {
         let ledger = self.db.ledger();
         let chosen = ledger.sessions.iter().filter(|(no, record)| wanted(**no, record));
-        let page: Vec<_> = chosen.map(|(no, _)| no).k_smallest(MAX_CLIENTS_PER_PAGE).collect();
+        let page: Vec<_> = chosen.map(|(no, _)| no).k_smallest(self.budget.limits().turn).collect();
         self.budget.count_entries(ledger.sessions.len() + ledger.write_grants.len());
         self.budget.count(page.len());
         let mut write_grants = FxHashMap::<SessionNo, u64>::default();

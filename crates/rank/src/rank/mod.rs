@@ -304,7 +304,7 @@ impl Machine for Rank {
             Event::Done(RankDone::Database(done)) => self.db.finish(now.instant, done),
             _ if self.has_stopped() => {}
             Event::Done(RankDone::Blocks(collected)) => {
-                self.chores.collector.finish(now.instant, &mut self.db, collected)
+                self.chores.collected(now.instant, &mut self.db, collected)
             }
             Event::Done(RankDone::Incidents(incidents)) => {
                 self.quarantine.learn(now.instant, incidents);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rankfs_client::Client;
 use rankfs_proto::{
     RankId,
-    manage::{MAX_CLIENTS_PER_PAGE, Manage, Report},
+    manage::{Manage, Report},
     ops::{Answer, Query},
 };
 use serde::Serialize;
@@ -41,7 +41,7 @@ pub async fn ask(client: &Client, rank: RankId, question: Manage) -> Result<Repo
 async fn ask_in_full(client: &Client, rank: RankId, question: Manage) -> Result<Report> {
     let mut report = ask(client, rank, question).await?;
     while let Report::Clients(all) = &mut report
-        && let Some(last) = all.last().filter(|_| all.len().is_multiple_of(MAX_CLIENTS_PER_PAGE))
+        && let Some(last) = all.last()
         && let Report::Clients(more) = ask(client, rank, Manage::Clients { after: last.session }).await?
         && !more.is_empty()
     {

@@ -6,8 +6,8 @@ use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
     Errno, Handle, Kind, RankId,
     control::{Action, RankStatus},
-    manage::Manage,
-    ops::{Change, Outcome, Query},
+    manage::{Manage, Report},
+    ops::{Answer, Change, Outcome, Query},
 };
 use rankfs_rank::{
     Limits,
@@ -26,12 +26,12 @@ fn tiny_scene(ranks: RankId) -> Scene {
     Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(ranks, 1) }, 0)
 }
 
-fn status(cluster: &Cluster, rank: RankId) -> RankStatus {
+pub fn status(cluster: &Cluster, rank: RankId) -> RankStatus {
     let holder = cluster.world.machine::<Server>(cluster.holder(rank).unwrap()).unwrap();
     holder.status().status.unwrap()
 }
 
-fn has_retired(cluster: &Cluster, rank: RankId) -> bool {
+pub fn has_retired(cluster: &Cluster, rank: RankId) -> bool {
     !cluster.live_ranks().contains(&rank)
 }
 
@@ -169,6 +169,28 @@ fn many_dead_clients_are_evicted_a_few_at_a_time() {
     });
     assert!(most_at_once <= limits.turn as u64, "{most_at_once} were evicted in one turn");
     cuts.into_iter().for_each(|cut| scene.lift(cut));
+    scene.end();
+}
+
+#[test]
+fn the_list_of_clients_comes_in_pages_that_miss_nobody() {
+    let limits = Limits { turn: 4, ..Limits::tiny() };
+    let mut scene = Scene::with(Shape { limits, ..Shape::new(1, 0) }, 0);
+    let dir = scene.dirs[0];
+    for _ in 0..9 {
+        let client = scene.add_client(0);
+        scene.by(client).lookup(dir, "absent");
+    }
+    let (mut listed, mut pages) = (Vec::new(), Vec::new());
+    while pages.last() != Some(&0) {
+        let query = Query::Manage(Manage::Clients { after: listed.last().copied().unwrap_or(0) });
+        let read = scene.by(A).read(Read::Raw { rank: 0, query });
+        let Ok(Value::Raw(Answer::Report(Report::Clients(page)))) = read else { panic!("{read:?}") };
+        pages.push(page.len());
+        listed.extend(page.iter().map(|client| client.session));
+    }
+    assert_eq!(pages, [4, 4, 2, 0]);
+    assert!(listed.is_sorted_by(|earlier, later| earlier < later));
     scene.end();
 }
 

@@ -20,7 +20,10 @@ use rankfs_sim::{
 };
 use rankfs_store::Store;
 
-use crate::scene::*;
+use crate::{
+    bounds::{has_retired, status},
+    scene::*,
+};
 
 fn reserve(scene: &mut Scene, client: ClientId, rank: RankId, count: u32) -> (Vec<BlockName>, SessionId) {
     let call = scene.begin(client, Change::ReserveBlocks { rank, count });
@@ -162,5 +165,29 @@ fn one_object_that_hangs_holds_up_no_other_files_purge() {
     expect_stored(&mut scene, 4, 20);
     scene.by(A).change(unlink(dir, "next"));
     expect_stored(&mut scene, 1, 20);
+    scene.end();
+}
+
+#[test]
+fn a_drain_that_waits_for_blocks_to_go_is_stuck_only_while_none_does() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.dirs[1];
+    // They are freed at different times, so each block has a job of its own.
+    let stalls = ["a", "b"].map(|name| {
+        let (_, blocks) = make_file(&mut scene, dir, name, 1);
+        let stall = scene.inflict(Fault::StoreStall(Objects::only(&blocks[0].object())));
+        scene.by(A).change(unlink(dir, name));
+        scene.run_for(seconds(25));
+        stall
+    });
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.run_for(seconds(30));
+    let stuck = status(&scene, 1).stuck.concat();
+    assert!(stuck.contains("the drain has made no progress") && stuck.contains("deleted files"), "{stuck}");
+    scene.lift(stalls[0]);
+    scene.run_for(seconds(10));
+    assert_eq!(status(&scene, 1).stuck, [""; 0]);
+    scene.lift(stalls[1]);
+    scene.expect("the drain ends", seconds(20), |cluster| has_retired(cluster, 1));
     scene.end();
 }
