@@ -68,6 +68,7 @@ impl fuser::Filesystem for Filesystem {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
         }
+        self.0.kernel.note_capabilities(config.capabilities());
         config.remove_capabilities(BACKGROUND_READS);
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);

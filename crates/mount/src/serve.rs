@@ -34,13 +34,14 @@ const BULK_BYTES: u32 = 128 << 10;
 const BULK_THREADS: usize = 4;
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
-/// What becomes of a waiting operation once its caller has been killed and let go.
+/// What becomes of a waiting operation if its caller is killed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IfKilled {
-    /// It runs to its end, because it is not that process's own.
+    /// It runs to its end before it is answered, because it is not that process's own. A process whose mapped pages
+    /// are being written back must stay, or they could land on top of what its rerun writes.
     Finish,
-    /// It is dropped, which tells the client to let nothing of it land on top of what others write later.
-    /// A change of names that was already sent still happens, once.
+    /// The caller is let go and the operation is dropped, which tells the client to let nothing of it land on top of
+    /// what others write later. A change of names that was already sent still happens, once.
     Abandon,
 }
 
@@ -187,19 +188,11 @@ impl Shared {
         tokio::select! {
             biased;
             result = &mut work => return self.finish(pid, reply, result),
-            () = self.kills.until_dying(pid) => {}
+            () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
         }
-        match if_killed {
-            IfKilled::Abandon => {
-                // First, because the job may be run again as soon as it has gone.
-                drop(work);
-                reply.fail(fuser::Errno::EINTR);
-            }
-            IfKilled::Finish => {
-                reply.fail(fuser::Errno::EINTR);
-                drop(work.await);
-            }
-        }
+        // First, because the job may be run again as soon as it has gone.
+        drop(work);
+        reply.fail(fuser::Errno::EINTR);
     }
 
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {

@@ -22,9 +22,15 @@ mod sizes;
 mod stale;
 mod stand_ins;
 
-use std::{path::PathBuf, sync::OnceLock};
+use std::{
+    path::PathBuf,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-use fuser::{INodeNo, Notifier};
+use fuser::{INodeNo, InitFlags, Notifier};
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 use self::{helper::Helper, inodes::Inodes, links::LastLookups, stale::ToldStale, stand_ins::StandIns};
@@ -40,6 +46,8 @@ pub struct Kernel {
     told_stale: ToldStale,
     helper: Helper,
     notifier: OnceLock<Notifier>,
+    /// A file that is opened to go round the page cache can still have a shared mapping.
+    maps_direct_files: AtomicBool,
 }
 
 /// A directory and a name in it.
@@ -84,12 +92,17 @@ impl Kernel {
             told_stale: ToldStale::default(),
             helper: Helper::new(mount_point),
             notifier: OnceLock::new(),
+            maps_direct_files: AtomicBool::new(false),
         }
     }
 
     /// Must be called before the first request is served.
     pub fn connect(&self, notifier: Notifier) {
         self.notifier.get_or_init(|| notifier);
+    }
+
+    pub fn note_capabilities(&self, offered: InitFlags) {
+        self.maps_direct_files.store(offered.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP), Relaxed);
     }
 
     /// Makes the kernel drop every answer about this inode's attributes that it has asked for and not yet taken

@@ -4,7 +4,7 @@
 //! unlink or another answer overlaps the question. So we track whether it surely has the right size, and if an `open`
 //! or a lock finds that it may not, the [helper](super::helper) touches the file.
 
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 use fuser::INodeNo;
 
@@ -18,6 +18,7 @@ pub(super) struct Size {
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
     emptying: u32,
+    is_shared_log: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,9 +84,24 @@ impl Kernel {
         });
     }
 
-    /// The kernel may take the end of a short read for the end of the file.
-    pub fn note_short_read(&self, id: INodeNo, end: u64) {
-        self.inodes.with(id, |known| known.size.offer(end));
+    /// The kernel may take the end of a short read for the end of the file. Returns whether the last size
+    /// that it was told is larger.
+    pub fn note_short_read(&self, id: INodeNo, end: u64) -> bool {
+        self.inodes.with(id, |known| {
+            known.size.offer(end);
+            known.attr.core.size > end
+        })
+    }
+
+    /// Whether this mount has appended to the file after another client had resized it. A cached read can show zeros
+    /// if another process makes the kernel take a larger size just then, and in such a file that is no rare thing.
+    /// It is false on kernels that could not map the file if it were read round their cache.
+    pub fn is_shared_log(&self, id: INodeNo) -> bool {
+        self.maps_direct_files.load(Relaxed) && self.inodes.with(id, |known| known.size.is_shared_log)
+    }
+
+    pub fn note_append(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.size.is_shared_log |= known.size.sure.is_none());
     }
 
     /// `end` is where the kernel believes that the write ended.
@@ -100,7 +116,7 @@ impl Kernel {
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), renewal: Renewal::Idle, emptying: 0 }
+        Size { sure: Some(size), renewal: Renewal::Idle, emptying: 0, is_shared_log: false }
     }
 
     fn is(&self, size: u64) -> bool {

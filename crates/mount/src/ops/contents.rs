@@ -41,8 +41,8 @@ pub struct OpenFile {
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
     version: Version,
-    /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, and
-    /// would keep the bytes at its own guess of their place.
+    /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, would
+    /// keep the bytes at its own guess of their place, and could show zeros at the end of a log that is growing.
     is_direct: bool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
@@ -51,7 +51,9 @@ pub struct OpenFile {
 impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
         let id = mount.kernel.id(file.handle().ino);
-        OpenFile { id, file, version, is_direct: flags & libc::O_APPEND != 0, is_emptying: false.into() }
+        let is_direct = flags & libc::O_APPEND != 0
+            || (flags & libc::O_ACCMODE == libc::O_RDONLY && mount.kernel.is_shared_log(id));
+        OpenFile { id, file, version, is_direct, is_emptying: false.into() }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
@@ -105,14 +107,22 @@ impl Call {
         // By its first read, the kernel has dropped what it had to.
         self.mount.kernel.note_no_pages_before(open.id, open.version);
         self.mount.kernel.note_read(open.id);
-        let bytes = open.file.read(offset, length as usize).await.inspect_err(|errno| {
-            let (path, ino) = (self.mount.kernel.path(open.id), open.file.handle().ino);
-            tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
-        })?;
-        if bytes.len() < length as usize {
-            self.mount.kernel.note_short_read(open.id, offset + bytes.len() as u64);
+        let mut last_end = None;
+        loop {
+            let bytes = open.file.read(offset, length as usize).await.inspect_err(|errno| {
+                let (path, ino) = (self.mount.kernel.path(open.id), open.file.handle().ino);
+                tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
+            })?;
+            let end = offset + bytes.len() as u64;
+            if bytes.len() == length as usize {
+                return Ok(bytes);
+            }
+            // If the kernel has heard meanwhile that the file has grown, it would show the difference as zeros.
+            let may_have_grown = self.mount.kernel.note_short_read(open.id, end);
+            if !may_have_grown || last_end.replace(end) == Some(end) {
+                return Ok(bytes);
+            }
         }
-        Ok(bytes)
     }
 
     /// For an append, `offset` is only where the kernel believes that the file ends.
@@ -123,6 +133,9 @@ impl Call {
                 open.note_in_use(&self.mount);
                 // `RWF_NOAPPEND` shows only in this way.
                 let appends = appends && !self.mount.kernel.surely_ends_after(open.id, offset);
+                if appends {
+                    self.mount.kernel.note_append(open.id);
+                }
                 open.file.write_as(Some(&self.caller), (!appends).then_some(offset), data).await?;
                 // The kernel does these two things only for a write that goes through its cache.
                 if open.is_direct {

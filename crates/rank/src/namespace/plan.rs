@@ -45,6 +45,18 @@ impl Plan {
         locks
     }
 
+    /// No lock covers a session's block ids, so while a transaction is open its client could release them, or
+    /// give them to another file.
+    pub fn has_its_blocks(&self, ledger: &Ledger) -> bool {
+        self.notes.iter().all(|note| match note {
+            Note::UseBlocks { session, ids } => ledger
+                .sessions
+                .get(session)
+                .is_some_and(|record| ids.iter().all(|id| record.blocks.contains(id))),
+            _ => true,
+        })
+    }
+
     pub fn may_earn_grants(&self) -> bool {
         !self.earns_no_grant && self.remote.is_empty()
     }

@@ -116,6 +116,10 @@ impl Rank {
             self.abort(txn);
             return Ok(());
         }
+        if !undecided.proposal.plan.has_its_blocks(self.db.ledger()) {
+            self.abort(txn);
+            return Ok(());
+        }
         let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
         self.budget.count(rows.len());
         let veil = Veil::over(&undecided.proposal.plan, undecided.task.born);

@@ -44,11 +44,15 @@ fn stored(cluster: &Cluster) -> usize {
 }
 
 fn commit(scene: &mut Scene, session: SessionId, file: Handle, chunk: u64, block: Block) -> Option<Outcome> {
+    let call = begin_commit(scene, session, file, chunk, block);
+    scene.finish(call)
+}
+
+fn begin_commit(scene: &mut Scene, session: SessionId, file: Handle, chunk: u64, block: Block) -> usize {
     let extents =
         vec![Extent { offset: chunk * CHUNK_BYTES, data: Data::Block { block, skip: 0, length: 1 } }];
     let change = Change::Write { file, write: Write { extents, ..Write::default() } };
-    let call = scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) });
-    scene.finish(call)
+    scene.submit(A, Call::Change { caller: Caller::root(), change, session: Some(session) })
 }
 
 /// With a block in each chunk.
@@ -117,6 +121,21 @@ fn an_id_that_was_released_is_deleted_and_can_join_no_file() {
         let outcome = commit(&mut scene, session, file, 1, Block::unreadable(name, 1));
         assert_eq!(outcome, Some(Outcome::Error(Errno::Invalid)));
     }
+}
+
+#[test]
+fn an_id_that_is_released_while_another_rank_prepares_its_commit_joins_no_file() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.dirs[1];
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    let (names, session) = reserve(&mut scene, A, 0, 1);
+    upload(&scene, names[0]);
+    let stalled = scene.stall_journal(1);
+    let committing = begin_commit(&mut scene, session, file, 0, Block::unreadable(names[0], 1));
+    scene.expect("rank 1 prepares", seconds(1), |cluster| cluster.prepared(1) > 0);
+    assert_eq!(scene.by(A).change(Change::ReleaseBlocks { rank: 0, ids: vec![names[0].id] }), Outcome::Done);
+    scene.lift(stalled);
+    assert_eq!(scene.finish(committing), Some(Outcome::Error(Errno::Invalid)));
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::{
     fs::{self, File},
-    io::{IoSlice, Write},
+    io::{IoSlice, Read, Write},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
+    time::Duration,
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -191,6 +192,34 @@ fn appends_are_never_torn_and_a_reader_beside_them_sees_each_once() {
     });
     let log = fs::read_to_string(mounts.b.join("log")).unwrap();
     assert!(is_sound(&log) && log.lines().count() == 160);
+}
+
+#[test]
+fn those_who_follow_a_shared_log_read_no_zeros() {
+    if procfs::KernelVersion::current().unwrap() < procfs::KernelVersion::new(6, 6, 0) {
+        return;
+    }
+    let mounts = Mounts::start();
+    mounts.sh("for mount in a b a; do echo line >> $mount/log; done");
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                let (mut log, mut bytes) = (File::open(mounts.a.join("log")).unwrap(), [0; 4096]);
+                while !is_done.load(SeqCst) {
+                    let length = log.read(&mut bytes).unwrap();
+                    assert!(!bytes[..length].contains(&0));
+                }
+            });
+        }
+        let mut log = File::options().append(true).open(mounts.b.join("log")).unwrap();
+        for _ in 0..1000 {
+            log.write_all(b"line\n").unwrap();
+            drop(log.try_clone());
+            thread::sleep(Duration::from_millis(1));
+        }
+        is_done.store(true, SeqCst);
+    });
 }
 
 #[test]

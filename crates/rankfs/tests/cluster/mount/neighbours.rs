@@ -51,6 +51,26 @@ fn a_job_with_many_outputs_dies_while_their_rank_is_down_and_its_writes_are_kept
     }
 }
 
+/// If it went, it could be run again elsewhere, and its pages would then land on top of the rerun's writes.
+#[test]
+fn a_killed_job_stays_until_its_mapped_pages_are_committed() {
+    let mounts = Mounts::start();
+    let source = "#include <fcntl.h>\n#include <sys/mman.h>\n#include <unistd.h>
+        int main(void) { char *page = mmap(0, 1, PROT_WRITE, MAP_SHARED, open(\"a/one/f\", O_RDWR), 0);
+        *page = 'x'; creat(\"written\", 0644); pause(); }";
+    mounts.compile("job", source);
+    mounts.sh("printf o > b/one/f; sync b/one/f");
+    let mut job = mounts.shell("exec ./job").spawn().unwrap();
+    eventually("it has written", || mounts.cluster.scratch().join("written").exists());
+    mounts.take_down(1);
+    job.kill().unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let early_end = job.try_wait().unwrap();
+    mounts.start_missing();
+    job.wait().unwrap();
+    assert_eq!((early_end, mounts.sh("cat b/one/f").as_str()), (None, "x"));
+}
+
 #[test]
 fn reading_ahead_from_a_rank_that_is_down_holds_up_no_other_reader() {
     let mounts = Mounts::start();
