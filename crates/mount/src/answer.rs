@@ -23,9 +23,9 @@ use crate::{
 };
 
 /// The kernel asks again each time, and the client's cache answers.
-const NO_CACHING: Duration = Duration::ZERO;
+pub const NO_CACHING: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
+pub const GENERATION: Generation = Generation(0);
 
 pub trait Fail: Send + 'static {
     fn fail(self, errno: fuser::Errno);
@@ -182,7 +182,7 @@ impl Answer<StatFs> for ReplyStatfs {
     }
 }
 
-fn remember(mount: &Shared, found: Found) -> FileAttr {
+pub fn remember(mount: &Shared, found: Found) -> FileAttr {
     let core = found.core;
     let (id, counts) = mount.kernel.remember(found);
     convert::file_attr(id, &core, &counts)

@@ -1,6 +1,6 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{ffi::OsStr, future::ready, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use fuser::{
@@ -12,10 +12,11 @@ use fuser::{
 use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
 
 use crate::{
-    answer::Answered,
+    answer::{Answered, Fail},
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
     ops::Source,
+    sealed::NO_OPENING,
     serve::{IfKilled, Shared},
 };
 
@@ -55,6 +56,12 @@ fn new_node(kind: Kind, mode: Mode, rdev: u32) -> NewNode {
 }
 
 impl Filesystem {
+    /// The kernel takes this request, and all later ones of its kind, to have succeeded.
+    fn never_ask_again(&self, reply: impl Fail) {
+        reply.fail(fuser::Errno::ENOSYS);
+        self.0.pause();
+    }
+
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
         self.0.serve_checked(req, reply, groups, move |call| call.make(dir, name.clone(), node.clone()));
@@ -70,6 +77,10 @@ impl fuser::Filesystem for Filesystem {
         }
         self.0.kernel.note_capabilities(config.capabilities());
         config.remove_capabilities(BACKGROUND_READS);
+        if self.0.sealed.kernel_decides {
+            // We hear of no openings, so we could not end their locks. The kernel keeps them, for this machine.
+            config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        }
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         Ok(())
@@ -99,7 +110,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.lookup(dir, name.clone()));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()));
     }
 
     fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, rdev: u32,
@@ -144,7 +155,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.serve(req, reply, |call| call.getattr(id, file.is_some()));
+        match self.0.kernel.fixed(id) {
+            Some(node) => self.0.serve(req, reply, |_| ready(Ok(node))),
+            None => self.0.serve(req, reply, |call| call.getattr(id, file.is_some())),
+        }
     }
 
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
@@ -188,13 +202,17 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
-    fn read(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             _: Option<LockOwner>, reply: ReplyData) {
         let runtime = self.0.runtime_for(length);
-        self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length));
+        match file {
+            NO_OPENING => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read_unopened(id, offset, length)),
+            _ => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length)),
+        }
     }
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
@@ -210,10 +228,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn flush(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
         self.0.serve(req, reply, |call| call.flush(file, owner.0));
     }
 
     fn fsync(&self, req: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
         self.0.serve(req, reply, |call| call.fsync(file));
     }
 
@@ -246,15 +266,25 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id));
+        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
+        match self.0.kernel.fixed(id) {
+            Some(node) => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir_sealed(node.clone())),
+            None => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id)),
+        }
     }
 
-    fn readdir(&self, req: &Request, _: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectory) {
-        self.0.serve(req, reply, |call| call.readdir(dir, offset, false));
+    fn readdir(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectory) {
+        match dir {
+            NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
+            _ => self.0.serve(req, reply, |call| call.readdir(dir, offset, false)),
+        }
     }
 
-    fn readdirplus(&self, req: &Request, _: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
-        self.0.serve(req, reply, |call| call.readdir(dir, offset, true));
+    fn readdirplus(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
+        match dir {
+            NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
+            _ => self.0.serve(req, reply, |call| call.readdir(dir, offset, true)),
+        }
     }
 
     fn fsyncdir(&self, req: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -262,6 +292,6 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn releasedir(&self, req: &Request, _: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| async move { call.mount.open_directories.remove(dir).map(drop) });
+        self.0.serve(req, reply, |call| async move { _ = call.mount.open_directories.remove(dir); Ok(()) });
     }
 }

@@ -6,6 +6,7 @@
 //! A request does not say all about its caller, so [`groups`] and [`kills`] look at its [`process`].
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
+//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
 
 mod answer;
 mod convert;
@@ -18,6 +19,7 @@ mod ops;
 mod options;
 mod process;
 mod readers;
+mod sealed;
 mod serve;
 mod table;
 
@@ -30,16 +32,21 @@ use std::{
 pub use kernel::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 use rankfs_client::Client;
-use rankfs_proto::{Caller, Errno, Kind};
+use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ};
 pub use readers::Readers;
-pub use table::{Mounted, is_mounted, mounted, unmount};
+pub use sealed::control::{remove_sealed, seal, seal_report};
+pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 
-use crate::{filesystem::Filesystem, serve::Shared};
+use crate::{filesystem::Filesystem, sealed::Sealed, serve::Shared};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot mount the directory {0:?} of the file system: {1}")]
     Root(String, rankfs_client::Error),
+    #[error("{0:?} is not the top of a sealed tree: see `rankfs seal --help`")]
+    NotSealed(String),
+    #[error("not every user may reach {0:?}, so its mount cannot be for all: give -o noallow_other")]
+    PrivateWay(String),
     #[error("cannot mount on {}: {}. It must be a directory that you may write to, and FUSE (fuse3) must be installed", .0.display(), .1.to_string().trim())]
     Mount(PathBuf, io::Error),
     #[error("the connection to the kernel failed: {0}")]
@@ -59,14 +66,20 @@ impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
         // Buffers of every size come and go on many threads, and each that is left would keep a huge page.
         _ = rustix::thread::disable_transparent_huge_pages(true);
-        let root = match client.paths(Caller::root()).resolve(&options.root, true).await {
-            Ok(entry) if entry.kind == Kind::Directory => Ok(entry.handle),
-            Ok(_) => Err(Errno::NotDirectory.into()),
-            Err(error) => Err(error),
+        let no_root = |error| Error::Root(options.root.clone(), error);
+        let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
+        let root = match top {
+            Some(top) => top.handle,
+            None => directory(&client, &options.root).await.map_err(no_root)?,
         };
-        let root = root.map_err(|error| Error::Root(options.root.clone(), error))?;
+        // The kernel would let root read everything, which a credential that squashes root must not.
+        let root_reads_all = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_ok();
+        let sealed = Sealed::new(options.sealed && root_reads_all);
         let shared =
-            Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions()));
+            Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions(), sealed));
+        if let Some(top) = top {
+            shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
+        }
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
@@ -92,4 +105,9 @@ impl Mount {
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)
     }
+}
+
+async fn directory(client: &Client, path: &str) -> rankfs_client::Result<Handle> {
+    let entry = client.paths(Caller::root()).resolve(path, true).await?;
+    if entry.kind == Kind::Directory { Ok(entry.handle) } else { Err(Errno::NotDirectory.into()) }
 }

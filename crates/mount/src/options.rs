@@ -16,18 +16,21 @@ pub struct Options {
     pub root: String,
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
+    /// The root is a sealed tree, mounted by itself and read-only.
+    pub sealed: bool,
     flags: Vec<MountOption>,
 }
 
 impl Options {
     pub fn new(source: String) -> Options {
-        Options { source, root: "/".to_owned(), allow_other: false, flags: Vec::new() }
+        Options { source, root: "/".to_owned(), allow_other: false, sealed: false, flags: Vec::new() }
     }
 
     /// Applies one option of `mount -o`. Of two opposites, the later wins.
     pub fn set(&mut self, option: &str) -> Result<(), String> {
         match option.split_once('=').unwrap_or((option, "")) {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
+            ("sealed", "") => self.sealed = true,
             ("root", root) => self.root = root.to_owned(),
             (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
             ("", "") => {}
@@ -46,7 +49,11 @@ impl Options {
 
     /// The kernel opens devices without asking, so only its own checks can guard them.
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
-        self.flags.iter().any(|flag| matches!(flag, MountOption::DefaultPermissions | MountOption::Dev))
+        self.sealed
+            || self
+                .flags
+                .iter()
+                .any(|flag| matches!(flag, MountOption::DefaultPermissions | MountOption::Dev))
     }
 
     pub(crate) fn config(&self) -> fuser::Config {
@@ -54,6 +61,10 @@ impl Options {
         config.mount_options =
             vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
         config.mount_options.extend(self.flags.iter().cloned());
+        if self.sealed {
+            config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
+            config.mount_options.push(MountOption::RO);
+        }
         if self.kernel_checks_permissions() && !self.flags.contains(&MountOption::DefaultPermissions) {
             config.mount_options.push(MountOption::DefaultPermissions);
         }

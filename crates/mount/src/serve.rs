@@ -26,6 +26,7 @@ use crate::{
     kills::Kills,
     ops::{ListingShares, LockWaits, OpenDirectory, OpenFile},
     readers::Readers,
+    sealed::Sealed,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -56,6 +57,7 @@ pub struct Shared {
     pub open_directories: Handles<OpenDirectory>,
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
+    pub sealed: Sealed,
     pub readers: OnceLock<Readers>,
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
@@ -85,6 +87,7 @@ impl Shared {
         root: Handle,
         mount_point: PathBuf,
         kernel_checks_permissions: bool,
+        sealed: Sealed,
     ) -> Shared {
         Shared {
             files: Files::new(client.clone()),
@@ -95,6 +98,7 @@ impl Shared {
             open_directories: Handles::new(),
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
+            sealed,
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),

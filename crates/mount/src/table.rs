@@ -3,10 +3,12 @@
 use std::{
     ffi::OsString,
     fs, io,
-    os::unix::ffi::OsStringExt,
+    os::unix::{ffi::OsStringExt, fs::MetadataExt},
     path::{Path, PathBuf},
     process::Command,
 };
+
+use rustix::fs::{major, minor};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mounted {
@@ -42,6 +44,13 @@ pub fn is_mounted(path: &Path) -> bool {
     // A trailing slash would make this ask the mount whether it is a directory.
     let path = path.components().as_path().canonicalize();
     path.is_ok_and(|path| mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.path == path)))
+}
+
+/// Whether this path exists, and leads into a mount of rankfs.
+pub fn is_in_a_mount(path: &Path) -> bool {
+    let Ok(device) = fs::metadata(path).map(|found| found.dev()) else { return false };
+    let device = format!("{}:{}", major(device), minor(device));
+    mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.device == device.as_bytes()))
 }
 
 /// Detaches a mount at once. Its process ends when the last open file is closed.

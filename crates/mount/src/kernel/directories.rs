@@ -36,6 +36,20 @@ impl Directories {
         id
     }
 
+    /// The id for a file's name in a sealed tree.
+    pub fn enter_sealed(&mut self, position: Position) -> INodeNo {
+        let known = self.by_name.get(&(position.parent, position.name.clone())).copied();
+        let id = known.filter(|id| self.positions[id].ino == position.ino).unwrap_or_else(|| self.spare_id());
+        self.put(id, position);
+        id
+    }
+
+    /// None if the kernel has since found something else there.
+    pub fn place(&self, id: INodeNo) -> Option<(INodeNo, Name)> {
+        let place = self.positions.get(&id).map(|position| (position.parent, position.name.clone()));
+        place.filter(|place| self.by_name.get(place) == Some(&id))
+    }
+
     /// Inode numbers count up from each rank's base, and never get this far.
     pub fn spare_id(&mut self) -> INodeNo {
         self.spare_ids_used += 1;

@@ -9,7 +9,7 @@ use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Found, Kernel, Node,
+    Found, Kernel, Node, SealedNode,
     directories::{Directories, Position},
     helper,
     links::{Links, with_spare_link},
@@ -61,6 +61,7 @@ pub(super) struct Known {
     pub pages: Pages,
     pub size: Size,
     pub links: Links,
+    pub sealed: Option<Arc<SealedNode>>,
     lookups: u64,
     renewing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
@@ -97,6 +98,7 @@ impl Kernel {
             Node::Shared if core.kind == Kind::Directory => {
                 directories.enter(Position { parent: dir, name, ino: handle.ino }, self.id(handle.ino))
             }
+            Node::Sealed => directories.enter_sealed(Position { parent: dir, name, ino: handle.ino }),
             Node::Shared | Node::Private | Node::StandIn => {
                 directories.note_no_directory((dir, name));
                 if node == Node::Shared { self.id(handle.ino) } else { directories.spare_id() }
@@ -193,6 +195,15 @@ impl Inodes {
         self.shard(id).lock().known.get_mut(&id).map(act).unwrap_or_default()
     }
 
+    /// Where the kernel has the directories and sealed files that are wanted.
+    pub fn places(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, Name)> {
+        let mut ids = Vec::new();
+        for shard in &self.shards {
+            ids.extend(shard.lock().known.iter().filter(|(_, known)| is_wanted(known)).map(|(id, _)| *id));
+        }
+        ids.into_iter().filter_map(|id| self.directories.lock().place(id)).collect()
+    }
+
     fn count(
         &self,
         id: INodeNo,
@@ -210,6 +221,7 @@ impl Inodes {
             pages: Pages::default(),
             size: Size::new(core.size),
             links: Links::default(),
+            sealed: None,
             lookups: 0,
             renewing: None,
         });

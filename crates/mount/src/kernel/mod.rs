@@ -10,6 +10,7 @@
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | One place for each directory | ESTALE from `rename` | [`directories`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
+//! | The names of a sealed tree | Space that its removal does not free | [`sealed`] |
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
 
@@ -18,6 +19,7 @@ mod helper;
 mod inodes;
 mod links;
 mod pages;
+mod sealed;
 mod sizes;
 mod stale;
 mod stand_ins;
@@ -37,6 +39,7 @@ use self::{helper::Helper, inodes::Inodes, links::LastLookups, stale::ToldStale,
 pub use self::{
     helper::{HELPER_COMMAND, HelperLookup, run_helper},
     pages::Version,
+    sealed::{Role, SealedNode, Tree},
 };
 
 pub struct Kernel {
@@ -70,6 +73,8 @@ pub enum Node {
     Shared,
     /// A new one with the same attributes. The kernel connects pipes and sockets by inode, so this reaches nobody.
     Private,
+    /// One for this name in a sealed tree, whose attributes no change through the file's other names can reach.
+    Sealed,
     /// One that is good only for removing the name. See [`stand_ins`].
     StandIn,
     /// The directory in which the [`helper`] finds files by number.

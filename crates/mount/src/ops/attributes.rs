@@ -10,7 +10,10 @@ use rankfs_proto::{
     ops::{SetAttr, XattrMode},
 };
 
-use crate::serve::{Call, Result};
+use crate::{
+    sealed::control,
+    serve::{Call, Result},
+};
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
 const COUNTERS: &[u8] = b"system.rankfs.counters";
@@ -43,6 +46,9 @@ impl Call {
     }
 
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
+        if let Some(node) = self.mount.kernel.sealed(id) {
+            return self.access_sealed(&node, wanted);
+        }
         let client = &self.mount.client;
         client.may(&self.caller, wanted, &client.core(&self.caller, self.handle(id)?).await?)
     }
@@ -57,6 +63,9 @@ impl Call {
             let requests = self.mount.client.stats().requests_sent;
             let counters = format!("trips={trips} requests={requests} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });
+        }
+        if *name == *control::SEAL.as_bytes() {
+            return Ok(Xattr { bytes: self.seal_report(id)?, room });
         }
         let bytes = self.mount.client.getxattr(&self.caller, self.handle(id)?, supported(&name)?).await?;
         Ok(Xattr { bytes, room })
@@ -74,6 +83,9 @@ impl Call {
         value: Option<Bytes>,
         flags: XattrFlags,
     ) -> Result<()> {
+        if control::is_command(&name) {
+            return self.run_command(id, name, value.ok_or(Errno::Unsupported)?).await;
+        }
         let mode = match flags {
             XattrFlags::XATTR_CREATE => XattrMode::Create,
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,

@@ -46,6 +46,8 @@ pub struct OpenFile {
     is_direct: bool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
+    /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
+    pub(super) is_sealed: bool,
 }
 
 impl OpenFile {
@@ -53,10 +55,14 @@ impl OpenFile {
         let id = mount.kernel.id(file.handle().ino);
         let is_direct = flags & libc::O_APPEND != 0
             || (flags & libc::O_ACCMODE == libc::O_RDONLY && mount.kernel.is_shared_log(id));
-        OpenFile { id, file, version, is_direct, is_emptying: false.into() }
+        OpenFile { id, file, version, is_direct, is_emptying: false.into(), is_sealed: false }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
+        if self.is_sealed {
+            // Without a flush, an `fcntl` lock lasts until the release. It is a read lock, in nobody's way.
+            return FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        }
         let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, unchanged);
@@ -90,6 +96,11 @@ impl Call {
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         let losses = self.mount.files.losses();
+        if let Some(node) = self.mount.kernel.sealed(id) {
+            let (file, version) =
+                (self.open_sealed(&node, access)?, Version { losses, file: node.attr.core.version });
+            return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self.mount, file, version, flags) });
+        }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
         let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version }, flags);
         if access.truncate {
@@ -107,10 +118,14 @@ impl Call {
         // By its first read, the kernel has dropped what it had to.
         self.mount.kernel.note_no_pages_before(open.id, open.version);
         self.mount.kernel.note_read(open.id);
+        self.read_file(open.id, &open.file, offset, length).await
+    }
+
+    pub async fn read_file(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
         let mut last_end = None;
         loop {
-            let bytes = open.file.read(offset, length as usize).await.inspect_err(|errno| {
-                let (path, ino) = (self.mount.kernel.path(open.id), open.file.handle().ino);
+            let bytes = file.read(offset, length as usize).await.inspect_err(|errno| {
+                let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
                 tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
             })?;
             let end = offset + bytes.len() as u64;
@@ -118,7 +133,7 @@ impl Call {
                 return Ok(bytes);
             }
             // If the kernel has heard meanwhile that the file has grown, it would show the difference as zeros.
-            let may_have_grown = self.mount.kernel.note_short_read(open.id, end);
+            let may_have_grown = self.mount.kernel.note_short_read(id, end);
             if !may_have_grown || last_end.replace(end) == Some(end) {
                 return Ok(bytes);
             }

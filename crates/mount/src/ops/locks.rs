@@ -65,7 +65,7 @@ impl Call {
         } else {
             open.file.try_lock(lock).await?;
         }
-        if lock.mode != LockMode::Unlock {
+        if lock.mode != LockMode::Unlock && !open.is_sealed {
             self.refresh(&open).await?;
         }
         Ok(Locked::Yes)

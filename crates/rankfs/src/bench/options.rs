@@ -18,6 +18,10 @@ pub struct Options {
     /// Give CephFS a 3 s beacon grace and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
+    /// On rankfs, seal the software tree and make the names above it permanent. The command scenario's program
+    /// does its own sealing
+    #[arg(long)]
+    pub seal: bool,
     /// Chooses the names, modes and traffic [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -94,6 +98,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// Other targets ignore `--seal`, so that they can be compared with.
+    pub fn seals(&self) -> bool {
+        self.seal && matches!(self.target, Target::Rankfs | Target::RankfsMount)
+    }
+
     pub fn scaled(&self, usual: u64) -> u64 {
         (usual as f64 * self.scale).ceil() as u64
     }

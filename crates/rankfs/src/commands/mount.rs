@@ -28,11 +28,14 @@ const CREDENTIAL: &str = "credential=";
 pub struct Args {
     /// An existing directory
     path: PathBuf,
+    /// Mount only this sealed tree, read-only. Its path starts at the root of the file system
+    #[arg(long, value_name = "TREE")]
+    sealed: Option<String>,
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
     /// As for mount(8): ro, noexec, suid, sync, default_permissions, dev (which implies that), allow_other (which is
-    /// root's default) or noallow_other, root=DIRECTORY, credential=NAME
+    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree), credential=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
     /// This is the background process
@@ -108,6 +111,7 @@ fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let mut child = Command::new(env::current_exe()?)
         .args(["--cluster".as_ref(), dir.as_os_str(), "mount".as_ref(), path.as_os_str()])
         .args(["--detached", "-o", &args.options.join(",")])
+        .args(args.sealed.iter().map(|tree| format!("--sealed={tree}")))
         .args(args.helper.sloppy.then_some("-s"))
         .current_dir("/")
         .stdin(Stdio::null())
@@ -144,6 +148,9 @@ fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)
             Err(complaint) if !args.helper.sloppy => bail!(complaint),
             _ => {}
         }
+    }
+    if let Some(tree) = &args.sealed {
+        (options.root, options.sealed) = (tree.clone(), true);
     }
     Ok((client, options))
 }

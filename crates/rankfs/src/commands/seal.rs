@@ -20,7 +20,7 @@ const REDRAWS_PER_LINE: u64 = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A directory, from the root of the file system
+    /// A directory in a mount, which needs no credential, or else from the root of the file system (always, with --name)
     path: PathBuf,
     /// Delete a sealed tree; its space is freed once no mount has it
     #[arg(long, conflicts_with = "name")]
@@ -34,15 +34,18 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> Result<()> {
+    let context = || format!("cannot {} {}", if remove { "remove" } else { "seal" }, path.display());
+    if !name && credential.is_none() && rankfs_mount::is_in_a_mount(&path) {
+        let done = if remove { remove_through_mount(&path) } else { seal_through_mount(&path).await };
+        return done.with_context(context);
+    }
     let credential = credential.as_deref().unwrap_or(if name { "admin" } else { "client" });
     let work = async |paths: &Paths| match (remove, name) {
         (true, _) => remove_tree(paths, &path).await,
         (_, true) => make_permanent(paths, &path).await,
         _ => seal(paths, &path).await,
     };
-    let verb = if remove { "remove" } else { "seal" };
-    let done = session::run(dir, credential, current_user(), work).await;
-    done.with_context(|| format!("cannot {verb} {}", path.display()))
+    session::run(dir, credential, current_user(), work).await.with_context(context)
 }
 
 async fn seal(paths: &Paths, path: &Path) -> Result<()> {
@@ -50,6 +53,16 @@ async fn seal(paths: &Paths, path: &Path) -> Result<()> {
     tokio::select! {
         sealed = paths.client().seal(paths.caller(), top, &progress) => Ok(sealed?),
         () = show_progress(|| format!("{}: {} names", progress.stage(), HumanCount(progress.inodes()))) => unreachable!(),
+    }
+}
+
+async fn seal_through_mount(path: &Path) -> Result<()> {
+    let (top, report) = (path.to_owned(), || rankfs_mount::seal_report(path));
+    tokio::select! {
+        sealed = tokio::task::spawn_blocking(move || rankfs_mount::seal(&top)) => {
+            sealed?.map_err(|error| report().map_or(error.into(), |why| anyhow!(why)))
+        }
+        () = show_progress(|| report().unwrap_or_default()) => unreachable!(),
     }
 }
 
@@ -68,11 +81,24 @@ async fn show_progress(describe: impl Fn() -> String) {
 
 async fn remove_tree(paths: &Paths, path: &Path) -> Result<()> {
     let (dir, name) = paths.resolve_parent(path.as_os_str().as_bytes()).await?;
-    paths.client().remove_sealed(paths.caller(), dir, name).await.map_err(|error| match error.errno() {
-        Errno::Invalid => anyhow!("it is not the top of a sealed tree"),
-        Errno::NotPermitted => anyhow!("only its owner, or root, can remove a sealed tree"),
+    paths
+        .client()
+        .remove_sealed(paths.caller(), dir, name)
+        .await
+        .map_err(|error| why_not_removed(error.errno() as i32, error))
+}
+
+fn remove_through_mount(path: &Path) -> Result<()> {
+    rankfs_mount::remove_sealed(path)
+        .map_err(|error| why_not_removed(error.raw_os_error().unwrap_or_default(), error))
+}
+
+fn why_not_removed(errno: i32, error: impl Into<anyhow::Error>) -> anyhow::Error {
+    match errno {
+        libc::EINVAL => anyhow!("it is not the top of a sealed tree"),
+        libc::EPERM => anyhow!("only its owner, or root, can remove a sealed tree"),
         _ => error.into(),
-    })
+    }
 }
 
 async fn make_permanent(paths: &Paths, path: &Path) -> Result<()> {

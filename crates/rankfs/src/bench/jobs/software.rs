@@ -81,7 +81,7 @@ impl Software {
         self.scratch.path().join("python.tar")
     }
 
-    fn local_copy(&self) -> PathBuf {
+    pub fn local_copy(&self) -> PathBuf {
         self.scratch.path().join("python")
     }
 }

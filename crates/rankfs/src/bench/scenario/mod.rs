@@ -15,6 +15,7 @@ mod mdtest;
 mod pipeline;
 mod programs;
 mod saturation;
+mod sealing;
 mod silent;
 mod slow_store;
 mod storm;

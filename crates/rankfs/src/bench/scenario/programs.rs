@@ -25,15 +25,16 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     conductor.note("tree_entries", entries as f64);
     conductor.note("tree_bytes", bytes as f64);
 
-    let start = || software.start(&nodes.path(2, &tree));
-    conductor.time("cold_start", start)?;
-    let timed_start = |_| {
-        let began = Instant::now();
-        start().map(|()| began.elapsed().as_secs_f64())
-    };
-    let starts =
-        conductor.time("warm_starts", || (0..options.scaled(WARM_STARTS)).map(timed_start).collect())?;
-    conductor.note("warm_start_ms", 1e3 * quantile(starts, 0.5));
+    if options.seals() {
+        super::sealing::seal_software(conductor, &nodes)?;
+    }
+    time_starts(conductor, "", || software.start(&nodes.path(2, &tree)))?;
+    if options.seals() {
+        let scratch = tempfile::tempdir()?;
+        let mount = conductor.testbed.mount_sealed(&tree, scratch.path())?;
+        time_starts(conductor, "own_mount_", || software.start(mount.first()))?;
+        time_starts(conductor, "local_", || software.start(&software.local_copy()))?;
+    }
 
     let [from, to] = [&tree, &links].map(|place| nodes.path(3, place));
     conductor.time("link", || jobs::run(Command::new("cp").arg("-al").arg(from).arg(to)))?;
@@ -56,7 +57,24 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     ensure!(listed == each * WRITERS, "{spool} lists {listed} of {} files", each * WRITERS);
 
     let all = [&tree, &links, &spool].map(|place| nodes.path(1, place));
-    conductor.time("delete", || jobs::run(Command::new("rm").arg("-r").args(all))).map(drop)
+    conductor.time("delete", || {
+        if options.seals() {
+            rankfs_mount::remove_sealed(&all[0])?;
+        }
+        jobs::run(Command::new("rm").arg("-r").args(&all[usize::from(options.seals())..])).map(drop)
+    })
+}
+
+fn time_starts(conductor: &mut Conductor, prefix: &str, start: impl Fn() -> Result<()>) -> Result<()> {
+    conductor.time(&format!("{prefix}cold_start"), &start)?;
+    let timed_start = |_| {
+        let began = Instant::now();
+        start().map(|()| began.elapsed().as_secs_f64())
+    };
+    let count = conductor.options.scaled(WARM_STARTS);
+    let starts = conductor.time(&format!("{prefix}warm_starts"), || (0..count).map(timed_start).collect())?;
+    conductor.note(&format!("{prefix}warm_start_ms"), 1e3 * quantile(starts, 0.5));
+    Ok(())
 }
 
 fn write_small_files(dir: &Path, seed: u64, count: u64) -> Result<()> {

@@ -28,6 +28,9 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     conductor.record.clients = workflow.slots;
     conductor.announce("installing the software and the inputs");
     conductor.lead(|_| software.unpack(&nodes.path(0, &tree)).and_then(|()| workflow.make_references()))?;
+    if options.seals() {
+        super::sealing::seal_software(conductor, &nodes)?;
+    }
     workflow.make_inputs()?;
 
     let (late, took) = conductor.time("run", || {

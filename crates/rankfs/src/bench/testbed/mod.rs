@@ -10,7 +10,11 @@ use anyhow::{Result, bail, ensure};
 use rankfs_proto::{RankId, control::RankCounters};
 use rankfs_store::ceph::LocalCeph;
 
-use self::{cephfs::CephFs, mounts::Foreign, rankfs::Rankfs};
+use self::{
+    cephfs::CephFs,
+    mounts::{Foreign, Mounts},
+    rankfs::Rankfs,
+};
 use super::{
     layout::{Layout, Place},
     options::{Options, Target},
@@ -105,6 +109,16 @@ pub trait Testbed {
     fn set_balancer(&mut self, _on: bool) -> Result<()> {
         bail!(ONLY_RANKFS)
     }
+
+    /// Makes the name of this directory permanent, and of each one above it.
+    fn seal_names(&mut self, _dir: &str) -> Result<()> {
+        bail!(ONLY_RANKFS)
+    }
+
+    /// Mounts a sealed tree by itself, until the result is dropped. Its mount point is made in `scratch`.
+    fn mount_sealed(&mut self, _tree: &Place, _scratch: &Path) -> Result<Mounts> {
+        bail!(ONLY_RANKFS)
+    }
 }
 
 /// Uses `cluster` if there is one, and otherwise starts a cluster in `scratch`.
@@ -125,6 +139,10 @@ pub fn start(
     ensure!(
         !shape.hold_checkpoints || (is_rankfs && cluster.is_none()),
         "this scenario holds checkpoints back, so it must start a rankfs cluster of its own"
+    );
+    ensure!(
+        !options.seals() || cluster.is_none(),
+        "--seal makes names permanent, which cannot be undone, so it must start a cluster of its own"
     );
     Ok(match (&options.target, cluster) {
         (Target::Posix(paths), _) => Box::new(Foreign(paths.clone())),

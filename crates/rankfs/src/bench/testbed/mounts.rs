@@ -50,6 +50,10 @@ impl Mounts {
         (!self.points.is_empty()).then(|| Access::Mounts(self.points.clone()))
     }
 
+    pub fn first(&self) -> &Path {
+        &self.points[0]
+    }
+
     pub fn processes(&self) -> impl Iterator<Item = Process> {
         self.pids.iter().map(|&pid| Process::local("mount", pid))
     }

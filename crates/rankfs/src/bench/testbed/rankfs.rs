@@ -68,11 +68,7 @@ impl Rankfs {
 
     fn new(dir: PathBuf, local: Option<LocalCluster>, scratch: &Path, mounts: u16) -> Result<Rankfs> {
         let admin = Admin::open(&dir)?;
-        let mounts = Mounts::make(scratch, mounts, || {
-            let mut command = Command::new(env::current_exe()?);
-            command.arg("--cluster").arg(&dir).arg("mount");
-            Ok(command)
-        })?;
+        let mounts = Mounts::make(scratch, mounts, || mount_command(&dir, &[]))?;
         Ok(Rankfs { mounts, dir, admin, local })
     }
 
@@ -140,6 +136,20 @@ impl Testbed for Rankfs {
         wait(self.admin.act(Action::Balancer { on }))
     }
 
+    fn seal_names(&mut self, dir: &str) -> Result<()> {
+        self.as_admin(async |paths| {
+            for above in Path::new(dir).ancestors().collect::<Vec<_>>().into_iter().rev() {
+                let above = subtree::directory(paths, above.as_os_str().as_encoded_bytes()).await?;
+                paths.client().seal_name(paths.caller(), above).await?;
+            }
+            Ok(())
+        })
+    }
+
+    fn mount_sealed(&mut self, tree: &Place, scratch: &Path) -> Result<Mounts> {
+        Mounts::make(scratch, 1, || mount_command(&self.dir, &["--sealed", &tree.path]))
+    }
+
     fn ranks(&mut self) -> Result<Vec<RankState>> {
         Ok(self.status()?.ranks.iter().map(|rank| self.state(rank)).collect())
     }
@@ -194,6 +204,12 @@ impl Testbed for Rankfs {
         config.save(&self.dir)?;
         (0..count).try_for_each(|_| local.add_server().map(drop))
     }
+}
+
+fn mount_command(cluster: &Path, options: &[&str]) -> Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    command.arg("--cluster").arg(cluster).arg("mount").args(options);
+    Ok(command)
 }
 
 fn wait<T>(work: impl Future<Output = T>) -> T {

@@ -9,6 +9,7 @@ mod jobs;
 mod links;
 mod locks;
 mod neighbours;
+mod sealed;
 mod sizes;
 mod upgrade;
 mod users;

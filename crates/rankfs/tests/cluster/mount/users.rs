@@ -21,7 +21,7 @@ use rustix::{
 
 use super::{Mounts, eventually};
 
-fn as_root() -> Option<Mounts> {
+pub fn as_root() -> Option<Mounts> {
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {
         eprintln!("skipped: only root can act as other users");
@@ -37,7 +37,7 @@ fn become_user(id: u32, groups: &[u32]) {
     set_thread_res_uid(None, Uid::from_raw(id), None).unwrap();
 }
 
-fn as_user<T: Send>(id: u32, groups: &[u32], work: impl FnOnce() -> T + Send) -> T {
+pub fn as_user<T: Send>(id: u32, groups: &[u32], work: impl FnOnce() -> T + Send) -> T {
     let as_user = || {
         become_user(id, groups);
         work()

@@ -1,0 +1,40 @@
+//! Sealed trees. Stock FUSE cannot take back what the kernel has cached, but here it never has to, so the kernel
+//! keeps [`names`], absent names, attributes, [`listings`], link targets and the pages of [`files`] for good.
+//!
+//! The kernel checks no permission for a name that it has cached, unless the mount has `default_permissions`. So it
+//! may keep only the names in directories that everyone may search, and it still asks at each `open` and `opendir`.
+//! On a tree's own mount it checks everything itself, and asks nothing.
+//!
+//! [`trees`] keeps a removed tree alive while the kernel has it. [`control`] lets its owner seal and remove one.
+
+pub mod control;
+mod files;
+mod listings;
+mod names;
+mod trees;
+
+use std::time::Duration;
+
+use fuser::FileHandle;
+
+pub use self::trees::own_mount_top;
+use self::{control::Attempts, files::RecentFiles, trees::Trees};
+
+const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+/// What the kernel names as the opening if it has made none, or if we have kept nothing for it.
+pub const NO_OPENING: FileHandle = FileHandle(0);
+
+#[derive(Default)]
+pub struct Sealed {
+    /// This is a tree's own mount, and the kernel's checks of permissions are all that is needed.
+    pub kernel_decides: bool,
+    trees: Trees,
+    recent_files: RecentFiles,
+    attempts: Attempts,
+}
+
+impl Sealed {
+    pub fn new(kernel_decides: bool) -> Sealed {
+        Sealed { kernel_decides, ..Sealed::default() }
+    }
+}

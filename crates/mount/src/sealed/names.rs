@@ -1,0 +1,108 @@
+//! Look-ups and attributes, and how long the kernel may keep each.
+
+use std::{sync::Arc, time::Duration};
+
+use fuser::{INodeNo, ReplyAttr, ReplyEntry};
+use rankfs_proto::{Attr, Core, Counts, Errno, Kind, Name, access::WRITE, seal::Seal};
+
+use super::FOR_GOOD;
+use crate::{
+    answer::{Answer, GENERATION, NO_CACHING, remember},
+    convert,
+    kernel::{Found, Role, SealedNode},
+    serve::{Call, Result, Shared},
+};
+
+const SEARCHABLE_BY_ALL: u16 = 0o111;
+
+pub enum Lookup {
+    Ordinary(Found),
+    /// A rank makes a name permanent only in a permanent directory that everyone may search.
+    Permanent(Found),
+    Sealed(INodeNo, Name, Arc<SealedNode>),
+    AbsentForGood,
+}
+
+impl Call {
+    /// A look-up in any directory.
+    pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        if let Some(parent) = self.mount.kernel.sealed(dir) {
+            return self.find_sealed(dir, &parent, name).await;
+        }
+        let found = self.clone().lookup(dir, name).await?;
+        Ok(match found.core.seal {
+            Seal::Permanent => Lookup::Permanent(found),
+            Seal::Top => {
+                let tree = self.mount.hold_tree(&self.caller, found.handle).await?;
+                let attr = Attr { handle: found.handle, core: found.core, counts: Counts::default() };
+                Lookup::Sealed(dir, found.name, SealedNode::new(tree, attr, Role::Top))
+            }
+            _ => Lookup::Ordinary(found),
+        })
+    }
+
+    async fn find_sealed(self, dir: INodeNo, parent: &SealedNode, name: Name) -> Result<Lookup> {
+        let Attr { handle, core, .. } = parent.attr;
+        parent.tree.check_not_lost()?;
+        let is_name_kept =
+            self.mount.sealed.kernel_decides || core.mode & SEARCHABLE_BY_ALL == SEARCHABLE_BY_ALL;
+        match self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from) {
+            Ok(attr) if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink) => {
+                let role = Role::Fixed { parent: handle.ino, is_name_kept };
+                Ok(Lookup::Sealed(dir, name, SealedNode::new(parent.tree.clone(), attr, role)))
+            }
+            // The look-up of a pipe or a socket is its only check of permission.
+            Ok(_) => self.lookup(dir, name).await.map(Lookup::Ordinary),
+            Err(Errno::NotFound) => {
+                parent.tree.note_absent(dir, name);
+                if is_name_kept { Ok(Lookup::AbsentForGood) } else { Err(Errno::NotFound) }
+            }
+            Err(errno) => Err(errno),
+        }
+    }
+
+    /// As for an immutable file on a local disk, nobody has the right to write.
+    pub fn access_sealed(&self, node: &SealedNode, wanted: u16) -> Result<()> {
+        self.mount.client.may(&self.caller, wanted, &node.attr.core)?;
+        if wanted & WRITE == 0 { Ok(()) } else { Err(Errno::NotPermitted) }
+    }
+}
+
+impl Answer<Lookup> for ReplyEntry {
+    fn answer(self, mount: &Shared, lookup: Lookup) {
+        match lookup {
+            Lookup::Ordinary(found) => self.answer(mount, found),
+            Lookup::Permanent(found) => {
+                self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &remember(mount, found), GENERATION)
+            }
+            Lookup::Sealed(dir, name, node) => {
+                let (attr, is_name_kept) = (node.attr, node.is_name_kept());
+                let id = mount.kernel.remember_sealed(dir, name, node);
+                // This answer gives the node id as the inode number. If they differ, `stat` must ask once.
+                let is_exact = is_name_kept && id == mount.kernel.id(attr.handle.ino);
+                let counts = Counts { links: attr.counts.links.max(1), ..attr.counts };
+                let attr = convert::file_attr(id, &attr.core, &counts);
+                self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
+            }
+            Lookup::AbsentForGood => {
+                let nothing = convert::file_attr(INodeNo(0), &Core::new(Kind::File, 0), &Counts::default());
+                self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &nothing, GENERATION);
+            }
+        }
+    }
+}
+
+impl Answer<Arc<SealedNode>> for ReplyAttr {
+    fn answer(self, mount: &Shared, node: Arc<SealedNode>) {
+        let Attr { handle, core, counts } = &node.attr;
+        // Every look-up would spoil the inode number again, so the attributes are kept only with the name.
+        self.attr(
+            &kept_if(node.is_name_kept()),
+            &convert::file_attr(mount.kernel.id(handle.ino), core, counts),
+        );
+    }
+}
+
+fn kept_if(is_kept: bool) -> Duration {
+    if is_kept { FOR_GOOD } else { NO_CACHING }
+}
