@@ -149,6 +149,7 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | |
 | `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | |
 | `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | |
-| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
-| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |
+| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | Justified: both jobs saw the same version, and a living job's bytes are excused only where the second killed job replaced them. It was too wide, since it excused any later write that was never flushed. It now demands that this job was killed, and that no other client had seen the write by then. It is still a gap in promise 28, and not a promise kept |
+| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | The deadline is justified. Nothing promises a rate, and it runs from the oldest call that waits, so others' progress hides no hang. The workload is justified too, since one block of 4 MiB takes 131,072 tiny fetches, but it is **not** as strict: the simulator never compacts across a wide hole, and nothing was added in its place |
+| The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Five seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | |
 | The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |

@@ -26,7 +26,7 @@ Beyond that the oldest neighbours are taken as one, which can hide more of a lat
 ## What the simulator found
 The first version (`f730dbf`) failed about one seed in a hundred, all around killed jobs. `87dbda0` mended the first two of these, and the next commit to the machine the third.
 - **A kill made all of the file's writes on that client late,** a live job's too, because buffers mixed the bytes of all openings. That job's flush then succeeded with its bytes beneath older ones. Each opening now has buffers of its own.
-- **A late write went beneath its own client's earlier changes.** I had allowed for one such change, the commit in flight. An abandoned truncation and a late append were two more. The lists now say which client made each change, and no client overtakes itself.
+- **A late write went beneath its own client's earlier changes.** I had allowed for one such change, the commit in flight. An abandoned truncation and a late append were two more. The lists now say which client made each change, and no client overtakes itself, except by a truncation or a hole that came after other changes ([81](81-contents-in-the-simulator.md#one-seed-in-4000)).
 - **`stat` showed the end of a late write** that the rank was about to drop beneath a truncation. It now waits for that commit, if the file has changed since.
 - **An older write carried a late one over the rerun,** in two seeds of a thousand. A live job and then a killed one had written the same bytes on one client. The live write was resent on top of the rerun's, and the late one then found only its own client's change there.
   Cutting those bytes out of the live write would let its flush return before they were visible. So a commit lists the ranges that late writes have superseded, and there it goes beneath too (`4fe2b7e`).

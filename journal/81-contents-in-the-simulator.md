@@ -38,16 +38,36 @@ Those jobs' writes are *late*: the rank lays them beneath whatever was committed
 | A client counted a late write in the size that it reported, although another client had truncated the file since and the rank would drop it | Mended: such a `stat` waits for the commit |
 | A living job's write was refused, and sent again on top of a rerun's. That erased the rank's note of the rerun, so a killed job's later write from the same client landed on it too. The second fix caused this, in about 3 seeds of 1,000 | Mended: bytes that a late write has replaced go beneath whatever it does |
 | An eviction took two versions back, the rank gave one out again, and a late write took it for one that it had seen | Mended |
-| A client's own truncation replaced the rank's note of another's, and its late write then landed on that (seeds 13,031 and 14,784) | **Open** |
-| After an eviction, a new write shared a commit with blocks of the dead session, and failed with them, which was reported. A read that lay over such blocks got EIO (seeds 13,210, 15,958 and 16,520) | **Open** |
+| A client's own truncation replaced the rank's note of another's, and its late write then landed on that (seeds 13,031 and 14,784) | Mended, and again more widely [below](#one-seed-in-4000) |
+| After an eviction, a new write shared a commit with blocks of the dead session, and failed with them, which was reported. A read that lay over such blocks got EIO (seeds 13,210, 15,958 and 16,520) | Mended: such blocks are lost first, by themselves |
 | A job and then its rerun, on two clients, were both killed before either had committed, and the first ended on top | Allowed, and listed as a gap in `docs/promises.md` |
 
-Of seeds 10,000 to 17,999, run after the fixes above, seven failed: five by the two open defects, and two by the last row.
+Of seeds 10,000 to 17,999, run after the fixes above, seven failed: five by the two defects that were open then, and two by the last row.
 
 The last is the one rule that was loosened after a failure. Both jobs had seen the same version of the file, so the rank has nothing to order them by. A clock would do it, but no promise rests on wall clocks. So would
 a round trip at each `open` for writing, which would slow every job for the sake of one that is killed twice. The judge allows it only if the later write was never flushed.
 Seed 14,440 showed the same thing with a living job's write in between, which the second killed job had overwritten on its own client. To the rank that looks exactly like the fourth row,
 where the other order is right, so it is allowed too. [Entry 36](36-tests-that-were-changed.md) lists both changes.
+
+## One seed in 4,000
+Longer runs of `6056d89` failed at about that rate. Eight seeds had four causes, and one of those was in the judge.
+
+| What happened | Outcome |
+|---|---|
+| A client's commit landed, but its answer was held up. Another client read those bytes and replaced them. A read on the first client then laid its backlog, with that commit still in it, over the newer bytes (seed 1,056,066). No job was killed | Mended. A backlog may be laid only over the version that its commit knew, or the next. After that a read or a `stat` waits for the commit, as a `stat` already did for appends |
+| A rerun wrote, a living job on the killed one's client truncated the file, and the late write came last. The truncation had deleted the chunk with its note of the rerun, and a client never overtook itself (seed 1,012,770) | Mended. The earlier fix had kept only other clients' *cuts*. Now a truncation or a hole stands for all that it wiped out, and hides its own client's late write too, unless it came straight after the version which that write saw. The earlier fix is gone |
+| A rerun punched a hole beyond the end of the file. Nothing was there, so the rank recorded nothing, and the late write landed in the hole (seed 1,062,956) | Mended: the whole of a hole is recorded, in the last chunk or as a cut |
+| A living job wrote, and had not flushed. A job on the same client then wrote further on, and was killed, and its rerun truncated the file. The living write landed on top, and the killed one beneath (seeds 1,006,475, 1,018,486, 1,051,080, 1,057,606 and 1,057,854) | The judge was wrong |
+
+The second fix is safe because a truncation that is answered before a write is part of what that write has seen. One that is not answered yet runs beside the write, so either order is right.
+One whose caller was killed before the write must lie beneath it, but it names its version, so it lands straight after that or not at all.
+The read's fix changed the course of seed 1,012,770, which then passed with its defect still there. Its trace had shown another cause, so unit tests stand in for it.
+
+In the last row the judge allowed the living job's *bytes*, since its write raced with the truncation, and forbade the *length* that holds them. It had counted the killed job's write as a new value for every
+position before it, though a write only ever makes a file longer. The system could satisfy that by making all earlier writes on that client late too. That is the first defect in the table above, where a living job flushes
+and an older job's bytes stay on top. So the judge was corrected, for lengths and killed jobs only.
+
+The allowance for two killed jobs was wider than its description, and is now narrower. It had excused any later write that was never flushed, even if its job lived, or if others had seen it before the kill.
 
 ## Planted breaches
 Each takes one safeguard out, and has a test in `breaches.rs` that demands the right verdict.

@@ -124,12 +124,20 @@ impl File {
         attr
     }
 
-    /// Whether only the rank can tell the size, since `attr` may or may not include appends that are on their way,
+    /// The last version over which the backlog can be laid. In a later one, the commit that is with the rank may
+    /// have landed: its appends would count twice, and its other bytes may have been replaced since.
+    pub fn overlay_holds_until(&self) -> u64 {
+        match &self.committer {
+            Committer::Sent(commit, seen) => seen.version + u64::from(!commit.appends()),
+            Committer::Idle | Committer::Asking => u64::MAX,
+        }
+    }
+
+    /// Whether only the rank can tell the size, since `attr` may or may not include the commit that is on its way,
     /// or a truncation that a late write will go beneath.
     pub fn is_size_unsure(&self, attr: Attr) -> bool {
         let version = self.newest(attr).core.version;
-        matches!(&self.committer, Committer::Sent(commit, seen) if commit.appends() && version > seen.version)
-            || self.backlog.may_be_hidden_at(version)
+        version > self.overlay_holds_until() || self.backlog.may_be_hidden_at(version)
     }
 
     /// `attr` may have been read before this client's last change.

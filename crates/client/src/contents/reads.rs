@@ -5,6 +5,7 @@ use std::ops::Range;
 use rankfs_proto::{
     Core, Errno,
     content::{CHUNK_BYTES, Extent, within},
+    mark,
 };
 
 use super::{
@@ -25,6 +26,8 @@ pub struct Reading {
     waits: bool,
     /// The backlog's bytes in its range when it began, and where the backlog ended.
     overlay: Option<(Vec<Extent>, u64)>,
+    /// The last version of the file that those may be laid over.
+    overlay_holds_until: u64,
     /// The version whose bytes it is gathering, and their range.
     gathering: Option<(u64, Range<u64>)>,
     gathered: Option<Gathered>,
@@ -108,9 +111,18 @@ impl Contents {
             }
             // Before the version is known, so that a commit in between leaves its bytes in both and not in neither.
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
+            run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();
         }
         let (core, mut extents) = self.committed_extents(client, run, wanted.clone())?;
         let (overlay, written_to) = run.reading.overlay.take().expect("it was just made");
+        // Once it has waited, the overlay has only writes that came after the read began, which may go either way.
+        if core.version > run.reading.overlay_holds_until && !run.reading.waits {
+            mark!("contents: a read waits for a commit that may have been written over");
+
+            run.reading.waits = true;
+            run.begin_again();
+            return self.begin_gathering(client, run, opening, wanted);
+        }
         overlay.into_iter().for_each(|extent| extent.lay_over(&mut extents));
         let range = wanted.start..wanted.end.min(core.size.max(written_to)).max(wanted.start);
 

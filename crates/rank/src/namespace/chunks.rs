@@ -141,24 +141,27 @@ impl View<'_> {
 
     /// Makes bytes of a local file read as zeros, at its current version. It truncates if they have no end.
     pub fn erase(&mut self, file: &mut Node, client: u64, bytes: Range<u64>, room: Room) -> Step<()> {
-        let (size, origin) = (file.core().size, Origin::new(file.core().version, client));
+        let (size, origin) = (file.core().size, Origin::erasure(file.core().version, client));
         let whole = bytes.start.next_multiple_of(CHUNK_BYTES)..bytes.end - bytes.end % CHUNK_BYTES;
         let edges = [bytes.start..whole.start.min(bytes.end), whole.end.max(whole.start)..bytes.end];
-        for edge in edges.into_iter().flat_map(|edge| by_chunk(edge.start..edge.end.min(size))) {
+        // Bytes beyond the end are recorded too, since a late write may yet come for them. No chunk is stored
+        // after the last, so there a cut must do it.
+        let (cut, noted_to) =
+            if bytes.end > size.next_multiple_of(CHUNK_BYTES) { (bytes, size) } else { (whole, bytes.end) };
+        for edge in edges.into_iter().flat_map(|edge| by_chunk(edge.start..edge.end.min(noted_to))) {
             let mut open = self.open_chunk(file, edge.start / CHUNK_BYTES)?;
             let hole =
                 Extent { offset: edge.start, data: Data::Hole { length: (edge.end - edge.start) as u32 } };
-            open.lay(std::slice::from_ref(&hole), vec![hole.clone()], room)?;
+            open.lay(std::slice::from_ref(&hole), hole.clip(0, size).into_iter().collect(), room)?;
             open.chunk.note_change(edge, origin);
             self.save_chunk(file, open)?;
         }
-        if whole.is_empty() {
+        if cut.is_empty() {
             return Ok(());
         }
         // Only an earlier cut can have left rows beyond the end.
         let was_swept = file.inode.cuts.unswept().is_none();
         let rows_end = if was_swept { size.div_ceil(CHUNK_BYTES) } else { u64::MAX };
-        let cut = if bytes.end == u64::MAX { bytes } else { whole };
         require(file.inode.cuts.add(cut, origin), Errno::Again)?;
         self.sweep(file, rows_end)?;
         if was_swept && file.inode.cuts.unswept().is_some() {

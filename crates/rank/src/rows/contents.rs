@@ -21,25 +21,36 @@ const MAX_CUTS: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub version: u64,
-    /// Part of the client's id, which is random. None for changes of several clients that are taken as one.
-    client: Option<u32>,
+    /// Part of the client's id, which is random.
+    client: u32,
+    /// Other clients' changes to these bytes, up to this version, may have been forgotten for this one.
+    stands_for: u64,
 }
 
 impl Origin {
     pub fn new(version: u64, client: u64) -> Origin {
-        Origin { version, client: Some(client as u32) }
+        Origin { version, client: client as u32, stands_for: 0 }
+    }
+
+    /// A truncation or a hole wipes out the record of all that lay there. So it hides even its own client's late
+    /// write, unless it came straight after what that had seen. One that was asked for before the write was made
+    /// and then abandoned always does, since it names its version.
+    pub fn erasure(version: u64, client: u64) -> Origin {
+        Origin { stands_for: version.saturating_sub(1), ..Origin::new(version, client) }
     }
 
     /// Whether this came after what a writer had seen. A client sends its own changes in the order of their making.
     fn overtakes(self, seen: Origin) -> bool {
-        self.version > seen.version && self.client != seen.client
+        self.last_not_by(seen.client) > seen.version
+    }
+
+    fn last_not_by(self, client: u32) -> u64 {
+        if self.client == client { self.stands_for } else { self.version }
     }
 
     fn joined(self, other: Origin) -> Origin {
-        Origin {
-            version: self.version.max(other.version),
-            client: self.client.filter(|_| self.client == other.client),
-        }
+        let later = std::cmp::max_by_key(self, other, |origin| origin.version);
+        Origin { stands_for: self.last_not_by(later.client).max(other.last_not_by(later.client)), ..later }
     }
 }
 
@@ -121,12 +132,8 @@ impl Cut {
 impl Cuts {
     /// False if there are too many that are not yet swept.
     pub fn add(&mut self, bytes: Range<u64>, origin: Origin) -> bool {
-        // The new cut sweeps for those that it covers. But another client's must still hide this client's late writes.
-        self.0.retain_mut(|old| {
-            let is_covered = bytes.start <= old.start && old.bytes().end <= bytes.end;
-            old.unswept = old.unswept.filter(|_| !is_covered);
-            !is_covered || old.origin.client != origin.client
-        });
+        // The new cut sweeps for those that it covers.
+        self.0.retain(|old| old.start < bytes.start || bytes.end < old.bytes().end);
         loop {
             let swept: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].unswept.is_none()).collect();
             if swept.len() < MAX_SWEPT_CUTS {
@@ -180,9 +187,19 @@ mod tests {
     fn a_clients_own_truncation_does_not_make_its_late_write_forget_anothers() {
         let mut cuts = Cuts::default();
         for (version, client) in [(5, 2), (6, 1)] {
-            cuts.add(0..u64::MAX, Origin::new(version, client));
+            cuts.add(0..u64::MAX, Origin::erasure(version, client));
         }
         assert_eq!(cuts.truncated_since(Origin::new(4, 1)), Some(0));
+        assert_eq!(cuts.truncated_since(Origin::new(5, 1)), None);
+    }
+
+    #[test]
+    fn a_clients_own_hole_does_not_make_its_late_write_forget_anothers_write() {
+        let mut chunk = Chunk::default();
+        chunk.note_change(0..8, Origin::new(5, 2));
+        chunk.note_change(0..20, Origin::erasure(6, 1));
+        assert!(chunk.changed_since(0, Origin::new(4, 1)).any(|bytes| bytes.contains(&0)));
+        assert_eq!(chunk.changed_since(0, Origin::new(5, 1)).count(), 0);
     }
 
     #[test]

@@ -144,3 +144,12 @@ fn seeds_that_found_bugs_in_contents_pass() {
         run_one(seed, Jobs::Contents, Trace::OFF).map(drop).unwrap();
     }
 }
+
+/// In each, old bytes once showed through a later change.
+#[test]
+fn seeds_that_found_stale_contents_pass() {
+    let (read_from_a_commit_that_had_landed, late_into_a_hole_beyond_the_end) = (1_056_066, 1_062_956);
+    for seed in [read_from_a_commit_that_had_landed, late_into_a_hole_beyond_the_end] {
+        run_one(seed, Jobs::Contents, Trace::OFF).map(drop).unwrap();
+    }
+}

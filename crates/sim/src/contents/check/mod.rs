@@ -143,7 +143,7 @@ impl<'a> Change<'a> {
     /// Whether it must lie beneath the other, if both take effect.
     fn precedes(&self, later: &Change<'_>, seen: Tick) -> bool {
         // Nothing can order the changes of two clients whose jobs were both killed before they had flushed.
-        self.precedes_openly(later, seen) || (self.killed < later.call.began && later.flushed != NEVER)
+        self.precedes_openly(later, seen) || (self.killed < later.call.began && !later.is_late())
     }
 
     /// The same, for a reason other than that its job was killed on another client.

@@ -103,11 +103,20 @@ fn check_register<T: PartialEq>(
             late.client == change.client && (change.acknowledged..change.flushed).contains(&late.acknowledged)
         })
     };
-    let replaces = |later: &Change<'_>, &Version { change, seen, .. }: &Version<'_, T>| {
-        change.precedes_openly(later, seen) || (change.precedes(later, seen) && !is_under_a_late_one(later))
+    let replaces = |later: &Version<'_, T>, &Version { change, seen, .. }: &Version<'_, T>| {
+        // What others saw before its job was killed is committed, and has its place like a flushed write.
+        let has_its_place = later.seen < later.change.killed || !later.change.is_late();
+        let is_rerun = change.killed < later.change.call.began && has_its_place;
+        change.precedes_openly(later.change, seen) || (is_rerun && !is_under_a_late_one(later.change))
+    };
+    // A killed job's write further on does not take away the length that an earlier write needs for its own bytes.
+    let only_lengthens = |later: &Version<'_, T>| {
+        later.value == found
+            && later.change.is_late()
+            && matches!(later.change.call.action, Action::Write { .. })
     };
     let may_show = |version: &Version<'_, T>| {
-        version.value == found && !owed().any(|later| replaces(later.change, version))
+        version.value == found && !owed().any(|later| replaces(later, version) && !only_lengthens(later))
     };
     let is_right = versions.iter().rev().any(may_show) || (found == initial && owed().next().is_none());
     let story = || {
