@@ -93,3 +93,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
 - 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
 - 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
+- 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
