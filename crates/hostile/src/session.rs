@@ -246,6 +246,7 @@ impl Session {
             caller,
             change,
             released: Default::default(),
+            is_abandoned: false,
         };
         self.changes
             .insert(self.next_id, Open { forbidden, about, request: is_small.then(|| request.clone()) });

@@ -10,8 +10,7 @@ use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
 
 /// The number of every thread that is in a namespace which the mount cannot see.
 pub const UNSEEN: u32 = 0;
-/// Fields of `/proc/PID/stat`, counted from the one after the name.
-const FLAGS: usize = 6;
+/// A field of `/proc/PID/stat`, counted from the one after the name.
 const EXIT_CODE: usize = 49;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
 const LOOKS_FOR_SLEEP: u32 = 1000;
@@ -52,7 +51,7 @@ fn has_memory(status: &str) -> bool {
     !field(status, "VmSize:").is_empty()
 }
 
-/// Whether a signal is about to end the thread, or is ending it. Such a thread repeats no call.
+/// Whether a signal is about to end the thread, or is ending its process. Such a thread repeats no call.
 /// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
 /// Thousands of threads may be waiting, so the others take `turns`, on threads that serve no requests.
 pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> bool {
@@ -64,27 +63,29 @@ pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> bool {
     };
     // A thread gives up its memory before it closes its files.
     let may_be_exiting = !status.is_empty() && !has_memory(&status);
-    has_fatal_signal(&status)
-        || (may_be_exiting && (was_dying || exits_by_signal(&read_aside(pid, "stat").await)))
+    let is_fatal = |pending| has_fatal_signal(&status, pending);
+    // When a program exits, Linux ends its other threads with a SIGKILL of their own, and the last one closes its
+    // files. So what happened to that thread says nothing of whether the job was killed.
+    is_fatal("ShdPnd:")
+        || if may_be_exiting { exits_by_signal(&read_aside(pid, "stat").await) } else { is_fatal("SigPnd:") }
 }
 
-fn has_fatal_signal(status: &str) -> bool {
+/// `pending` names the field: the process's signals, or the thread's own.
+fn has_fatal_signal(status: &str, pending: &str) -> bool {
     use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
     let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
     let harmless: u64 = harmless.iter().map(|signal| 1 << (signal - 1)).sum();
     let set = |name| u64::from_str_radix(field(status, name), 16).unwrap_or(0);
-    (set("SigPnd:") | set("ShdPnd:")) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
+    set(pending) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
 }
 
 /// A killed process closes its files after it has taken its signal. One that caught the signal says so by the custom
 /// of shells, with a status of 128 more than the signal's number. Nothing else could end its wait, because Linux
 /// discards a SIGKILL for a process that is exiting.
 fn exits_by_signal(stat: &str) -> bool {
-    const PF_SIGNALED: u64 = 0x400;
-    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let mut number = |skip| fields.nth(skip).and_then(|field| field.parse::<u64>().ok()).unwrap_or(0);
-    let (flags, status) = (number(FLAGS), number(EXIT_CODE - FLAGS - 1) >> 8);
-    flags & PF_SIGNALED != 0 || (129..=128 + libc::SIGSYS as u64).contains(&status)
+    let field = stat.rsplit(')').next().unwrap_or_default().split_whitespace().nth(EXIT_CODE);
+    let code = field.and_then(|field| field.parse().ok()).unwrap_or(0);
+    libc::WIFSIGNALED(code) || (129..=128 + libc::SIGSYS).contains(&libc::WEXITSTATUS(code))
 }
 
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.
@@ -135,15 +136,21 @@ mod tests {
     #[test]
     fn only_a_signal_that_will_kill_counts() {
         let fatal = |pending: i32, caught: i32| {
-            has_fatal_signal(&format!(
-                "ShdPnd:\t{:x}\nSigCgt:\t{:x}\n",
-                1 << (pending - 1),
-                1 << (caught - 1)
-            ))
+            let status = format!("ShdPnd:\t{:x}\nSigCgt:\t{:x}\n", 1 << (pending - 1), 1 << (caught - 1));
+            has_fatal_signal(&status, "ShdPnd:")
         };
         assert!(fatal(libc::SIGTERM, libc::SIGINT));
         assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
         assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+    }
+
+    #[test]
+    fn only_the_status_of_the_process_says_that_an_exiting_thread_was_killed() {
+        // The flags have PF_SIGNALED, as those of a program's other threads do however it ends.
+        let stat = |code: i32| format!("7 (a) b) S 1 1 1 0 -1 1028 {}{code}\n", "0 ".repeat(42));
+        let killed = [0, 1 << 8, libc::SIGKILL, libc::SIGSEGV | 0x80, 143 << 8]
+            .map(|code| exits_by_signal(&stat(code)));
+        assert_eq!(killed, [false, false, true, true, true]);
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub enum IfKilled {
     /// are being written back must stay, or they could land on top of what its rerun writes.
     Finish,
     /// The caller is let go and the operation is dropped, which tells the client to let nothing of it land on top of
-    /// what others write later. A change of names that was already sent still happens, once.
+    /// what others write later. A change of names happens only if a rank has it already.
     Abandon,
 }
 

@@ -91,6 +91,9 @@ pub struct Request {
     /// Saves the rank revoking these from the sender, which has dropped them and caches none of them
     /// again until this change is answered.
     pub released: SmallVec<[Topic; 6]>,
+    /// Its caller has gone, and the job may have been run again. It is sent only to learn what became of an earlier
+    /// sending, so a rank that has none refuses it.
+    pub is_abandoned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -157,7 +157,7 @@ async fn refusal(driver: &Driver<Shell>) -> ConnectError {
 
 /// One client of the file system, with its own sessions, cache and file locks. Clones share them.
 ///
-/// Calls wait through takeovers. Dropping a call's future neither cancels nor repeats its change.
+/// Calls wait through takeovers. If a call's future is dropped, its change happens once or not at all.
 /// Call [`close`](Client::close) at the end: to the ranks, dropping the last clone looks like a crash.
 #[derive(Clone)]
 pub struct Client(Arc<Inner>);
@@ -265,7 +265,7 @@ impl Client {
     }
 }
 
-/// A call whose future is dropped with this. If it is a read, that ends it.
+/// A call whose future is dropped with this, which [abandons](ClientMachine::abandon) it.
 struct Awaited<'a> {
     client: &'a Client,
     ticket: Ticket,
@@ -273,7 +273,7 @@ struct Awaited<'a> {
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        self.client.0.driver.with(|shell, _, _| shell.machine.abandon_read(self.ticket));
+        self.client.0.driver.with(|shell, _, _| shell.machine.abandon(self.ticket));
     }
 }
 

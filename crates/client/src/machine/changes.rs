@@ -11,7 +11,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    ClientMachine, Notice, SessionId, Value,
+    ClientMachine, Notice, SessionId, Ticket, Value,
     routes::{self, Routes},
     window::{Early, Order, Sent},
 };
@@ -20,6 +20,9 @@ use crate::{Error, Lost};
 impl ClientMachine {
     /// Gives a change that is open at no rank to the right session.
     pub(super) fn place(&mut self, mut order: Order) {
+        if order.is_abandoned {
+            return self.env.finish(order.ticket, Err(Error::Closed));
+        }
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
         }
@@ -32,6 +35,12 @@ impl ClientMachine {
         };
         let (session, env) = self.session(rank);
         session.order(order, env);
+    }
+
+    /// Says whether the change was open at no rank, and so is gone.
+    pub(super) fn abandon_change(&mut self, ticket: Ticket) -> bool {
+        self.resting.iter_mut().for_each(|(_, order)| order.is_abandoned |= order.can_abandon(ticket));
+        self.sessions.values_mut().any(|session| session.window.abandon(ticket))
     }
 
     pub(super) fn on_reply(

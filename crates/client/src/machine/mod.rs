@@ -154,9 +154,25 @@ impl ClientMachine {
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
-                self.place(Order { ticket, caller, change, through: session, detours: 0, given: None });
+                self.place(Order {
+                    ticket,
+                    caller,
+                    change,
+                    through: session,
+                    detours: 0,
+                    given: None,
+                    is_abandoned: false,
+                });
             }
             Call::Sync { rank } => self.start_sync(ticket, rank),
+        }
+    }
+
+    /// For a call whose caller has gone. A read ends, so that killed jobs leave nothing behind while a rank is down.
+    /// A change of names or attributes happens only if a rank has it already, lest it undo what a rerun has done.
+    pub fn abandon(&mut self, ticket: Ticket) {
+        if self.reads.remove(&ticket).is_some() || self.abandon_change(ticket) {
+            self.env.finish(ticket, Err(Error::Closed));
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     session::{Asked, Purpose},
     shadows::Hedge,
 };
-use crate::{Error, Result};
+use crate::Result;
 
 /// A name that leads to a dead inode this often is damaged, and not just racing a change.
 const MAX_FRESH_STARTS: u32 = 64;
@@ -142,13 +142,6 @@ impl ClientMachine {
         let (session, env) = self.session(open.rank);
         session.ask(asked, env);
         self.watch(ticket, open);
-    }
-
-    /// Ends a read that nobody waits for any more, so that killed jobs leave nothing behind while a rank is down.
-    pub fn abandon_read(&mut self, ticket: Ticket) {
-        if self.reads.remove(&ticket).is_some() {
-            self.env.finish(ticket, Err(Error::Closed));
-        }
     }
 
     /// Takes the read out, if this is the query that it is waiting for.

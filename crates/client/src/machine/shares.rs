@@ -59,8 +59,15 @@ impl<T> Shares<T> {
         self.user(uid).places -= 1;
     }
 
-    pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
-        self.users.values_mut().for_each(|user| user.waiting.retain(&wanted));
+    /// Says whether it dropped any of those that wait.
+    pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) -> bool {
+        let mut has_dropped = false;
+        for user in self.users.values_mut() {
+            let before = user.waiting.len();
+            user.waiting.retain(&wanted);
+            has_dropped |= user.waiting.len() < before;
+        }
+        has_dropped
     }
 
     pub fn take_waiting(&mut self) -> Vec<T> {

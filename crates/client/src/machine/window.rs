@@ -25,6 +25,26 @@ pub(super) struct Order {
     pub detours: u32,
     /// The change as the caller gave it, if a note of an earlier move has diverted it.
     pub given: Option<Box<Change>>,
+    /// Its caller has gone, so it is to happen only if the rank has it already.
+    pub is_abandoned: bool,
+}
+
+impl Order {
+    /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
+    pub fn can_abandon(&self, ticket: Ticket) -> bool {
+        use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
+        self.ticket == ticket
+            && matches!(
+                self.change,
+                Make { .. }
+                    | Link { .. }
+                    | Unlink { .. }
+                    | Rmdir { .. }
+                    | Rename { .. }
+                    | SetAttr { .. }
+                    | SetXattr { .. }
+            )
+    }
 }
 
 pub(super) struct Sent {
@@ -53,7 +73,15 @@ impl Sent {
 
     pub fn request(&self, id: RequestId, acked: Acked) -> Request {
         let Order { caller, change, .. } = &self.order;
-        Request { id, acked, caller: caller.clone(), change: change.clone(), released: self.released.clone() }
+        let is_abandoned = self.order.is_abandoned && self.early.is_none();
+        Request {
+            id,
+            acked,
+            caller: caller.clone(),
+            change: change.clone(),
+            released: self.released.clone(),
+            is_abandoned,
+        }
     }
 }
 
@@ -102,6 +130,12 @@ impl Window {
         self.sent.insert(id, sent);
         self.next_id += 1;
         Some(request)
+    }
+
+    /// Says whether the call's change had not been sent, and so is gone.
+    pub fn abandon(&mut self, ticket: Ticket) -> bool {
+        self.unanswered().for_each(|(_, sent)| sent.order.is_abandoned |= sent.order.can_abandon(ticket));
+        self.unsent.retain(|order| !order.can_abandon(ticket))
     }
 
     pub fn take_unsent(&mut self) -> Vec<Order> {

@@ -183,3 +183,19 @@ fn a_change_that_the_rank_has_no_room_for_is_sent_again_and_holds_up_no_other() 
     stage.pass(50);
     assert_eq!(stage.request(0), first);
 }
+
+#[test]
+fn an_abandoned_change_is_not_sent_and_one_that_was_is_only_asked_after() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let [sent, _] = ["sent", "live"].map(|name| stage.change(unlink(name)));
+    stage.take_over(0);
+    let unsent = stage.change(unlink("unsent"));
+    [sent, unsent].into_iter().for_each(|ticket| stage.machine.abandon(ticket));
+    stage.welcome(0);
+    let resent: Vec<_> = stage.requests(0).into_iter().map(|it| (it.change, it.is_abandoned)).collect();
+    assert_eq!(resent, [(unlink("sent"), true), (unlink("live"), false)]);
+    assert!(stage.result(unsent).is_some_and(|result| result.is_err()));
+
+    stage.reply(0, 0, Outcome::Moved(0));
+    assert!(stage.requests(0).is_empty() && stage.result(sent).is_some());
+}

@@ -16,7 +16,7 @@ use crate::{
     Rank,
     commit::Proposal,
     ledger::Note,
-    namespace::{Plan, RemoteRows, Step, Stop, View},
+    namespace::{Plan, RemoteRows, Step, Stop, View, require},
     rows::SessionNo,
     sessions::{Charge, Violation, authority, confine, tokens},
     tasks::Goal,
@@ -157,7 +157,8 @@ fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
 
 /// Whether the credential allows the change, and what shows that it is inside the path.
 fn permit(view: &mut View, task: &ChangeTask) -> Step<Option<Plan>> {
-    let ChangeTask { identity, request: Request { caller, change, .. }, .. } = task;
+    let ChangeTask { identity, request: Request { caller, change, is_abandoned, .. }, .. } = task;
+    require(!is_abandoned, Errno::Again)?;
     authority::check_change(identity, change)?;
     let grounds = confine::check_change(view, identity, caller, change)?;
     if let Some((file, wanted)) = authority::needs(change) {

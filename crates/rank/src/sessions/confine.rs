@@ -3,7 +3,7 @@
 //! A file that the credential has found inside stays open to it through its token, wherever it goes.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Identity,
+    Caller, Errno, Handle, Identity, Kind,
     ops::{Change, Query},
 };
 
@@ -28,7 +28,8 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
                 return Ok(());
             }
             match position(view, path, dir)? {
-                Position::OnTheWay(next) => require(name.is_empty() || **name == *next, Errno::Denied),
+                Position::OnTheWay(next) if **name == *next => require_no_file(view, query),
+                Position::OnTheWay(_) => require(name.is_empty(), Errno::Denied),
                 position => require(matches!(position, Position::Inside), Errno::Denied),
             }
         }
@@ -53,6 +54,13 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         Query::Usage => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
+}
+
+/// Only a directory leads towards the path. Anything else that has the name would be shown with a token.
+fn require_no_file(view: &mut View, query: &Query) -> Step<()> {
+    let Query::Lookup { dir, name, .. } = query else { return Ok(()) };
+    let dir = view.home(*dir)?;
+    require(view.entry(&dir, name)?.is_none_or(|entry| entry.kind == Kind::Directory), Errno::Denied)
 }
 
 /// Returns the rows that the verdict rests on. They are not in the view's plan, because the directories above

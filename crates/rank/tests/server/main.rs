@@ -195,7 +195,17 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only
         let make = Change::Make { dir, name: name.clone(), node: node.clone() };
         for (change, id) in [make, Change::Unlink { dir, name: name.clone() }].into_iter().zip(&mut ids) {
             let (acked, released) = Default::default();
-            rig.say(honest, ToRank::Change(Request { id, acked, caller: Caller::root(), change, released }));
+            rig.say(
+                honest,
+                ToRank::Change(Request {
+                    id,
+                    acked,
+                    caller: Caller::root(),
+                    change,
+                    released,
+                    is_abandoned: false,
+                }),
+            );
             rig.run(500);
         }
         assert_eq!(inodes(&rig), 2);
@@ -226,7 +236,14 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
         let conn = rig.join(0, 1);
         rig.run(100);
         let (caller, change) = (Caller::root(), Change::ReserveBlocks { rank: 0, count });
-        let request = Request { id: 0, acked: <_>::default(), caller, change, released: <_>::default() };
+        let request = Request {
+            id: 0,
+            acked: <_>::default(),
+            caller,
+            change,
+            released: <_>::default(),
+            is_abandoned: false,
+        };
         rig.say(conn, ToRank::Change(request));
         rig.run(100);
         let is_reserved =

@@ -291,3 +291,13 @@ async fn a_write_grant_in_a_directory_that_has_left_the_path_lets_no_forged_repl
     raw.ready().await.leave().await;
     assert_eq!(scene.root.stat("/archive/d/planted").await.err(), Some(Errno::NotFound.into()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_that_lies_where_the_path_would_lead_gets_no_token() {
+    let cluster = Harness::start(small_plan()).await;
+    cluster.client().await.create("/labs", 0o600).await.unwrap();
+    cluster.issue("lab", "--path /labs/a");
+    let mut raw = Raw::hello(&cluster, "lab", 0, rand::random(), 0).await.ready().await;
+    let query = Query::Lookup { dir: Handle::ROOT.ino, name: Name::new("labs"), counts: false };
+    assert_eq!(raw.query(query).await, Answer::Error(DENIED));
+}

@@ -112,3 +112,57 @@ fn writes_that_an_eviction_loses_are_reported() {
     }
     assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
 }
+
+/// Linux ends the other threads of such a program as if they were killed, and the last of them closes its files.
+#[test]
+fn a_program_with_threads_that_exits_waits_until_its_output_is_committed() {
+    let mounts = Mounts::start();
+    let source = "#include <fcntl.h>\n#include <pthread.h>\n#include <unistd.h>
+        void *idle(void *nothing) { for (;;) pause(); }
+        int main(void) { char go; pthread_t thread; for (int n = 0; n < 32; n++) pthread_create(&thread, 0, idle, 0);
+        write(creat(\"a/one/f\", 0644), \"x\", 1); creat(\"written\", 0644); read(0, &go, 1); return 0; }";
+    mounts.compile("threads", source);
+    let mut child = mounts.shell("exec ./threads").stdin(Stdio::piped()).spawn().unwrap();
+    eventually("it has written", || mounts.cluster.scratch().join("written").exists());
+    mounts.take_down(1);
+    drop(child.stdin.take());
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(child.try_wait().unwrap(), None);
+    mounts.start_missing();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(mounts.sh("cat b/one/f"), "x");
+}
+
+/// One removal is sent to a holder that never reads it, and the other is not sent while the job lives.
+#[test]
+fn a_killed_jobs_removals_do_not_take_its_reruns_outputs() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir b/one/{sent,unsent}; touch b/one/{sent,unsent}/out; sync b/one");
+    // The look-ups must come from the cache, which a client may use once its read grants are durable.
+    mounts.sh("for _ in 1 2 3 4; do stat a/one/*/out; touch a/one/mark; sync a/one; done");
+    let remove_and_die = |dir: &str| {
+        let mut job = mounts.shell(&format!("exec unlink a/one/{dir}/out")).spawn().unwrap();
+        let state = format!("/proc/{}/stat", job.id());
+        eventually("it waits", || fs::read_to_string(&state).unwrap().contains("(unlink) S"));
+        thread::sleep(Duration::from_millis(100));
+        job.kill().unwrap();
+        job.wait().unwrap();
+    };
+    let (holder, survivor) = (mounts.holder(1), mounts.holder(0));
+    let kill = |name: &str| mounts.runtime.block_on(mounts.cluster.kill(name));
+    mounts
+        .cluster
+        .servers()
+        .iter()
+        .filter(|name| ![&holder, &survivor].contains(name))
+        .for_each(|name| kill(name));
+    mounts.cluster.pause(&holder);
+    remove_and_die("sent");
+    kill(&holder);
+    remove_and_die("unsent");
+
+    // Whenever they landed they would remove these, which stand for the rerun's.
+    mounts.start_missing();
+    mounts.sh("touch a/one/mark; sync a/one");
+    assert_eq!(mounts.sh("ls b/one/*/out"), "b/one/sent/out\nb/one/unsent/out\n");
+}
