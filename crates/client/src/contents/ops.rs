@@ -275,8 +275,10 @@ impl Contents {
             _ => Ok(()),
         };
         self.check_opening(client, opening)?;
-        let witnessed = self.opening(opening)?.witnessed.take();
-        Ok(witnessed.map_or(synced.and(exists), Err)?)
+        let (opening, synced) = (self.opening(opening)?, synced.and(exists));
+        // Its caller must take its own bytes for lost, and no later call may say otherwise.
+        opening.failed = synced.err().filter(|&errno| errno == Errno::Io);
+        Ok(opening.witnessed.take().map_or(synced, Err)?)
     }
 
     fn sync(&mut self, run: &mut Running) -> Step<()> {

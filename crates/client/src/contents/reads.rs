@@ -22,7 +22,7 @@ use crate::{
 /// How far a read has come.
 #[derive(Default)]
 pub struct Reading {
-    /// It waits for writes that only the rank can place.
+    /// It waits for the backlog to be committed, as it must for writes that only the rank can place.
     waits: bool,
     /// The backlog's bytes in its range when it began, and where the backlog ended.
     overlay: Option<(Vec<Extent>, u64)>,
@@ -83,9 +83,10 @@ impl Contents {
             let (version, range) = run.reading.gathering.take().expect("it has just gathered");
             match gathered {
                 Ok(extents) => return Ok(Parts::new(range, extents)),
-                // Somebody replaced those bytes meanwhile, unless the file has not changed.
+                // Somebody replaced those bytes meanwhile, unless the file has not changed. Or they were our own,
+                // and went with a session whose end we have not heard of: a commit finds that out.
                 Err(_) if run.reading.unreadable_at != Some(version) => {
-                    run.reading = Reading { unreadable_at: Some(version), ..Reading::default() };
+                    run.reading = Reading { waits: true, unreadable_at: Some(version), ..Reading::default() };
                     run.begin_again();
                 }
                 Err(error) => {

@@ -100,6 +100,10 @@ pub enum Note {
         session: SessionNo,
         absence: Absence,
     },
+    /// It is cut off, and a successor too must evict it once its cache lease has ended.
+    Expel {
+        session: SessionNo,
+    },
     Uptime {
         seconds: u64,
     },
@@ -122,6 +126,7 @@ impl rankfs_database::Ledger for Ledger {
             }
             Note::Ack { session, acked } => self.edit(session, |record| record.ack(acked)),
             Note::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
+            Note::Expel { session } => self.edit(session, |record| record.expelled = true),
             Note::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
             }

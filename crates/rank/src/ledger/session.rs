@@ -35,6 +35,7 @@ pub(crate) struct SessionRecord {
     /// Reserved, and not yet part of a file.
     pub blocks: BlockIds,
     pub absence: Absence,
+    pub expelled: bool,
 }
 
 impl SessionRecord {
@@ -56,6 +57,7 @@ impl SessionRecord {
             read_grants: Arc::default(),
             blocks: BlockIds::default(),
             absence: Absence::default(),
+            expelled: false,
         }
     }
 

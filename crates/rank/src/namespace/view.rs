@@ -210,8 +210,8 @@ impl View<'_> {
         })?;
         let stopped_short = wants_more && resume.is_some();
         budget.spend(if stopped_short { budget.limits().step / SHORT_SCANS_PER_STEP } else { 0 })?;
-        // A replay would not stop at the same row.
-        self.plan.safe_only |= resume.is_some() && budget.spent_in_task() >= work;
+        // A replay would not stop at the same row. One that stops, as cold blocks can make it, is still a replay.
+        self.plan.safe_only |= resume.is_some() && budget.spent_in_task() >= work && !budget.is_repeating();
         Ok(Scanned { rows, resume })
     }
 

@@ -124,7 +124,7 @@ impl Rank {
                     capabilities.open_cache(no),
                     accounts.open(&record.credential),
                     now.instant,
-                    record.absence,
+                    record,
                 ),
             )
         });

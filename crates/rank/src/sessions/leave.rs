@@ -40,16 +40,15 @@ impl Rank {
 
     /// Cuts sessions off, to be evicted once their cache leases have ended.
     pub(crate) fn expel_where(&mut self, unwanted: impl Fn(&RankMap, SessionNo, &SessionRecord) -> bool) {
-        let mut conns = Vec::new();
-        for (no, _) in
-            self.db.ledger().sessions.iter().filter(|(no, record)| unwanted(&self.map, **no, record))
-        {
-            if let Some(session) = self.sessions.get_mut(no) {
-                session.expelled = true;
-                conns.extend(session.conn);
-            }
+        let sessions = self.db.ledger().sessions.iter();
+        let chosen = sessions.filter(|(no, record)| !record.expelled && unwanted(&self.map, **no, record));
+        for no in chosen.map(|(no, _)| *no).collect::<Vec<_>>() {
+            let Some(session) = self.sessions.get_mut(&no) else { continue };
+            session.expelled = true;
+            let conn = session.conn;
+            self.note(Note::Expel { session: no });
+            conn.into_iter().for_each(|conn| self.close(conn));
         }
-        conns.into_iter().for_each(|conn| self.close(conn));
     }
 
     pub(super) fn evict(&mut self, no: SessionNo) {

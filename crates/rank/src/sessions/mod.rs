@@ -28,7 +28,7 @@ pub use self::{
 use crate::{
     Rank,
     coherence::{CacheId, Revokes},
-    ledger::Note,
+    ledger::{Note, SessionRecord},
     rows::SessionNo,
     takeover::Takeover,
 };
@@ -103,9 +103,14 @@ impl Session {
     }
 
     /// Whatever lease it had has been running out for as long as it has been absent.
-    pub fn inherit(cache: CacheId, account: Account, now: Instant, absence: Absence) -> Session {
+    pub fn inherit(cache: CacheId, account: Account, now: Instant, record: &SessionRecord) -> Session {
+        let &SessionRecord { absence, expelled, .. } = record;
         let lease = (Takeover::caches_lapse(now) - now).saturating_sub(absence.total);
-        Session { inherited_silence: Some(absence), ..Session::new(cache, account, now, now + lease) }
+        Session {
+            inherited_silence: Some(absence),
+            expelled,
+            ..Session::new(cache, account, now, now + lease)
+        }
     }
 
     pub fn is_welcomed_on(&self, conn: Conn) -> bool {

@@ -89,13 +89,14 @@ pub struct Budget {
     /// The limits of the running task.
     step: usize,
     task: usize,
+    repeats: bool,
     peaks: Peaks,
 }
 
 impl Budget {
     pub fn new(limits: Limits) -> Budget {
         let Limits { step, task, .. } = limits;
-        Budget { limits, spent: 0, spent_before_task: 0, step, task, peaks: Peaks::default() }
+        Budget { limits, spent: 0, spent_before_task: 0, step, task, repeats: false, peaks: Peaks::default() }
     }
 
     pub fn limits(&self) -> &Limits {
@@ -121,13 +122,18 @@ impl Budget {
 
     pub fn begin_task(&mut self) {
         (self.spent_before_task, self.step, self.task) = (self.spent, self.limits.step, self.limits.task);
+        self.repeats = false;
         self.spent += 1;
     }
 
     /// For a task that repeats work which fitted a budget once, and must not stop short of it now: a replay,
     /// or a participant's share of a transaction. It may cost a little more this time.
     pub fn allow_repetition(&mut self) {
-        (self.step, self.task) = (self.limits.task, 2 * self.limits.task);
+        (self.step, self.task, self.repeats) = (self.limits.task, 2 * self.limits.task, true);
+    }
+
+    pub fn is_repeating(&self) -> bool {
+        self.repeats
     }
 
     pub fn spent_in_task(&self) -> usize {

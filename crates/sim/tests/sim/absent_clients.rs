@@ -348,3 +348,18 @@ fn a_reader_is_not_let_past_an_absent_writer_until_its_eviction_is_durable() {
     scene.lift(away);
     scene.end();
 }
+
+#[test]
+fn an_eviction_that_still_waits_for_the_clients_lease_is_finished_by_a_successor() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, node) = (scene.dirs[0], scene.clients[B]);
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    scene.by(B).change(lock(file));
+    scene.inflict(Fault::Death(node));
+    scene.expel(node, 0);
+    scene.run_for(millis(500));
+    scene.fail_over(0);
+    scene.run_for(seconds(15));
+    assert_eq!(scene.by(A).change(lock(file)), Outcome::Done, "the dead client still has its lock");
+    scene.end();
+}
