@@ -94,3 +94,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
 - 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
 - 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
+- 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
+- 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)

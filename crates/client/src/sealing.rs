@@ -17,6 +17,8 @@ use rankfs_proto::{
 use crate::{Error, PageEntry, Read, Result, Value, machine::Call};
 
 const DIRECTORIES_AT_ONCE: usize = 32;
+/// The kernel tells a mount of a file's last close only after that has returned, so a writer gets time to go.
+const CENSUSES: usize = 3;
 const CENSUS_POLL: Duration = Duration::from_millis(20);
 
 /// What the walk needs of a client. The simulator has its own.
@@ -121,6 +123,7 @@ pub async fn seal(
     };
 
     progress.begin(Stage::Listing);
+    progress.inodes.store(0, Relaxed);
     let mut levels = vec![vec![top.clone()]];
     while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
         let mut below = Vec::new();
@@ -172,10 +175,13 @@ impl<C: Calls> Walk<'_, C> {
     }
 
     async fn find_writer(&self, seal: SealId, rank: RankId) -> Result<Option<Ino>> {
-        let mut search = None;
+        let (mut search, mut censuses) = (None, 1);
         loop {
             match self.read(Read::Raw { rank, query: Query::Writers { seal, search } }).await? {
                 Value::Raw(Answer::Writers(Writers::None)) => return Ok(None),
+                Value::Raw(Answer::Writers(Writers::Found(_))) if censuses < CENSUSES => {
+                    (search, censuses) = (None, censuses + 1)
+                }
                 Value::Raw(Answer::Writers(Writers::Found(file))) => return Ok(Some(file)),
                 Value::Raw(Answer::Writers(Writers::Searching(next))) => search = Some(next),
                 Value::Raw(Answer::Error(errno)) => return Err(errno.into()),
@@ -201,18 +207,15 @@ impl<C: Calls> Walk<'_, C> {
         let explained = match error {
             Error::Errno(Errno::NotPermitted | Errno::Io) if marks_files => self.blame_a_file(dir).await,
             Error::Errno(Errno::NotPermitted) => self.blame_directory(dir).await,
+            Error::Errno(Errno::Busy) => Some(SealError::Sealed(dir.path.clone())),
             _ => None,
         };
         Err(explained.unwrap_or_else(|| failure(dir, error)))
     }
 
     async fn blame_directory(&self, dir: &Directory) -> Option<SealError> {
-        let (core, path) = (self.core(dir.handle).await.ok()?, dir.path.clone());
-        Some(match core.seal {
-            Seal::Permanent => SealError::Permanent(path),
-            seal if seal.has_marks() && self.caller.owns(&core) => SealError::Sealed(path),
-            _ => SealError::NotOwned(path),
-        })
+        let is_permanent = self.core(dir.handle).await.ok()?.seal == Seal::Permanent;
+        Some(if is_permanent { SealError::Permanent } else { SealError::NotOwned }(dir.path.clone()))
     }
 
     async fn blame_a_file(&self, dir: &Directory) -> Option<SealError> {

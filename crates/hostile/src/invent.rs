@@ -15,6 +15,7 @@ use rankfs_proto::{
         Answer, Change, MAX_RESERVED_BLOCKS, NewNode, Outcome, Query, RenameMode, Seen, SetAttr, SetTime,
         Write, WriteKind, XattrMode,
     },
+    seal::{SealId, SealStep, Span, WriterSearch},
     session::{MAX_TOPICS, ToClient},
     token::{Access, OpenToken},
     validate::{MAX_GROUPS, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES},
@@ -30,6 +31,7 @@ use crate::{
 const MEMORY: usize = 256;
 /// There are no quotas, so it must not fill the store. With this many more names made than removed, it removes.
 const MAX_SURPLUS: i64 = 3000;
+const MAX_SEALS: usize = 3;
 /// It does not hear of every removal.
 const SURPLUS_FORGOTTEN_A_SECOND: i64 = 5;
 
@@ -55,6 +57,7 @@ pub struct Inventor {
     files: Vec<Handle>,
     names: Vec<(Handle, Name, Kind)>,
     tokens: Vec<OpenToken>,
+    seals: Vec<SealId>,
     surplus: i64,
 }
 
@@ -64,9 +67,9 @@ fn remember<T>(rng: &mut SmallRng, known: &mut Vec<T>, item: T) {
 
 impl Inventor {
     pub fn new(seed: u64, targets: Targets) -> Inventor {
-        let (trespass, astray, large, rank, dirs, files, names, tokens, surplus) = Default::default();
+        let (trespass, astray, large, rank, dirs, files, names, tokens, seals, surplus) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
-        Inventor { rng, targets, trespass, astray, large, rank, dirs, files, names, tokens, surplus }
+        Inventor { rng, targets, trespass, astray, large, rank, dirs, files, names, tokens, seals, surplus }
     }
 
     pub fn forget_surplus(&mut self, time: Duration) {
@@ -92,6 +95,12 @@ impl Inventor {
             (ToClient::Reply { outcome: Outcome::Node(attr), .. }, Some((dir, name))) => {
                 self.surplus += 1;
                 self.found(*dir, name, Entry { handle: attr.handle, kind: attr.core.kind });
+            }
+            (ToClient::Reply { outcome: Outcome::Sealing { seal, .. }, .. }, _)
+                if !self.seals.contains(seal) =>
+            {
+                self.seals.insert(0, *seal);
+                self.seals.truncate(MAX_SEALS);
             }
             (ToClient::Reply { outcome: Outcome::Done, .. }, Some(_)) => self.surplus -= 1,
             _ => {}
@@ -178,7 +187,40 @@ impl Inventor {
             Verb::Release => Invention::Release(self.topics()),
             Verb::Holding => Invention::Holding,
             Verb::Flush => Invention::Flush,
+            Verb::Seal => self.seal(dir, node, name),
         }
+    }
+
+    /// It keeps to a few attempts, so that some are published, and leaves its homes open for the other verbs.
+    fn seal(&mut self, dir: Handle, node: Handle, name: Name) -> Invention {
+        let (serial, at) = (self.number(), self.rng.random_range(0..=MAX_SEALS));
+        let seal = self.seals.get(at).copied().unwrap_or(SealId { top: dir, serial });
+        let is_home = self.targets.homes.iter().any(|home| home.ino == dir.ino);
+        let (node, step) = match self.rng.random_range(0..12) {
+            0 if !is_home => (dir, SealStep::Begin),
+            0 | 1 => (dir, SealStep::Enter(seal)),
+            2 => (dir, SealStep::Mark(seal)),
+            3 | 4 => (seal.top, SealStep::Mark(seal)),
+            5 => (self.one_of(&[dir, seal.top, seal.top]), SealStep::Publish(seal)),
+            6 => (node, if self.rng.random() { SealStep::OpenForWriting } else { SealStep::MakePermanent }),
+            7 | 8 => {
+                let (dir, name, _) = self.known_name(dir, name);
+                (dir, SealStep::Remove(name))
+            }
+            9 => {
+                let search =
+                    WriterSearch { rank: self.rank, census: self.number(), from: Ino(self.number()) };
+                return Invention::Query(Query::Writers {
+                    seal,
+                    search: Some(search).filter(|_| self.rng.random()),
+                });
+            }
+            _ => {
+                let span = if self.rng.random() { Span::Only(name) } else { Span::After(Name::default()) };
+                return Invention::Query(Query::Sealed { dir: self.one_of(&[dir, seal.top]).ino, span });
+            }
+        };
+        Invention::Change(Change::Seal { node, step })
     }
 
     /// `file` is what the request is about. The token is a true one for that, or for another file, or an altered one.

@@ -34,14 +34,15 @@ pub enum Verb {
     Release,
     Holding,
     Flush,
+    Seal,
 }
 
 #[rustfmt::skip]
-const VERBS: [Verb; 25] = {
+const VERBS: [Verb; 26] = {
     use Verb::*;
     [
         Lookup, Shadow, GetAttr, Parent, List, ReadLink, GetXattr, ListXattrs, Extents, TestLock, Usage, Administer,
-        Make, Remove, Rename, Link, SetAttr, SetXattr, Write, Blocks, Lock, Place, Release, Holding, Flush,
+        Make, Remove, Rename, Link, SetAttr, SetXattr, Write, Blocks, Lock, Place, Release, Holding, Flush, Seal,
     ]
 };
 

@@ -123,6 +123,10 @@ impl Session {
                     self.send(ToRank::Holding { census, open: Vec::new() }, env);
                 }
             }
+            ToClient::WriterCensus(census) if env.mood.answers_censuses => {
+                let claims = env.inventor.inodes().into_iter().map(|file| (file, None));
+                self.send(ToRank::Writing { census, open: claims.collect() }, env);
+            }
             ToClient::Evicted { .. } | ToClient::Refused { .. } if self.conn == Some(conn) => {
                 (self.token, self.due) = (None, env.now + env.mood.pause);
                 self.waiting = true;

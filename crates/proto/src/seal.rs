@@ -44,7 +44,8 @@ pub struct SealId {
     pub serial: u64,
 }
 
-/// The first four seal a tree, and fail with `Again` if they find the attempt void.
+/// The first four seal a tree. They fail with `Again` if they find the attempt void, and with `Busy` at a directory
+/// that is sealed already.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealStep {
     /// Marks the top, which voids any earlier attempt there. The outcome is `Sealing`.

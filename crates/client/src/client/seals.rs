@@ -14,7 +14,14 @@ use crate::{
 impl Client {
     /// Makes a tree immutable, all or nothing. The caller must own all of it, and nobody may be changing it.
     pub async fn seal(&self, caller: &Caller, top: Handle, progress: &SealProgress) -> Result<(), SealError> {
-        sealing::seal(self, caller, top, progress).await
+        // The ranks do this too. Here it lets an error name the file at fault.
+        let squashes_root = self.0.cluster.credential.identity().root_squash;
+        let caller = &if squashes_root { caller.squashed() } else { caller.clone() };
+        match sealing::seal(self, caller, top, progress).await {
+            // The compaction of a file that has just been written counts as a change, though no user made it.
+            Err(SealError::Changed) => sealing::seal(self, caller, top, progress).await,
+            sealed => sealed,
+        }
     }
 
     /// Takes a sealed tree's name away. The tree lasts while any client [holds](Client::hold) its top.

@@ -12,7 +12,7 @@ use rankfs_proto::{
 
 use super::Author;
 use crate::{
-    namespace::{Node, Standing, Step, View, require, shadows},
+    namespace::{Node, Standing, Step, Stop, View, require, shadows},
     rows::{Key, Mark, Purge, Stage, hidden_name},
 };
 
@@ -78,7 +78,10 @@ fn mark_directory(view: &mut View, caller: &Caller, dir: &mut Node, seal: SealId
     if view.mark_of(dir, seal)?.is_some() {
         return Ok(());
     }
-    view.unmark(dir)?;
+    match view.unmark(dir) {
+        Err(Stop::Fail(Errno::NotPermitted)) => return Err(Errno::Busy.into()),
+        unmarked => unmarked?,
+    }
     let mark = new_mark(view, dir, seal, Stage::Marking(Name::default()))?;
     view.set_marks(dir, &[mark])
 }

@@ -34,7 +34,7 @@ impl View<'_> {
         });
         let mut entries: Entries = entries.collect::<Step<_>>()?;
         entries.retain(|(name, _)| !rows::is_hidden(name));
-        Ok((entries, scanned.resume.as_deref().and_then(next_after)))
+        Ok((entries, scanned.resume.as_deref().and_then(next_after).map(rows::past_hidden)))
     }
 
     /// The inode behind a name.

@@ -19,11 +19,10 @@ pub fn extents(view: &mut View, lessor: &mut Lessor, ino: Ino, first_chunk: u64)
     let file = view.home(ino)?;
     file.check_has_contents()?;
     let (extents, next_chunk) = view.extents(&file, first_chunk)?;
-    Ok(Answer::Extents {
-        core: lessor.lease(view, Topic::core(ino), file.scope(), *file.core()),
-        extents,
-        next_chunk,
-    })
+    let mut lease = |lessor: &mut Lessor| lessor.lease(view, Topic::core(ino), file.scope(), *file.core());
+    // The readers of a sealed tree have the core already, and each read grant would be a record in the journal.
+    let core = if file.core().seal.has_marks() { lessor.without_new_grants(lease) } else { lease(lessor) };
+    Ok(Answer::Extents { core, extents, next_chunk })
 }
 
 pub fn test_lock(view: &mut View, session: SessionNo, ino: Ino, lock: &FileLock) -> Step<Answer> {

@@ -87,7 +87,13 @@ fn page(view: &mut View, dir: &Node, seal: SealId, after: &Name) -> Step<Arc<Sea
         return Ok(page);
     }
     let limit = view.budget.step().div_ceil(WORK_PER_NAME).min(MAX_PAGE_ENTRIES as usize);
-    let (entries, next) = view.entries(dir.ino, after, limit)?;
+    let (mut entries, mut next) = view.entries(dir.ino, after, limit)?;
+    // A scan stops at a cold block. This page will be sent many times, so it is worth waiting to fill it.
+    while let Some(after) = next.take_if(|_| entries.len() < limit && view.has_room()) {
+        let more;
+        (more, next) = view.entries(dir.ino, &after, limit - entries.len())?;
+        entries.extend(more);
+    }
     for (_, Entry { handle, kind }) in &entries {
         view.prefetch_marked(*handle);
         if *kind == Kind::Symlink {

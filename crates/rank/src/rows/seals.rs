@@ -59,6 +59,11 @@ pub fn is_hidden(name: &[u8]) -> bool {
     name.starts_with(b"/")
 }
 
+/// Where a listing goes on. If that is among the hidden names, it would give one away, so it skips them all.
+pub fn past_hidden(after: Name) -> Name {
+    if after.starts_with(b"/0") { Name::new("/1") } else { after }
+}
+
 /// The steps of the path that a hidden name stands for.
 pub fn steps_of(name: &[u8]) -> impl DoubleEndedIterator<Item = Name> {
     let steps = name.split(|&byte| byte == b'/').skip(2);

@@ -18,8 +18,8 @@ pub struct Options {
     /// Give CephFS a 3 s beacon grace and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
-    /// On rankfs, seal the software tree and make the names above it permanent. The command scenario's program
-    /// does its own sealing
+    /// On rankfs, seal the software tree and, through mounts, make the names above it permanent. The command
+    /// scenario's program does its own sealing, and imports has no upgrade
     #[arg(long)]
     pub seal: bool,
     /// Chooses the names, modes and traffic [default: random]

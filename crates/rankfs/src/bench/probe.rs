@@ -163,6 +163,14 @@ impl Probe {
         self.change(dir.needs, Call::Mkdir(&dir.path)).await
     }
 
+    pub async fn seal(&mut self, dir: &Place) -> Result<()> {
+        self.change(dir.needs, Call::Seal(&dir.path)).await
+    }
+
+    pub async fn remove_sealed(&mut self, dir: &Place) -> Result<()> {
+        self.change(dir.needs, Call::RemoveSealed(&dir.path)).await
+    }
+
     pub async fn link(&mut self, from: &Place, to: &Place) -> Result<()> {
         self.change(from.needs.and(to.needs), Call::Link { from: &from.path, to: &to.path }).await
     }

@@ -193,3 +193,9 @@ fn real_programs_and_a_workflow_run_through_mounts_and_check_their_results() {
     assert!(is_positive(&workflow["tasks_per_hour"]) && is_positive(&workflow["run_requests"]));
     assert!(is_positive(&finish(programs)["warm_start_ms"]));
 }
+
+#[test]
+fn imports_runs_from_a_sealed_tree_and_removes_it() {
+    let result = finish(start("imports --seal --clients 4"));
+    assert!(result.to_string().contains("\"first_start\""), "{result}");
+}

@@ -22,4 +22,5 @@ mod purge;
 mod quarantine;
 mod rados;
 mod ranks;
+mod sealing;
 mod takeover;

@@ -20,6 +20,7 @@ mod monitors;
 mod outages;
 mod regressions;
 mod scene;
+mod sealing;
 mod seeds;
 mod shared_directories;
 mod slow_store;

@@ -1,4 +1,4 @@
-//! Thousands of interpreters start at once with cold caches during an upgrade, and then once more.
+//! Thousands of interpreters start at once with cold caches during an upgrade or from a sealed tree, and then once more.
 
 use anyhow::Result;
 
@@ -8,9 +8,14 @@ use crate::bench::{
 };
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
-    let crew =
-        conductor.hire(Workload::Imports(Imports { clients: conductor.options.clients(3000).max(2) }))?;
-    conductor.measure_stage("first_start_with_upgrade", crew, Stage::Load, None)?;
+    let (clients, sealed) = (conductor.options.clients(3000).max(2), conductor.options.seals());
+    let crew = conductor.hire(Workload::Imports(Imports { clients, sealed }))?;
+    conductor.measure_stage(
+        if sealed { "first_start" } else { "first_start_with_upgrade" },
+        crew,
+        Stage::Load,
+        None,
+    )?;
     conductor.measure_stage("second_start", crew, Stage::Stat, None)?;
     conductor.audit(crew)
 }

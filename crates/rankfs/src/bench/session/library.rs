@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rankfs_client::{Client, Error, Paths};
+use rankfs_client::{Client, Error, Paths, SealProgress};
 use rankfs_proto::{Caller, ops::RenameMode};
 
 use super::{Call, Counters, Node, Reply};
@@ -43,6 +43,17 @@ impl Library {
             Call::Rename { from, to } => _ = paths.rename(from, to, RenameMode::Replace).await?,
             Call::Unlink(path) => _ = paths.unlink(path).await?,
             Call::Rmdir(path) => _ = paths.rmdir(path).await?,
+            Call::Seal(path) => {
+                let (top, progress) = (paths.resolve(path, true).await?.handle, SealProgress::default());
+                // Boxed, or every call of every client would be as large as this one.
+                Box::pin(paths.client().seal(paths.caller(), top, &progress))
+                    .await
+                    .map_err(|error| error.errno())?;
+            }
+            Call::RemoveSealed(path) => {
+                let (dir, name) = paths.resolve_parent(path.as_bytes()).await?;
+                paths.client().remove_sealed(paths.caller(), dir, name).await?;
+            }
             Call::Sync(_) => paths.client().sync().await?,
         }
         Ok(Reply::Done)

@@ -53,6 +53,13 @@ pub enum Call<'a> {
     Rmdir(&'a str),
     /// Returns once this client's changes in the directory are safe.
     Sync(&'a str),
+    /// These two are for the library alone.
+    Seal(&'a str),
+    RemoveSealed(&'a str),
+}
+
+fn only_the_library_seals() -> io::Error {
+    io::Error::other("--seal needs rankfs through its library")
 }
 
 #[derive(Debug)]

@@ -44,6 +44,7 @@ impl Posix {
             Call::Rename { from, to } => fs::rename(at(from), at(to)).map(done),
             Call::Unlink(path) => fs::remove_file(at(path)).map(done),
             Call::Rmdir(path) => fs::remove_dir(at(path)).map(done),
+            Call::Seal(_) | Call::RemoveSealed(_) => Err(super::only_the_library_seals()),
             Call::Sync(path) => File::open(at(path))?.sync_all().map(done),
         }
     }

@@ -141,8 +141,8 @@ pub fn start(
         "this scenario holds checkpoints back, so it must start a rankfs cluster of its own"
     );
     ensure!(
-        !options.seals() || cluster.is_none(),
-        "--seal makes names permanent, which cannot be undone, so it must start a cluster of its own"
+        !(options.seal && matches!(options.target, Target::RankfsMount)) || cluster.is_none(),
+        "through mounts, --seal makes names permanent, which cannot be undone, so it must start a cluster of its own"
     );
     Ok(match (&options.target, cluster) {
         (Target::Posix(paths), _) => Box::new(Foreign(paths.clone())),

@@ -1,4 +1,4 @@
-//! Every client starts the same Python environment, while client 0 upgrades it.
+//! Every client starts the same Python environment, while client 0 upgrades it or after that has sealed it.
 //!
 //! The upgrade replaces modules one at a time and in a known order, and a module's mode gives its
 //! version. So whoever has seen a new module must never again see an old one at or before it.
@@ -28,26 +28,36 @@ const SEARCH_PATH: [&str; 3] = ["scripts", "lib", "lib-dynload"];
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Imports {
     pub clients: usize,
+    pub sealed: bool,
 }
 
 pub struct Client {
     env: Place,
     rank: RankId,
     upgrader: bool,
+    sealed: bool,
     /// Modules before this one, in the order of the upgrade, are known to be new.
     known_new: usize,
 }
 
-impl Client {
-    pub(super) fn new(layout: Layout, number: usize) -> Client {
+impl Imports {
+    pub(super) fn client(self, layout: Layout, number: usize) -> Client {
         let rank = layout.busiest();
-        Client { env: layout.subtree(rank).join("env"), rank, upgrader: number == 0, known_new: 0 }
+        Client {
+            env: layout.subtree(rank).join("env"),
+            rank,
+            upgrader: number == 0,
+            sealed: self.sealed,
+            known_new: 0,
+        }
     }
+}
 
+impl Client {
     pub async fn run(&mut self, stage: Stage, probe: &mut Probe) -> Result<()> {
         match (stage, self.upgrader) {
             (Stage::PrepareShared, true) => self.install(probe).await,
-            (Stage::Load, true) => self.upgrade(probe).await,
+            (Stage::Load, true) if !self.sealed => self.upgrade(probe).await,
             (Stage::Audit, true) => self.audit(probe).await,
             (Stage::Load | Stage::Stat, false) => self.start_interpreter(probe).await,
             _ => Ok(()),
@@ -74,7 +84,8 @@ impl Client {
             }
             probe.create_with_mode(&self.module(module), OLD).await?;
         }
-        probe.make_safe(&self.package(PACKAGES - 1), self.rank).await
+        probe.make_safe(&self.package(PACKAGES - 1), self.rank).await?;
+        if self.sealed { probe.seal(&self.env).await } else { Ok(()) }
     }
 
     async fn upgrade(&mut self, probe: &mut Probe) -> Result<()> {
@@ -120,7 +131,8 @@ impl Client {
         for package in 0..PACKAGES {
             self.import(package, probe).await?;
         }
-        probe.expect_names(&self.env.join("staging"), []).await
+        probe.expect_names(&self.env.join("staging"), []).await?;
+        if self.sealed { probe.remove_sealed(&self.env).await } else { Ok(()) }
     }
 }
 

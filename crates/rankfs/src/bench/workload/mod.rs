@@ -69,7 +69,7 @@ impl Workload {
             | Workload::Shuttle(Shuttle { clients, .. })
             | Workload::Readers(Readers { clients, .. })
             | Workload::Heap(Heap { clients, .. })
-            | Workload::Imports(Imports { clients }) => *clients,
+            | Workload::Imports(Imports { clients, .. }) => *clients,
         }
     }
 
@@ -106,7 +106,7 @@ impl Workload {
             Workload::Mdtest(mdtest) => mdtest.pair(layout, team).map(Script::Mdtest).into(),
             Workload::Churn(churn) => vec![Script::Churn(churn.client(layout, team))],
             Workload::Shuttle(shuttle) => vec![Script::Shuttle(shuttle.client(layout, team))],
-            Workload::Imports(_) => vec![Script::Imports(imports::Client::new(layout, team))],
+            Workload::Imports(imports) => vec![Script::Imports(imports.client(layout, team))],
             Workload::Readers(readers) => vec![Script::Readers(readers.client(layout, team))],
             Workload::Heap(heap) => vec![Script::Heap(heap.client(layout, team))],
         };
