@@ -144,19 +144,13 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | |
 | The simulator's reference allows ELOOP from a rename of a directory whose check would walk more than `Limits::tiny().depth()` levels | The limit on that walk is documented and now tiny in the simulator, and two seeds built trees deep enough to reach it. It is allowed only if the walk meets neither end of the move nor the root within 32 levels. A script checks both sides of the boundary | |
 | Every tenth seed of `--jobs mixed` runs as `--jobs large`, and seeds with tiny tuning have tiny limits | No test had failed. It adds deep trees, large files and drains to those seeds, so that the usual run reaches the new branches | |
-| `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` is replaced by `a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it` and `after_a_lock_while_a_change_waits_in_the_top_directory` | It held the seeker back behind the top directory's lock while rank 0 was down. That wait was itself a defect, and the second new test forbids it, with the same fault ([96](96-workarounds-that-watch-nobody.md)). The first tells the kernel the same two sizes, and demands one renewal and then none, as before. Sizes told *during* a renewal are now checked only by the unit test in `kernel/sizes.rs` | Accepted. The first new test shows on a real mount that answers reach the bookkeeping, and the unit test has the old test's order of answers |
 | `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` is replaced by `a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it` and `after_a_lock_while_a_change_waits_in_the_top_directory` | It held the seeker back behind the top directory's lock while rank 0 was down. That wait was itself a defect, and the second new test forbids it, with the same fault ([96](96-workarounds-that-watch-nobody.md)). The first tells the kernel the same two sizes, and demands one renewal and then none, as before. Sizes told *during* a renewal are now checked only by the unit test in `kernel/sizes.rs` | Accepted. The old test could not stay, since it needed the wait that is now forbidden. The demand of one renewal and then none is the same, and the unit test has another size both before and after the touch's answer |
 | Chaos's stranded `zombie` also cuts its clients off from the other servers | The fault is to keep clients with a deposed holder for longer than a cache lease. They now learnt of the successor from other servers after 5 s, and the planted `NoLease` gave 1 finding where its last record had 28. Its length, its share of the draws and every check are the same | |
 | In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | Stricter: a guard on the workload is gone, and no check is changed |
 | `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | |
-| `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | |
+| `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | Accepted. Every assertion is the same, with the id that the rank gave. It no longer evicts by an id without its leading zeros |
 | The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | Justified: both jobs saw the same version, and a living job's bytes are excused only where the second killed job replaced them. It was too wide, since it excused any later write that was never flushed. It now demands that this job was killed, and that no other client had seen the write by then. It is still a gap in promise 28, and not a promise kept |
 | The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | The deadline is justified. Nothing promises a rate, and it runs from the oldest call that waits, so others' progress hides no hang. The workload is justified too, since one block of 4 MiB takes 131,072 tiny fetches, but it is **not** as strict: the simulator never compacts across a wide hole, and nothing was added in its place |
 | The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Five seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | |
-| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | **Weaker, since the promise is narrower.** The second excuse needs a killed job's write on the same byte, from the same client, before the flush. So it allows no result that the first would not allow for that write. It cannot be made as strict without a clock |
-| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | **Weaker than its draft, which never passed.** A call that hangs or starves still fails it, but a chunk that is written at both ends is now met only by tests on real mounts ([105](105-reviewing-contents.md)) |
-| `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | Accepted. Every assertion is the same, with the id that the rank gave. It no longer evicts by an id without its leading zeros |
-| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
-| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |
 | The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |
 | The simulator's reference keeps the later of a file's time and a write's (`f8a3957`) | It took the write's, as the rank did, and a late commit that moved `mtime` backwards was one of the defects | As strict. It still predicts one time to the second, and a time that went back would differ from it |

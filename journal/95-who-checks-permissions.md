@@ -15,7 +15,15 @@ modes. A process also kept a group for a second after it had left it. The mount 
 | 2,000 creates with random names in one directory, from two mounts | 24,009 | 42,016 | 6,002 | 9,952 |
 | `touch` on rank 1, after rank 0 has been down for 11 s | Done in 0.04 s | Still waiting after 15 s | | |
 
-The machine had a load of about 100 on 32 cores, so the times of those runs mean little, and are left out. The script prints them.
+The times are from a later run, at `65a4c5f`, on 8 idle cores. Each is the median of three rounds, in seconds. A project's tree is one where every step depends on a group.
+
+| Work | Own tree: mount checks | Kernel too | Project's tree: mount checks | Kernel too |
+|---|---|---|---|---|
+| Starting Python | 1.54 | 2.20 | 2.81 | 3.49 |
+| `tar -x` | 2.88 | 3.48 | 2.53 | 2.85 |
+| Creates in one directory | 1.93 | 2.93 | 2.37 | 3.29 |
+
+That was before groups were kept for a millisecond, which is why Python was so much slower in the project's tree.
 
 The reason is that the kernel asks for a directory's attributes before each step through it, in a request that is the same as a `stat`'s. So each step is two trips, and the answer must have the directory's times.
 Every create revokes those, which costs the extra requests, and no shadow has them, which is the wait for rank 0.
