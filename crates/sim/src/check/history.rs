@@ -32,6 +32,8 @@ pub struct Record {
 #[derive(Default)]
 pub struct History {
     pub records: Vec<Record>,
+    /// How many directories a request may walk up, on the ranks that answered.
+    pub longest_walk: usize,
     ticks: u64,
     /// The calls that have no reply yet, or only an early one.
     unfinished: Vec<CallId>,

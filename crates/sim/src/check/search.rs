@@ -54,17 +54,17 @@ pub struct Stuck {
 }
 
 /// `steps` are sorted by `from`. Returns the final state.
-pub fn linearize(steps: &[Step]) -> Result<FileSystem, Stuck> {
+pub fn linearize(steps: &[Step], first: &FileSystem) -> Result<FileSystem, Stuck> {
     // A wrong turn that shows only much later is costly to take back, and another preference may avoid it.
-    search(steps, |step| step.until)
-        .or_else(|stuck| if stuck.gave_up { search(steps, |step| step.from) } else { Err(stuck) })
+    search(steps, first, |step| step.until)
+        .or_else(|stuck| if stuck.gave_up { search(steps, first, |step| step.from) } else { Err(stuck) })
 }
 
 /// Tries the steps that could come next in the order of their `preference`.
-fn search(steps: &[Step], preference: fn(&Step) -> u64) -> Result<FileSystem, Stuck> {
+fn search(steps: &[Step], first: &FileSystem, preference: fn(&Step) -> u64) -> Result<FileSystem, Stuck> {
     let mut seen = FxHashSet::default();
     let mut best = Position::default();
-    let start = Position { state: FileSystem::new(), ..Position::default() }.settle(steps);
+    let start = Position { state: first.clone(), ..Position::default() }.settle(steps);
     // Each with the number of its open steps that have been tried.
     let mut path = vec![(start, 0)];
     while let Some((position, tried)) = path.last_mut().filter(|_| seen.len() < MOST_STATES) {

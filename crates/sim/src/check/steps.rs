@@ -27,7 +27,7 @@ use crate::{
 /// Checks a history in which every change has finished, and returns the state that it leads to.
 pub fn linearize(history: &History) -> FileSystem {
     let order = |steps: &[Step]| {
-        search::linearize(steps).unwrap_or_else(|stuck| {
+        search::linearize(steps, &FileSystem::new(history.longest_walk)).unwrap_or_else(|stuck| {
             promise!(false, "{}", explain(history, steps, &stuck));
             unreachable!()
         })

@@ -67,6 +67,8 @@ pub struct FileSystem {
     /// Sorted. A deleted inode stays, with no links.
     nodes: Vec<(Ino, Rc<Node>)>,
     fingerprint: u64,
+    /// How many directories a request may walk up.
+    longest_walk: usize,
     /// The search keeps those that some call may still miss.
     pub lags: Vec<Lag>,
 }
@@ -115,8 +117,8 @@ impl Node {
 }
 
 impl FileSystem {
-    pub fn new() -> FileSystem {
-        let mut formatted = FileSystem::default();
+    pub fn new(longest_walk: usize) -> FileSystem {
+        let mut formatted = FileSystem { longest_walk, ..FileSystem::default() };
         let core = fresh_core(Kind::Directory, 0o1777, &Caller::root());
         formatted.insert(Ino::ROOT, Node::new(core, Ino::ROOT, Bytes::new()));
         formatted

@@ -6,7 +6,6 @@ use rankfs_proto::{
     attr::STICKY,
     ops::{NewNode, RenameMode},
 };
-use rankfs_rank::Limits;
 
 use super::{FileSystem, Node, Objections};
 
@@ -138,7 +137,7 @@ impl FileSystem {
 
     /// Whether a rank may give up the walk from `dir` before it meets the root or one of `ends`.
     fn is_too_far_below(&self, dir: Ino, ends: [Ino; 2]) -> bool {
-        let mut walk = self.path_up(dir).take(Limits::tiny().depth());
+        let mut walk = self.path_up(dir).take(self.longest_walk);
         !walk.any(|ino| ino == Ino::ROOT || ends.contains(&ino))
             && self.path_up(dir).last() == Some(Ino::ROOT)
     }
