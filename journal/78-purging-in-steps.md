@@ -27,7 +27,7 @@ one in memory, the build was the development one, and the machine's 32 cores had
 | 1,000 of 100 GiB | All 25.6 million rows were gone within 8 minutes, with no takeover. Blocks went at about 15,000 a second, and I stopped the run with more than half of them left, so it gave no figure for the bystander |
 
 In the large run the holder took 4.2 GB, with a cache of 1 GiB and 500 threads for the local store, and it still grew by nearly 1 MB a second
-when only deletions were left. I did not find out why. Files that were removed meanwhile waited behind those rows, since the queue is served in order. The outside script in which thousands of
+when only deletions were left. [Entry 107](107-a-second-reading-of-the-rank.md) has the cause. Files that were removed meanwhile waited behind those rows, since the queue is served in order. The outside script in which thousands of
 sessions reserve 4,096 ids and hang up now passes: the 3,078 that got their ids were evicted with no takeover, and a bystander waited 0.3 s under that load.
 
 ## The client that will not answer

@@ -96,3 +96,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
 - 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
+- 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
