@@ -167,5 +167,6 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | **Accepted.** Every assertion is the same, with the real id in place of a chosen one |
 | The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
 | The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |
+| The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Nine seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | |
 | The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |
 | `breaches::no_lease` looks for its random seed under `--jobs zombies` | Among the mixed seeds the first to notice the breach was 367, and then 458, of the 2,000 allowed, so any change could have left none. Of the first 100 aimed seeds, 9 notice it ([107](107-a-second-reading-of-the-rank.md)). The breach, the script, the verdict and the demand that the seed passes without the breach are the same, and the mixed seeds draw what they drew | |

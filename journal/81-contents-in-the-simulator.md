@@ -50,18 +50,19 @@ Seed 14,440 showed the same thing with a living job's write in between, which th
 where the other order is right, so it is allowed too. [Entry 36](36-tests-that-were-changed.md) lists both changes.
 
 ## One seed in 4,000
-Longer runs of `6056d89` failed at about that rate. Eight seeds had four causes, and one of those was in the judge.
+Longer runs of `6056d89` failed at about that rate. Eighteen seeds had five causes, and one of those was in the judge.
 
 | What happened | Outcome |
 |---|---|
 | A client's commit landed, but its answer was held up. Another client read those bytes and replaced them. A read on the first client then laid its backlog, with that commit still in it, over the newer bytes (seed 1,056,066). No job was killed | Mended. A backlog may be laid only over the version that its commit knew, or the next. After that a read or a `stat` waits for the commit, as a `stat` already did for appends |
 | A rerun wrote, a living job on the killed one's client truncated the file, and the late write came last. The truncation had deleted the chunk with its note of the rerun, and a client never overtook itself (seed 1,012,770) | Mended. The earlier fix had kept only other clients' *cuts*. Now a truncation or a hole stands for all that it wiped out, and hides its own client's late write too, unless it came straight after the version which that write saw. The earlier fix is gone |
 | A rerun punched a hole beyond the end of the file. Nothing was there, so the rank recorded nothing, and the late write landed in the hole (seed 1,062,956) | Mended: the whole of a hole is recorded, in the last chunk or as a cut |
-| A living job wrote, and had not flushed. A job on the same client then wrote further on, and was killed, and its rerun truncated the file. The living write landed on top, and the killed one beneath (seeds 1,006,475, 1,018,486, 1,051,080, 1,057,606 and 1,057,854) | The judge was wrong |
+| A job was killed during an `fallocate` that only lengthened the file. That destroys nothing, so it named no version, and it landed after the rerun's truncation (seed 1,019,275) | Mended: every change of bytes or length names its version |
+| A living job wrote, and had not flushed. A job on the same client then wrote further on, and was killed, and its rerun truncated the file. The living write landed on top, and the killed one beneath (seed 1,051,080, and eight more) | The judge was wrong |
 
 The second fix is safe because a truncation that is answered before a write is part of what that write has seen. One that is not answered yet runs beside the write, so either order is right.
 One whose caller was killed before the write must lie beneath it, but it names its version, so it lands straight after that or not at all.
-The read's fix changed the course of seed 1,012,770, which then passed with its defect still there. Its trace had shown another cause, so unit tests stand in for it.
+The read's fix changed the course of seed 1,012,770, which then passed with its defect still there. Its trace had shown another cause, so unit tests stand in for it. Seed 1,019,275 went the same way, and a script stands in for that.
 
 In the last row the judge allowed the living job's *bytes*, since its write raced with the truncation, and forbade the *length* that holds them. It had counted the killed job's write as a new value for every
 position before it, though a write only ever makes a file longer. The system could satisfy that by making all earlier writes on that client late too. That is the first defect in the table above, where a living job flushes

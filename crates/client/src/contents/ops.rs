@@ -314,7 +314,7 @@ impl Contents {
                 (run.file(), self.settings.room_for(run.overtaken > 0), WriteKind::Erase(zero.clone()));
             let write = Write { kind, min_size, mtime: Some(SetTime::Now), room, ..Write::default() };
             let change = |if_version| Change::Write { file, write: Write { if_version, ..write.clone() } };
-            match self.change_unless_overtaken(client, run, !zero.is_empty(), change) {
+            match self.change_unless_overtaken(client, run, true, change) {
                 Err(Stop::Fail(Errno::Fragmented)) => {
                     let now = self.now.wall;
                     let file = self.woken(ino);
@@ -336,17 +336,17 @@ impl Contents {
         self.change_unless_overtaken(client, run, set.size.is_some(), change)
     }
 
-    /// A change that `destroys` bytes names the version that it is meant for. So if its caller is killed while it is
+    /// A change of bytes or length names the version that it is meant for. So if its caller is killed while it is
     /// on its way, it cannot land on what a rerun has written.
     fn change_unless_overtaken(
         &mut self,
         client: &mut ClientMachine,
         run: &mut Running,
-        destroys: bool,
+        alters_contents: bool,
         change: impl Fn(Option<u64>) -> Change,
     ) -> Step<Attr> {
         loop {
-            let is_conditional = destroys && run.overtaken < self.settings.max_overtaken;
+            let is_conditional = alters_contents && run.overtaken < self.settings.max_overtaken;
             let version = if is_conditional { Some(self.core(client, run)?.version) } else { None };
             run.progress = Progress::Sent;
             let call = Call::Change { caller: run.caller().clone(), change: change(version), session: None };
