@@ -139,34 +139,23 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Change | Why | Second check |
 |---|---|---|
 | `thirty_seeds_of_long_outages_pass` runs thirty more seeds if the first thirty had too few evictions | It demands more than 15 evictions, to show that the seeds are not tame. At `6c1af07` thirty seeds average 16 (130 in 240), so any change to the protocol's timing tossed a coin, and a change to file locks got 15. The same seeds must still pass, and the same totals be reached | Accepted. It still exercises more than 15 evictions and a lost change, with every seed judged. But it would notice tamer seeds only once they had half as many evictions |
-| `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | Accepted. The same words must be in a failure of the same schedules. It stops at the first that has them, and no longer cares what fails before |
+| `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | **Accepted.** The test is to show that the checker sees a lost record when the fence is gone, and it still cannot pass otherwise. Which schedule fails first was never a promise. It stops at the first that loses one |
 | The setting of two regression tests of a link that waits for a vote takes a client's capability back before it cuts the client off | They need a directory that is half moved, and got it only if three look-ups were all answered before their read grant was durable. One more operation on the store changed that, and the move ran to its end. The faults and all that they assert are unchanged | Accepted. It adds one `chmod`, and both tests still require that rank 0 prepares, so they cannot pass without the half-moved directory |
-| `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | |
-| The simulator's reference allows ELOOP from a rename of a directory whose check would walk more than `Limits::tiny().depth()` levels | The limit on that walk is documented and now tiny in the simulator, and two seeds built trees deep enough to reach it. It is allowed only if the walk meets neither end of the move nor the root within 32 levels. A script checks both sides of the boundary | |
-| Every tenth seed of `--jobs mixed` runs as `--jobs large`, and seeds with tiny tuning have tiny limits | No test had failed. It adds deep trees, large files and drains to those seeds, so that the usual run reaches the new branches | |
+| `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | **Accepted.** Without the cut the client is no longer kept with the deposed holder. `no_lease` and `no_fence` both demand that these scripts fail, and they do |
+| The simulator's reference allows ELOOP from a rename of a directory whose check would walk more than `Limits::tiny().depth()` levels | The limit on that walk is documented and now tiny in the simulator, and two seeds built trees deep enough to reach it. It is allowed only if the walk meets neither end of the move nor the root within 32 levels. A script checks both sides of the boundary | **It was less strict, and is mended.** It also excused ELOOP at 32 levels on ranks with the real limit of 4,096. The reference is now told the limit of the run. That mend (b3aad8b) was read by someone else, and is accepted: it only narrows the excuse, to the two walks that the rank makes |
+| Every tenth seed of `--jobs mixed` runs as `--jobs large`, and seeds with tiny tuning have tiny limits | No test had failed. It adds deep trees, large files and drains to those seeds, so that the usual run reaches the new branches | **Accepted.** Those seeds keep every call and fault that they drew, and gain some. About one seed in seven still has the real limits. They keep the kinds, though, and not the same course, so the suite's 300 seeds are now 270 mixed and 30 large. No mixed seed in `seeds_that_found_bugs_pass` is among those changed |
 | `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` is replaced by `a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it` and `after_a_lock_while_a_change_waits_in_the_top_directory` | It held the seeker back behind the top directory's lock while rank 0 was down. That wait was itself a defect, and the second new test forbids it, with the same fault ([96](96-workarounds-that-watch-nobody.md)). The first tells the kernel the same two sizes, and demands one renewal and then none, as before. Sizes told *during* a renewal are now checked only by the unit test in `kernel/sizes.rs` | Accepted. The old test could not stay, since it needed the wait that is now forbidden. The demand of one renewal and then none is the same, and the unit test has another size both before and after the touch's answer |
-| Chaos's stranded `zombie` also cuts its clients off from the other servers | The fault is to keep clients with a deposed holder for longer than a cache lease. They now learnt of the successor from other servers after 5 s, and the planted `NoLease` gave 1 finding where its last record had 28. Its length, its share of the draws and every check are the same | |
+| Chaos's stranded `zombie` also cuts its clients off from the other servers | The fault is to keep clients with a deposed holder for longer than a cache lease. They now learnt of the successor from other servers after 5 s, and the planted `NoLease` gave 1 finding where its last record had 28. Its length, its share of the draws and every check are the same | **Accepted,** from reading. Only the stranded quarter changes, and it gains cuts and loses none |
 | In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | Stricter: a guard on the workload is gone, and no check is changed |
-| `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | |
+| `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | **Accepted,** from reading. The deposed holder is resumed as before, and any answer to either read still fails the test |
 | `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | Accepted. Every assertion is the same, with the id that the rank gave. It no longer evicts by an id without its leading zeros |
 | The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | Justified: both jobs saw the same version, and a living job's bytes are excused only where the second killed job replaced them. It was too wide, since it excused any later write that was never flushed. It now demands that this job was killed, and that no other client had seen the write by then. It is still a gap in promise 28, and not a promise kept |
 | The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | The deadline is justified. Nothing promises a rate, and it runs from the oldest call that waits, so others' progress hides no hang. The workload is justified too, since one block of 4 MiB takes 131,072 tiny fetches, but it is **not** as strict: the simulator never compacts across a wide hole, and nothing was added in its place |
-| The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Five seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | |
-| The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |
+| The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Five seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | Accepted, from reading. A write can only lengthen a file, so the old judge forbade a length while it allowed the bytes in it. Stamps are unique in a file, so the excuse cannot apply to a byte, and an owed truncation that follows the earlier write still replaces it. No planted breach aims at this rule |
+| The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | Accepted, from reading. It puts off only a kill of a server that is already dead, and tries again at every step. But nothing asserts that the kill happened before the run ended |
 | The simulator's reference keeps the later of a file's time and a write's (`f8a3957`) | It took the write's, as the rank did, and a late commit that moved `mtime` backwards was one of the defects | As strict. It still predicts one time to the second, and a time that went back would differ from it |
-| `thirty_seeds_of_long_outages_pass` runs thirty more seeds if the first thirty had too few evictions | It demands more than 15 evictions, to show that the seeds are not tame. At `6c1af07` thirty seeds average 16 (130 in 240), so any change to the protocol's timing tossed a coin, and a change to file locks got 15. The same seeds must still pass, and the same totals be reached | |
-| `without_the_fence_a_zombie_is_caught` runs all its fifty schedules, and demands that one loses an acknowledged record | It demanded that the first schedule to fail should fail in that way. One more operation on the store made the first fail by overlapping leases instead, which the same breach also causes. The breach, the seed and the schedules are the same | **Accepted.** The test is to show that the checker sees a lost record when the fence is gone, and it still cannot pass otherwise. Which schedule fails first was never a promise. It stops at the first that loses one |
-| The setting of two regression tests of a link that waits for a vote takes a client's capability back before it cuts the client off | They need a directory that is half moved, and got it only if three look-ups were all answered before their read grant was durable. One more operation on the store changed that, and the move ran to its end. The faults and all that they assert are unchanged | **Accepted.** Both tests still demand that rank 0 prepares, so they fail if the directory is not half moved |
-| `depose_unawares`, in the simulator's `fencing.rs`, also cuts the client off from the other servers | Its tests need a client that has not heard of the successor, and require its calls to wait. A client with no monitor now learns of the successor from any server, and was rightly answered by it. The holder's faults, the calls, the times and the assertions are the same, and the planted breaches `NoLease` and `NoFence` are still caught by them | **Accepted.** Without the cut the client is no longer kept with the deposed holder. `no_lease` and `no_fence` both demand that these scripts fail, and they do |
-| The simulator's reference allows ELOOP from a rename of a directory whose check would walk more than `Limits::tiny().depth()` levels | The limit on that walk is documented and now tiny in the simulator, and two seeds built trees deep enough to reach it. It is allowed only if the walk meets neither end of the move nor the root within 32 levels. A script checks both sides of the boundary | **It was less strict, and is mended.** It also excused ELOOP at 32 levels on ranks with the real limit of 4,096. The reference is now told the limit of the run |
-| Every tenth seed of `--jobs mixed` runs as `--jobs large`, and seeds with tiny tuning have tiny limits | No test had failed. It adds deep trees, large files and drains to those seeds, so that the usual run reaches the new branches | **Accepted.** Those seeds keep every call and fault that they drew, and gain some. About one seed in seven still has the real limits |
-| `a_seek_proves_nothing_if_another_size_was_told_before_its_look_up` is replaced by `a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it` and `after_a_lock_while_a_change_waits_in_the_top_directory` | It held the seeker back behind the top directory's lock while rank 0 was down. That wait was itself a defect, and the second new test forbids it, with the same fault ([96](96-workarounds-that-watch-nobody.md)). The first tells the kernel the same two sizes, and demands one renewal and then none, as before. Sizes told *during* a renewal are now checked only by the unit test in `kernel/sizes.rs` | |
-| Chaos's stranded `zombie` also cuts its clients off from the other servers | The fault is to keep clients with a deposed holder for longer than a cache lease. They now learnt of the successor from other servers after 5 s, and the planted `NoLease` gave 1 finding where its last record had 28. Its length, its share of the draws and every check are the same | **Accepted,** from reading. Only the stranded quarter changes, and it gains cuts and loses none |
-| In the simulator's workload, an evicted client uploads its block like any other (`0c6d507`) | It used to skip the upload, because the block would have leaked. The audit, which requires the pool to equal the files' extents, is the same ([79](79-sweeping-without-listing.md)) | **Stricter.** It takes an exception out, and adds none |
-| `a_client_that_reaches_only_a_deposed_server_reads_nothing_old` starts its standby after the reader is cut off, and pauses the successor and the monitors before the reads | A client now learns of a takeover from any server, so the reader reached the successor and got right answers, which the test forbids. The assertion is the same: no answer at all | **Accepted,** from reading. The deposed holder is resumed as before, and any answer to either read still fails the test |
-| `a_dead_client_is_found_from_the_warning_and_evicted` reads the client's id from `client list` | A client no longer chooses its id | **Accepted.** Every assertion is the same, with the real id in place of a chosen one |
-| The simulator's judge of contents lets a killed job's write lie on top of another client's later one, if that job was killed too before it flushed, or had overwritten those bytes on its own client | Seeds failed on it, and the rank has nothing to order the two by ([81](81-contents-in-the-simulator.md)). It is a known gap in `docs/promises.md`. The planted `LateOnTop` is still noticed | |
-| The simulator's run of contents gives each call 60 s after the last fault, where it gave all jobs 60 s together. Its logs are shorter, and no chunk is written at both ends | Seeds that were making steady progress, in fetches of 32 bytes, ran out of time before the test had ever passed ([81](81-contents-in-the-simulator.md)) | |
-| The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Nine seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | |
-| The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | |
-| `breaches::no_lease` looks for its random seed under `--jobs zombies` | Among the mixed seeds the first to notice the breach was 367, and then 458, of the 2,000 allowed, so any change could have left none. Of the first 100 aimed seeds, 9 notice it ([107](107-a-second-reading-of-the-rank.md)). The breach, the script, the verdict and the demand that the seed passes without the breach are the same, and the mixed seeds draw what they drew | |
+| `breaches::no_lease` looks for its random seed under `--jobs zombies` | Among the mixed seeds the first to notice the breach was 367, and then 458, of the 2,000 allowed, so any change could have left none. Of the first 100 aimed seeds, 9 notice it ([107](107-a-second-reading-of-the-rank.md)). The breach, the script, the verdict and the demand that the seed passes without the breach are the same, and the mixed seeds draw what they drew | **Weaker, and the old test was not wrong:** it would still pass. With `NoLease` planted at `db03b99`, 5 of the first 2,000 mixed seeds noticed it, the first being 452, which passes without it. The aimed seeds are a real gain, since 2 of the suite's 20 notice it. But nothing now demands that the mixed seeds can, so the move is **rejected as a replacement**: the test should look among both |
+| The short chaos run on RADOS, `nobody_has_seen_the_changes_that_are_lost` and chaos's planted breaches pass `--no-jobs` (a544aba) | Chaos now runs jobs on file contents unless it is told not to | Accepted, from reading. The option keeps the load that they had, and their times, faults and verdicts are the same. So none of them checks contents on RADOS |
+| Chaos draws three more kinds of fault, and its judge excuses an eviction from the start of `evict-by-hand` | The new fault evicts a running client on purpose | Accepted, from reading. The excuse is for that client alone, and the old faults keep their weights, though a seed that may draw the new ones takes another course |
+| `no_forged_replay_leads_out` and `no_guessed_inode_leads_out_…` forge tokens and receipts, where they forged names and times | The protocol's proofs changed | Accepted, from reading. The kills, the forbidden changes and the assertions are the same. The receipt is blank, so these replays are judged as new changes, and a true receipt on another change is left to the hostile client |
+| `a_full_window_holds_changes_back_…` is replaced by a test of one user's share, and `truncating_a_vast_file` demands one change, not several | A user now has three quarters of the window, and a truncation is done in one change | Accepted, from reading. Both follow the design, and neither has a fault. The first still holds a change back until another is safe, and the second now reads every page of extents that is left |
