@@ -118,7 +118,7 @@ impl Drop for Waiting<'_> {
         if let Some(op) = self.op {
             self.client.0.driver.with(|shell, _, _| {
                 shell.contents.waiters.remove(&op);
-                shell.contents.machine.abandon(op);
+                shell.contents.machine.abandon(&mut shell.machine, op);
             });
         }
     }

@@ -173,8 +173,11 @@ impl Contents {
 
     /// The caller has gone, and its job may be run again elsewhere. What the operation has not sent yet, it never
     /// will. If it was a flush, its opening's writes so far go beneath whatever others commit from now on.
-    pub fn abandon(&mut self, id: OpId) {
+    pub fn abandon(&mut self, client: &mut ClientMachine, id: OpId) {
         let Some(running) = self.ops.remove(&id) else { return };
+        if running.sets_only_attributes() {
+            self.outbox.call_of(id).into_iter().for_each(|ticket| client.abandon(ticket));
+        }
         if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
             self.woken(ino).waiting.remove(&id);
             if let Some(opening) = running.flushes() {

@@ -119,6 +119,11 @@ impl Running {
         }
     }
 
+    /// Such a change names no version, so nothing else would keep it from landing on what a rerun has made.
+    pub fn sets_only_attributes(&self) -> bool {
+        matches!(self.op, Op::SetAttr { set: SetAttr { size: None, .. }, .. })
+    }
+
     pub fn file(&self) -> Handle {
         self.target.as_ref().expect("it is about a file").0
     }

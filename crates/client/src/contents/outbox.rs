@@ -55,6 +55,13 @@ impl Outbox {
         self.call(purpose, Call::Change { caller: caller.clone(), change, session });
     }
 
+    pub fn call_of(&self, op: OpId) -> Option<Ticket> {
+        self.open
+            .iter()
+            .find(|(_, purpose)| matches!(purpose, Purpose::Op(id) if *id == op))
+            .map(|(&ticket, _)| ticket)
+    }
+
     pub fn answered(&mut self, ticket: Ticket) -> Option<Purpose> {
         self.open.remove(&ticket)
     }

@@ -162,7 +162,7 @@ impl Clients {
         let client = self.record.client_of(&self.record.calls[call]);
         if self.record.calls[call].result.is_none() {
             cluster.world.note(cluster.clients[client], format_args!("JOB {call} is abandoned"));
-            self.with(cluster, client, |contents, _, _| contents.abandon(call as u64));
+            self.with(cluster, client, |contents, machine, _| contents.abandon(machine, call as u64));
         }
     }
 

@@ -133,36 +133,31 @@ fn a_program_with_threads_that_exits_waits_until_its_output_is_committed() {
     assert_eq!(mounts.sh("cat b/one/f"), "x");
 }
 
-/// One removal is sent to a holder that never reads it, and the other is not sent while the job lives.
+/// The first two changes are sent to a holder that never reads them, and the others are not sent while their jobs live.
+/// Landing late, they would undo the work of a rerun.
 #[test]
-fn a_killed_jobs_removals_do_not_take_its_reruns_outputs() {
+fn a_killed_jobs_changes_do_not_happen_when_their_rank_comes_back() {
     let mounts = Mounts::start();
-    mounts.sh("mkdir b/one/{sent,unsent}; touch b/one/{sent,unsent}/out; sync b/one");
+    mounts.sh("mkdir b/one/{1..4}; install -m 644 /dev/null b/one/out; for n in {1..4}; do cp -p b/one/out b/one/$n; done");
     // The look-ups must come from the cache, which a client may use once its read grants are durable.
-    mounts.sh("for _ in 1 2 3 4; do stat a/one/*/out; touch a/one/mark; sync a/one; done");
-    let remove_and_die = |dir: &str| {
-        let mut job = mounts.shell(&format!("exec unlink a/one/{dir}/out")).spawn().unwrap();
+    mounts.sh("for _ in {1..4}; do stat a/one/?/out; touch a/one/mark; sync a/one; done");
+    let start_and_kill = |(program, arguments): (&str, &str)| {
+        let mut job = mounts.shell(&format!("exec {program} {arguments}")).spawn().unwrap();
         let state = format!("/proc/{}/stat", job.id());
-        eventually("it waits", || fs::read_to_string(&state).unwrap().contains("(unlink) S"));
+        eventually("it waits", || fs::read_to_string(&state).unwrap().contains(&format!("({program}) S")));
         thread::sleep(Duration::from_millis(100));
         job.kill().unwrap();
         job.wait().unwrap();
     };
     let (holder, survivor) = (mounts.holder(1), mounts.holder(0));
-    let kill = |name: &str| mounts.runtime.block_on(mounts.cluster.kill(name));
-    mounts
-        .cluster
-        .servers()
-        .iter()
-        .filter(|name| ![&holder, &survivor].contains(name))
-        .for_each(|name| kill(name));
+    let kill = |name: &String| mounts.runtime.block_on(mounts.cluster.kill(name));
+    mounts.cluster.servers().iter().filter(|name| ![&holder, &survivor].contains(name)).for_each(kill);
     mounts.cluster.pause(&holder);
-    remove_and_die("sent");
+    [("unlink", "a/one/1/out"), ("chmod", "0 a/one/2/out")].into_iter().for_each(start_and_kill);
     kill(&holder);
-    remove_and_die("unsent");
+    [("unlink", "a/one/3/out"), ("chmod", "0 a/one/4/out")].into_iter().for_each(start_and_kill);
 
-    // Whenever they landed they would remove these, which stand for the rerun's.
     mounts.start_missing();
     mounts.sh("touch a/one/mark; sync a/one");
-    assert_eq!(mounts.sh("ls b/one/*/out"), "b/one/sent/out\nb/one/unsent/out\n");
+    assert_eq!(mounts.sh("stat -c %a b/one/{1..4}/out"), "644\n".repeat(4));
 }
