@@ -34,16 +34,16 @@ The simulator's jobs abandon no such change, so this is checked only by a test o
 A credential that is confined to `/labs/a` may look up `labs`. If that was a file or a symbolic link, the answer came with a token for it. Such a look-up is now refused.
 
 ## Killing a job with 1,000 outputs
-Each output had 12 KB that were not flushed, and the job went on writing for 3 s after the fault. Each figure is of one run of a development build, on a machine with 32 cores and a load of 90 to 130, and was taken before the changes above.
+Each output had 12 KB that were not flushed, and the job went on writing for 3 s after the fault. Each figure is of one run of a development build, on a machine with 32 cores.
 In every run all 1,000 files had those 12 KB afterwards.
 
-| Down | From SIGKILL until it is reaped | The same with `nice -n -10` |
-|---|---|---|
-| The store (all three OSDs paused) | 0.41 s | |
-| All servers | 1.02 s | 0.35 s |
-| All monitors | 1.42 s | 0.83 s |
+| From SIGKILL until it is reaped, with this down | Before these changes, load 130 | The same with `nice -n -10`, load 90 | After them, load 225 |
+|---|---|---|---|
+| The store (all three OSDs paused) | 0.41 s | | 1.09 s |
+| All servers | 1.02 s | 0.35 s | 0.65 s |
+| All monitors | 1.42 s | 0.83 s | 1.37 s |
 
-So the aim of 1 s was missed twice at ordinary priority on that machine, and has yet to be checked on an idle one.
+So the aim of 1 s was missed in four runs of six at ordinary priority on that machine, and has yet to be checked on an idle one.
 
 ## What held
 - **Groups.** A member, a stranger, a mode of 0604, a thread named `\nGroups: 55`, a server that changed its groups before each of 2,000 rounds under `setfsuid`, a user namespace and 64,901 groups all got the right answers.
