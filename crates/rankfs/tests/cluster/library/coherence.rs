@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
+    sync::watch,
     task::JoinSet,
     time::timeout,
 };
@@ -18,7 +19,7 @@ use tokio::{
 use super::rig::*;
 
 /// Each change is followed at once by reads from a client that had the old state cached.
-async fn change_and_read(writer: Paths, reader: Paths, running: Running) -> u64 {
+async fn change_and_read(writer: Paths, reader: Paths, done: watch::Sender<u64>, running: Running) -> u64 {
     let mut round = 0;
     while running.still().await {
         round += 1;
@@ -35,6 +36,7 @@ async fn change_and_read(writer: Paths, reader: Paths, running: Running) -> u64 
         assert_eq!(names(&reader, "/b").await, [round.to_string()]);
         writer.unlink(&b).await.unwrap();
         assert!(!exists(&reader, &b).await && !exists(&writer, &b).await);
+        done.send_replace(round);
     }
     round
 }
@@ -45,13 +47,17 @@ async fn caches_are_coherent_through_takeovers() {
     rig.dir_on("/a", 0).await;
     rig.dir_on("/b", 1).await;
     let (writer, reader) = (rig.client().await, rig.client().await);
-    let load = Job::start(|running| change_and_read(writer, reader.clone(), running));
+    let (done, mut progress) = watch::channel(0);
+    let load = Job::start(|running| change_and_read(writer, reader.clone(), done, running));
     for ranks in [&[0][..], &[1], &[0, 1]] {
+        // However slow the disk is, there is a whole round between two crashes.
+        let before = *progress.borrow();
         pause(400).await;
+        soon(progress.wait_for(|&round| round >= before + 2)).await.unwrap();
         rig.crash(ranks).await;
     }
-    let rounds = load.stop().await;
-    assert!(rounds > 3 && reader.client().stats().cache_hits > rounds, "the cache was not in use");
+    let (rounds, hits) = (load.stop().await, reader.client().stats().cache_hits);
+    assert!(rounds > 3 && hits > rounds, "the cache was not in use: {hits} hits in {rounds} rounds");
 }
 
 #[tokio::test]
