@@ -42,6 +42,22 @@ fn a_few_misses_bring_all_of_a_quiet_directory() {
 }
 
 #[test]
+fn the_first_miss_after_a_first_listing_brings_all() {
+    let mut scene = Scene::new(2, 0);
+    let Shelf { dir, .. } = shelf(&mut scene);
+    for name in ["h", "i"] {
+        scene.by(C).make(dir, name, Kind::File);
+    }
+    scene.run_for(seconds(30));
+    scene.by(B).read(Read::List { dir, after: Name::default(), limit: 100, attrs: false }).unwrap();
+    scene.run_for(millis(20));
+    assert!(scene.peek(B, &Caller::root(), &lookup(dir, "g")).is_none(), "B had no grant yet");
+    assert!(scene.exists(B, dir, "f"));
+    assert!(scene.peek(B, &Caller::root(), &lookup(dir, "g")).is_some());
+    scene.end();
+}
+
+#[test]
 fn a_path_that_only_passes_through_takes_no_whole_directory() {
     let mut scene = Scene::new(2, 0);
     let Shelf { dir, .. } = shelf(&mut scene);

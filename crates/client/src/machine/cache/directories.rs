@@ -48,6 +48,8 @@ struct Misses {
     ask_at: u32,
     /// A name that is missed over and over counts once.
     last_name: Option<Topic>,
+    /// We have listed it and could not keep the page, most likely because our read grant was still on its way.
+    just_listed: bool,
 }
 
 impl Directories {
@@ -59,15 +61,28 @@ impl Directories {
     /// It is no use asking for a directory that we are changing ourselves.
     pub(super) fn note_change(&mut self, dir: Ino) {
         let misses = self.misses_in(dir);
-        misses.count = 0;
+        (misses.count, misses.just_listed) = (0, false);
         misses.ask_at = misses.ask_at.max(2 * MISSES_BEFORE_ASKING);
+    }
+
+    /// Whoever lists a directory and then looks into it is likely to look at more, so the next miss asks.
+    pub(super) fn note_uncached_listing(&mut self, dir: Ino, names: usize) {
+        if names >= MISSES_BEFORE_ASKING as usize {
+            let misses = self.misses_in(dir);
+            misses.just_listed = misses.ask_at == MISSES_BEFORE_ASKING;
+        }
     }
 
     fn misses_in(&mut self, dir: Ino) -> &mut Misses {
         if self.misses.len() >= MAX_DIRECTORIES_COUNTED {
             self.misses.clear();
         }
-        self.misses.entry(dir).or_insert(Misses { count: 0, ask_at: MISSES_BEFORE_ASKING, last_name: None })
+        self.misses.entry(dir).or_insert(Misses {
+            count: 0,
+            ask_at: MISSES_BEFORE_ASKING,
+            last_name: None,
+            just_listed: false,
+        })
     }
 }
 
@@ -81,10 +96,11 @@ impl Table {
         let (misses, name) = (self.directories.misses_in(dir), Some(Topic::name(dir, name)));
         misses.count =
             misses.count.saturating_add((std::mem::replace(&mut misses.last_name, name) != name).into());
-        (misses.count >= misses.ask_at).then(|| {
+        let is_due = misses.count >= misses.ask_at;
+        if is_due {
             misses.ask_at = misses.count.saturating_mul(2);
-            limit
-        })
+        }
+        (std::mem::take(&mut misses.just_listed) || is_due).then_some(limit)
     }
 
     pub(super) fn most_in_a_whole(&self) -> usize {
