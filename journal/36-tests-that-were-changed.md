@@ -154,7 +154,7 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The simulator's judge of contents no longer takes a killed job's write to replace the *length* that an earlier write gave the file | Five seeds failed on it. The judge allowed a living job's bytes on top of a truncation that raced with them, but not the length that holds them ([81](81-contents-in-the-simulator.md#one-seed-in-4000)). Bytes are judged as before, and so is a length that a truncation replaces | Accepted, from reading. A write can only lengthen a file, so the old judge forbade a length while it allowed the bytes in it. Stamps are unique in a file, so the excuse cannot apply to a byte, and an owed truncation that follows the earlier write still replaces it. No planted breach aims at this rule |
 | The hostile run's last kill waits until the holder is running | In 5 seeds of 20,000 it killed a server that the storm had just killed, and the simulator itself then stopped at starting it twice. The kill still happens | Accepted, from reading. It puts off only a kill of a server that is already dead, and tries again at every step. But nothing asserts that the kill happened before the run ended |
 | The simulator's reference keeps the later of a file's time and a write's (`f8a3957`) | It took the write's, as the rank did, and a late commit that moved `mtime` backwards was one of the defects | As strict. It still predicts one time to the second, and a time that went back would differ from it |
-| `breaches::no_lease` looks for its random seed under `--jobs zombies` | Among the mixed seeds the first to notice the breach was 367, and then 458, of the 2,000 allowed, so any change could have left none. Of the first 100 aimed seeds, 9 notice it ([107](107-a-second-reading-of-the-rank.md)). The breach, the script, the verdict and the demand that the seed passes without the breach are the same, and the mixed seeds draw what they drew | **Weaker, and the old test was not wrong:** it would still pass. With `NoLease` planted at `db03b99`, 5 of the first 2,000 mixed seeds noticed it, the first being 452, which passes without it. The aimed seeds are a real gain, since 2 of the suite's 20 notice it. But nothing now demands that the mixed seeds can, so the move is **rejected as a replacement**: the test should look among both |
+| `breaches::no_lease` looks for its random seed under `--jobs zombies` | Among the mixed seeds the first to notice the breach was 367, and then 458, of the 2,000 allowed, so any change could have left none. Of the first 100 aimed seeds, 9 notice it ([107](107-a-second-reading-of-the-rank.md)). The breach, the script, the verdict and the demand that the seed passes without the breach are the same, and the mixed seeds draw what they drew | **Weaker, and the old test was not wrong:** it would still pass. With `NoLease` planted at `db03b99`, 5 of the first 2,000 mixed seeds noticed it, the first being 452, which passes without it. The aimed seeds are a real gain, since 2 of the suite's 20 notice it. But nothing now demands that the mixed seeds can, so the move is **rejected as a replacement**: the test should look among both, and now it does |
 | The short chaos run on RADOS, `nobody_has_seen_the_changes_that_are_lost` and chaos's planted breaches pass `--no-jobs` (a544aba) | Chaos now runs jobs on file contents unless it is told not to | Accepted, from reading. The option keeps the load that they had, and their times, faults and verdicts are the same. So none of them checks contents on RADOS |
 | Chaos draws three more kinds of fault, and its judge excuses an eviction from the start of `evict-by-hand` | The new fault evicts a running client on purpose | Accepted, from reading. The excuse is for that client alone, and the old faults keep their weights, though a seed that may draw the new ones takes another course |
 | `no_forged_replay_leads_out` and `no_guessed_inode_leads_out_…` forge tokens and receipts, where they forged names and times | The protocol's proofs changed | Accepted, from reading. The kills, the forbidden changes and the assertions are the same. The receipt is blank, so these replays are judged as new changes, and a true receipt on another change is left to the hostile client |

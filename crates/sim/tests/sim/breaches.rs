@@ -41,6 +41,7 @@ fn no_fence() {
 #[test]
 fn no_lease() {
     is_noticed_among(Jobs::Zombies, Breach::NoLease, fencing::read_from_a_deposed_holder);
+    is_noticed_by_chance(Breach::NoLease, Jobs::Mixed, "broken promise");
 }
 
 #[test]
