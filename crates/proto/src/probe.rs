@@ -99,6 +99,12 @@ pub enum Breach {
     NoMemoryLimit,
     /// A rank believes any open token.
     UncheckedTokens,
+    /// A change leaves an unfinished seal to be published.
+    NoVoiding,
+    /// A write does not look at its file's marks.
+    WriteThroughSeal,
+    /// A removed sealed tree is taken apart although a client holds it.
+    HeldTreeGoes,
     /// A rank believes any replay.
     UncheckedReplays,
     /// A dead holder is not replaced.

@@ -18,6 +18,8 @@ use super::{ClientMachine, Page, PageEntry, Read, Step, Value};
 
 /// What an entry of the ordinary cache is taken to weigh, so that one setting bounds both.
 const BYTES_PER_CACHE_ENTRY: usize = 256;
+/// Look-ups fetch no more pages of one directory than this. In a larger one they would mostly bring unwanted names.
+const MAX_PAGES_FOR_LOOKUPS: usize = 16;
 
 /// What was read longest ago is forgotten, a whole generation at a time.
 pub(super) struct SealedCache {
@@ -130,6 +132,10 @@ impl SealedCache {
         })
     }
 
+    fn wants_pages_of(&self, dir: Ino) -> bool {
+        self.generation_bytes > 0 && self.directories(dir).all(|dir| dir.pages.len() < MAX_PAGES_FOR_LOOKUPS)
+    }
+
     /// What to ask for to look a name up: the page that follows those at hand, or the first.
     fn next_page_for(&self, dir: Ino, name: &Name) -> Name {
         let before = self.directories(dir).filter_map(|dir| dir.pages.range(..name).next_back());
@@ -184,7 +190,7 @@ impl ClientMachine {
                 Some((*dir, Span::After(after.clone())))
             }
             Read::SealedLookup { dir, name } | Read::Step { dir, name } | Read::Lookup { dir, name } => {
-                let keeps_pages = self.sealed.generation_bytes > 0 && name.check().is_ok();
+                let keeps_pages = self.sealed.wants_pages_of(dir.ino) && name.check().is_ok();
                 let page = keeps_pages.then(|| Span::After(self.sealed.next_page_for(dir.ino, name)));
                 Some((*dir, page.unwrap_or_else(|| Span::Only(name.clone()))))
             }

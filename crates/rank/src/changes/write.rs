@@ -8,6 +8,7 @@ use rankfs_proto::{
     content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN, MAX_FILE_BYTES, Room, by_chunk, within},
     mark,
     ops::{Outcome, SetTime, Write, WriteKind},
+    probe::Breach,
 };
 
 use super::{Author, reserve_blocks::use_blocks, setattr::drop_privileges};
@@ -29,7 +30,9 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     };
     file.check_has_contents()?;
     // Nothing shows that a compaction holds the same bytes, so it is no exception.
-    view.unmark(&mut file)?;
+    if !Breach::WriteThroughSeal.planted() {
+        view.unmark(&mut file)?;
+    }
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;

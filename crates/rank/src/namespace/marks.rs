@@ -5,6 +5,7 @@
 
 use rankfs_proto::{
     Errno, Handle, mark,
+    probe::Breach,
     seal::{Seal, SealId},
 };
 
@@ -78,6 +79,7 @@ impl View<'_> {
         for Mark { seal, .. } in self.marks(node)? {
             match self.standing(seal)? {
                 Standing::Published => return Err(Errno::NotPermitted.into()),
+                Standing::Pending(_) if Breach::NoVoiding.planted() => {}
                 Standing::Pending(top) => {
                     mark!("seal: a change voids an unfinished seal");
                     self.delete(top.rank, Key::Marks(top.ino))?;

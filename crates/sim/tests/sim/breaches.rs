@@ -110,6 +110,13 @@ fn what_a_hostile_client_would_exploit() {
     }
 }
 
+#[test]
+fn what_would_let_a_sealed_tree_change() {
+    is_noticed_by_chance(Breach::NoVoiding, Jobs::Sealing, "broken promise");
+    is_noticed_by_chance(Breach::WriteThroughSeal, Jobs::Sealing, "in the sealed");
+    is_noticed_by_chance(Breach::HeldTreeGoes, Jobs::Sealing, "in a sealed tree");
+}
+
 /// A job with thousands of open outputs once lost writes this way.
 #[test]
 fn a_writer_that_finds_no_block_id_fails() {

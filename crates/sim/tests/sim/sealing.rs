@@ -209,6 +209,24 @@ fn a_client_that_has_read_a_sealed_directory_needs_no_rank_and_no_lease() {
 }
 
 #[test]
+fn every_name_of_a_directory_of_many_pages_is_found_and_listed() {
+    let (mut scene, tree) = scene_with_tree();
+    let mut names: Vec<_> = (0..100).map(|number| format!("f{number:02}")).collect();
+    names.iter().for_each(|name| _ = scene.by(A).make(tree.top, name, Kind::File));
+    seal(&mut scene, A, Caller::root(), tree.top).unwrap();
+    for name in names.iter().rev() {
+        assert!(sealed_lookup(&mut scene, B, tree.top, name).is_ok(), "{name}");
+        assert_eq!(sealed_lookup(&mut scene, B, tree.top, &format!("{name}x")), Err(Errno::NotFound));
+    }
+    names.extend(["lib", "shared"].map(String::from));
+    assert_eq!(
+        Vec::from_iter(audit::list(&mut scene, B, tree.top).iter().map(|(name, _)| name.to_string())),
+        names
+    );
+    end(scene);
+}
+
+#[test]
 fn cached_sealed_pages_show_nothing_to_those_who_may_not_read_them() {
     let (mut scene, tree) = scene_with_tree();
     scene.by(A).change(chmod(tree.top, 0o711));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Handle, Ino, RankId, control::Service, mark};
+use rankfs_proto::{Errno, Handle, Ino, RankId, control::Service, mark, probe::Breach};
 
 use crate::{
     namespace::{Node, Step, View, blocks_in},
@@ -63,7 +63,7 @@ impl Purging {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
-                _ if *held => {
+                _ if *held && !(matches!(purge, Purge::Tree(_)) && Breach::HeldTreeGoes.planted()) => {
                     mark!("rank: keeps an inode or a stub that is still open");
                     view.plan.local.purges.push(purge.clone());
                     None
