@@ -31,4 +31,12 @@ writer may have a session only where its file used to be. So a seal needs all ra
 **Reading.** One query gives a directory's names, attributes and link targets, with no capability and no read grant. My first version cached a page as the first scan left it. A scan stops at a cold block, so a
 rank would have sent a short or empty page to every client for good. A test with a client that is cut off found that, and the rank now fills the page first.
 
+**Measured,** once each, with a debug build on a machine whose load was over 200, so the times are only bounds.
+
+| | |
+|---|---|
+| Sealing 97,000 names in 2,000 directories on two ranks | 7.5 s |
+| Requests of a cold client in `bench imports`, with 200 clients | 36 sealed, and about 217 unsealed during the upgrade |
+| First seed of `--jobs sealing` that notices a planted breach | 1 if a change does not void a seal, 13 if a write ignores marks, 3 if a held tree is freed |
+
 **What is left.** A file can be in 1,024 sealed trees. The marks of an abandoned attempt stay until their inodes are changed or sealed again. Small subdirectories are not packed into their parent's page.

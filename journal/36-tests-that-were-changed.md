@@ -160,3 +160,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `no_forged_replay_leads_out` and `no_guessed_inode_leads_out_…` forge tokens and receipts, where they forged names and times | The protocol's proofs changed | Accepted, from reading. The kills, the forbidden changes and the assertions are the same. The receipt is blank, so these replays are judged as new changes, and a true receipt on another change is left to the hostile client |
 | `a_full_window_holds_changes_back_…` is replaced by a test of one user's share, and `truncating_a_vast_file` demands one change, not several | A user now has three quarters of the window, and a truncation is done in one change | Accepted, from reading. Both follow the design, and neither has a fault. The first still holds a change back until another is safe, and the second now reads every page of extents that is left |
 | `caches_are_coherent_through_takeovers` waits for two more rounds before each crash, as well as for 400 ms | It demands more than three rounds, to show that it was not idle, and so demanded a speed of the disk. That guard failed twice on a machine with a load over 200. No read was wrong. The crashes, the rounds and every assertion are the same | |
+| Before it had ever passed, the run of sealing stopped making calls on the clients that the storm adds only to revoke | Six seeds of the first 200 failed on "the credential has been revoked", which was the right answer. Other runs leave those clients alone too. No check is changed | |
+| Before it had ever passed, `a_removed_tree_goes_whole_whenever_the_holders_die` also kills at each message between ranks | It asks for ten steps to interrupt, and the first kinds of step gave seven. The ten is unchanged | |
