@@ -14,7 +14,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{Read, Value};
 use rankfs_proto::{
-    Caller, Errno,
+    Caller, Core, Errno,
     access::{EXECUTE, WRITE},
     attr::SET_GID,
     ops::SetAttr,
@@ -126,13 +126,22 @@ impl Call {
 
     fn needs(&self, groups: Groups) -> bool {
         let Groups::IfNeededIn(dir) = groups else { return matches!(groups, Groups::Always) };
-        match self
-            .handle(dir)
-            .ok()
-            .and_then(|node| self.mount.client.cached(&self.caller, &Read::Core { node }))
+        self.cached_core(dir).is_some_and(|core| self.caller.may(WRITE | EXECUTE, &core).is_err())
+    }
+
+    /// For a change to a file's contents or owner, after which its set-group-id bit may stay only for a member.
+    pub fn learn_groups_if_set_gid(&mut self, file: INodeNo) {
+        if self.caller.has_unknown_groups()
+            && self.cached_core(file).is_none_or(|core| core.mode & SET_GID != 0)
         {
-            Some(Ok(Value::Core(core))) => self.caller.may(WRITE | EXECUTE, &core).is_err(),
-            _ => false,
+            self.learn_groups();
+        }
+    }
+
+    fn cached_core(&self, id: INodeNo) -> Option<Core> {
+        match self.mount.client.cached(&self.caller, &Read::Core { node: self.handle(id).ok()? })? {
+            Ok(Value::Core(core)) => Some(core),
+            _ => None,
         }
     }
 }

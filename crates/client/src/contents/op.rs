@@ -29,7 +29,7 @@ pub enum Op {
     /// Like a flush, and then waits until the writes, and the changes that made and named the file, are safe.
     Fsync { opening: OpeningId },
     /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros.
-    Allocate { opening: OpeningId, min_size: u64, zero: Range<u64> },
+    Allocate { opening: OpeningId, caller: Caller, min_size: u64, zero: Range<u64> },
     /// Gives [`Done::Attr`]. It comes after the file's writes so far, which would otherwise undo a new size or time.
     SetAttr { caller: Caller, file: Handle, set: SetAttr },
     /// Commits the file's writes so far, if it has any. Their openings hear of a failure, and this does not.

@@ -81,10 +81,10 @@ impl Running {
             Op::Write { opening, .. }
             | Op::Read { opening, .. }
             | Op::Flush { opening }
-            | Op::Fsync { opening }
-            | Op::Allocate { opening, .. } => {
+            | Op::Fsync { opening } => {
                 openings.get(opening).map(|open| Some((open.file, open.caller.clone())))?
             }
+            Op::Allocate { opening, caller, .. } => Some((openings.get(opening)?.file, caller.clone())),
             Op::SetAttr { caller, file, .. } => Some((*file, caller.clone())),
             Op::Commit { .. } | Op::Sync => None,
         };
@@ -157,7 +157,7 @@ impl Contents {
             }
             Op::Flush { opening } => self.flush(client, run, opening).map(nothing),
             Op::Fsync { opening } => self.fsync(client, run, opening).map(nothing),
-            Op::Allocate { opening, min_size, zero } => {
+            Op::Allocate { opening, min_size, zero, .. } => {
                 self.allocate(client, run, opening, min_size, zero).map(nothing)
             }
             Op::SetAttr { set, .. } => self.setattr(client, run, set).map(Done::Attr),

@@ -171,8 +171,12 @@ impl Directory {
 
     async fn dots(&self) -> Result<Entries> {
         let itself = Entry { handle: self.handle, kind: Kind::Directory };
-        // A removed directory has no parent, and a credential may not see above its own path.
-        let parent = self.client.parent(&self.caller, self.handle).await.unwrap_or(itself);
+        let parent = match self.client.parent(&self.caller, self.handle).await.map_err(Errno::from) {
+            // A removed directory has not even these.
+            Err(Errno::NotFound) => return Ok(Entries::default()),
+            // A credential may not see above its own path.
+            parent => parent.unwrap_or(itself),
+        };
         Ok(Arc::new([(Name::new("."), itself), (Name::new(".."), parent)]))
     }
 

@@ -85,9 +85,10 @@ impl File {
         Ok(())
     }
 
-    /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros.
-    pub async fn allocate(&self, min_size: u64, zero: Range<u64>) -> Result<()> {
-        self.run(Op::Allocate { opening: self.opening, min_size, zero }).await
+    /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros. Like a write, it clears
+    /// set-id bits unless `caller` is root, whoever opened the file.
+    pub async fn allocate(&self, caller: &Caller, min_size: u64, zero: Range<u64>) -> Result<()> {
+        self.run(Op::Allocate { opening: self.opening, caller: caller.clone(), min_size, zero }).await
     }
 
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its

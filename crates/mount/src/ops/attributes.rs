@@ -17,6 +17,7 @@ use crate::{
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
 const COUNTERS: &[u8] = b"system.rankfs.counters";
+const CAPABILITIES: &[u8] = b"security.capability";
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -37,7 +38,10 @@ impl Call {
         }
     }
 
-    pub async fn setattr(self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+    pub async fn setattr(mut self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+        if set.size.is_some() || set.uid.is_some() {
+            self.learn_groups_if_set_gid(id);
+        }
         let (kernel, handle) = (&self.mount.kernel, self.handle(id)?);
         if kernel.is_touch(&set) {
             return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
@@ -67,12 +71,23 @@ impl Call {
         if *name == *control::SEAL.as_bytes() {
             return Ok(Xattr { bytes: self.seal_report(id)?, room });
         }
-        let bytes = self.mount.client.getxattr(&self.caller, self.handle(id)?, supported(&name)?).await?;
+        let (client, handle, name) = (&self.mount.client, self.handle(id)?, supported(&name)?);
+        let mut bytes = client.getxattr(&self.caller, handle, name).await?;
+        if **name == *CAPABILITIES {
+            // Our own writes take them, once they are committed.
+            self.mount.files.commit(handle.ino).await;
+            bytes = client.getxattr(&self.caller, handle, name).await?;
+        }
         Ok(Xattr { bytes, room })
     }
 
     pub async fn listxattrs(self, id: INodeNo, room: u32) -> Result<Xattr> {
-        let names = self.mount.client.listxattrs(&self.caller, self.handle(id)?).await?;
+        let (client, handle) = (&self.mount.client, self.handle(id)?);
+        let mut names = client.listxattrs(&self.caller, handle).await?;
+        if names.iter().any(|name| **name == *CAPABILITIES) {
+            self.mount.files.commit(handle.ino).await;
+            names = client.listxattrs(&self.caller, handle).await?;
+        }
         Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
     }
 
@@ -96,8 +111,14 @@ impl Call {
             // A commit takes a file's capabilities, so earlier writes must come first.
             self.mount.files.commit(handle.ino).await;
         }
-        self.mount.client.setxattr(&self.caller, handle, supported(&name)?, value, mode).await?;
-        Ok(())
+        let takes_capabilities = value.is_none() && *name == *CAPABILITIES;
+        let changed = self.mount.client.setxattr(&self.caller, handle, supported(&name)?, value, mode).await;
+        match changed.map_err(Errno::from) {
+            // The kernel tries this in the caller's name before a write, a truncation or a chown, even one that will be
+            // refused. The rank takes them with the change itself, and this is the only error that lets it go on.
+            Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
+            changed => changed.map(drop),
+        }
     }
 }
 

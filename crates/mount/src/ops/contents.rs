@@ -93,8 +93,11 @@ impl Call {
         }
     }
 
-    pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
+    pub async fn open(mut self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        if access.truncate {
+            self.learn_groups_if_set_gid(id);
+        }
         let losses = self.mount.files.losses();
         if let Some(node) = self.mount.kernel.sealed(id) {
             let (file, version) =
@@ -141,8 +144,11 @@ impl Call {
     }
 
     /// For an append, `offset` is only where the kernel believes that the file ends.
-    pub async fn write(self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
+    pub async fn write(mut self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
         let (open, length) = (self.mount.open_files.get(file)?, data.len());
+        if source != Source::Mapping {
+            self.learn_groups_if_set_gid(open.id);
+        }
         match source {
             Source::Program { appends, syncs } => {
                 open.note_in_use(&self.mount);
@@ -171,14 +177,21 @@ impl Call {
     }
 
     /// It sets no space aside: blocks are never written in place.
-    pub async fn fallocate(self, file: FileHandle, range: Range<u64>, flags: FallocateFlags) -> Result<()> {
+    pub async fn fallocate(
+        mut self,
+        file: FileHandle,
+        range: Range<u64>,
+        flags: FallocateFlags,
+    ) -> Result<()> {
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         if !(zeroing | FallocateFlags::FALLOC_FL_KEEP_SIZE).contains(flags) {
             return Err(Errno::Unsupported);
         }
         let min_size = if flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) { 0 } else { range.end };
         let zero = if flags.intersects(zeroing) { range } else { 0..0 };
-        self.mount.open_files.get(file)?.file.allocate(min_size, zero).await
+        let open = self.mount.open_files.get(file)?;
+        self.learn_groups_if_set_gid(open.id);
+        open.file.allocate(&self.caller, min_size, zero).await
     }
 
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.

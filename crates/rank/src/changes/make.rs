@@ -54,7 +54,8 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
             (mode, size) = (0o777, new.target.len() as u64);
         }
         Kind::Directory if inherits_group => mode |= SET_GID,
-        _ if !caller.is_root() && !caller.in_group(gid) => mode &= !SET_GID,
+        // Without group execute the bit grants nothing, and stays.
+        _ if mode & 0o010 != 0 && !caller.is_root() && !caller.in_group(gid) => mode &= !SET_GID,
         _ => {}
     }
     let rdev = if is_device { new.rdev } else { 0 };

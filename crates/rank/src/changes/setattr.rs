@@ -29,10 +29,10 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
         truncate(view, author, &mut node, size)?;
         drop_privileges(view, caller, &mut node)?;
     }
-    let core = &mut node.inode.core;
     if set.uid.is_some() || set.gid.is_some() {
-        chown(caller, core, set)?;
+        chown(view, caller, &mut node, set)?;
     }
+    let core = &mut node.inode.core;
     if let Some(mode) = set.mode {
         require(caller.owns(&old), Errno::NotPermitted)?;
         require(core.kind != Kind::Symlink, Errno::Unsupported)?;
@@ -60,33 +60,40 @@ fn check_times(caller: &Caller, core: &Core, set: &SetAttr) -> Step<()> {
                 require(caller.owns(core), Errno::NotPermitted)?;
             }
             SetTime::Now if caller.owns(core) || set.opened => {}
-            SetTime::Now => caller.may(WRITE, core)?,
+            // Whoever may write can set both times to the present, but only one of them by truncating.
+            SetTime::Now => {
+                require(set.atime == set.mtime || set.size.is_some(), Errno::NotPermitted)?;
+                caller.may(WRITE, core)?;
+            }
         }
     }
     Ok(())
 }
 
-fn chown(caller: &Caller, core: &mut Core, set: &SetAttr) -> Step<()> {
+fn chown(view: &mut View, caller: &Caller, node: &mut Node, set: &SetAttr) -> Step<()> {
+    let core = &mut node.inode.core;
     let (uid, gid) = (set.uid.unwrap_or(core.uid), set.gid.unwrap_or(core.gid));
     let owner_may = caller.uid == core.uid && uid == core.uid && (gid == core.gid || caller.in_group(gid));
     require(caller.is_root() || owner_may, Errno::NotPermitted)?;
-    (core.uid, core.gid) = (uid, gid);
     if core.kind != Kind::Directory {
-        drop_set_id(core);
+        drop_set_id(caller, core);
+        drop_capabilities(view, node)?;
     }
+    (node.inode.core.uid, node.inode.core.gid) = (uid, gid);
     Ok(())
 }
 
-/// Set-gid without group execute means mandatory locking, and stays.
-fn drop_set_id(core: &mut Core) {
-    core.mode &= !(SET_UID | if core.mode & 0o010 != 0 { SET_GID } else { 0 });
+/// Set-gid without group execute grants nothing, so those who could have set it leave it alone.
+fn drop_set_id(caller: &Caller, core: &mut Core) {
+    let keeps_set_gid = core.mode & 0o010 == 0 && (caller.is_root() || caller.in_group(core.gid));
+    core.mode &= !(SET_UID | if keeps_set_gid { 0 } else { SET_GID });
 }
 
 /// For a file whose bytes change. Says whether it had any to lose.
 pub fn drop_privileges(view: &mut View, caller: &Caller, file: &mut Node) -> Step<bool> {
     let mode = file.core().mode;
     if !caller.is_root() {
-        drop_set_id(&mut file.inode.core);
+        drop_set_id(caller, &mut file.inode.core);
     }
     Ok(drop_capabilities(view, file)? || file.core().mode != mode)
 }

@@ -29,12 +29,7 @@ pub fn set_xattr(
 ) -> Step<Outcome> {
     let mut node = view.home(ino)?;
     view.unmark(&mut node)?;
-    if value.is_none() && **name == *CAPABILITIES {
-        // Linux removes them in the name of whoever writes or gives away the file.
-        require(caller.owns(node.core()) || caller.may(WRITE, node.core()).is_ok(), Errno::NotPermitted)?;
-    } else {
-        check_namespace(caller, node.core(), name, WRITE)?;
-    }
+    check_namespace(caller, node.core(), name, WRITE)?;
     let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
     let existed = match value {
         Some(value) => xattrs.insert(name.clone(), value.clone()).is_some(),

@@ -176,7 +176,9 @@ impl Clients {
             Action::Truncate(size) => {
                 Op::SetAttr { caller, file, set: SetAttr { size: Some(size), ..SetAttr::default() } }
             }
-            Action::Allocate { min_size, ref zero } => Op::Allocate { opening, min_size, zero: zero.clone() },
+            Action::Allocate { min_size, ref zero } => {
+                Op::Allocate { opening, caller, min_size, zero: zero.clone() }
+            }
             Action::Read(ref range) => {
                 Op::Read { opening, offset: range.start, length: (range.end - range.start) as usize }
             }

@@ -83,16 +83,16 @@ async fn a_late_commit_moves_no_time_backwards(dir: Handle, one: &Node, other: &
 
 async fn an_append_across_chunks_outlives_a_cut_of_one(dir: Handle, one: &Node, other: &Node) {
     let (file, start) = (one.open(dir, "log", 0).await, CHUNK_BYTES - 5000);
-    file.allocate(start, 0..0).await.unwrap();
+    file.allocate(&Caller::root(), start, 0..0).await.unwrap();
     file.append(&[7; 10_000]).await.unwrap();
-    file.allocate(0, 0..CHUNK_BYTES).await.unwrap();
+    file.allocate(&Caller::root(), 0, 0..CHUNK_BYTES).await.unwrap();
     // Once this other block has been deleted, the shared one would have been too.
     let doomed = one.open(dir, "doomed", 0).await;
     doomed.write(0, &[1; 10_000]).await.unwrap();
     doomed.flush().await.unwrap();
     let found = one.paths.client().extents(one.paths.caller(), doomed.handle(), 0).await.unwrap();
     let Data::Block { block, .. } = found.extents[0].data else { panic!("{found:?}") };
-    doomed.allocate(0, 0..10_000).await.unwrap();
+    doomed.allocate(&Caller::root(), 0, 0..10_000).await.unwrap();
     let store = one.paths.client().data_store().await.unwrap();
     while store.guard(&block.name.object()).await.is_ok() {
         super::rig::pause(50).await;
@@ -108,7 +108,7 @@ async fn a_hole_of_any_size_is_one_change(dir: Handle, one: &Node) {
     file.flush().await.unwrap();
     let version = async || one.paths.stat("/d/vast").await.unwrap().core.version;
     let (before, last) = (version().await, places.clone().next_back().unwrap());
-    file.allocate(0, 1..last + 1).await.unwrap();
+    file.allocate(&Caller::root(), 0, 1..last + 1).await.unwrap();
     assert_eq!(version().await, before + 1);
     file.write(last / 1999 * 1500, b"z").await.unwrap();
     file.flush().await.unwrap();

@@ -301,7 +301,9 @@ async fn setting_attributes(Users { root, alice, bob }: Users) {
     alice.create("a/f", 0o4755).await.unwrap();
     assert_eq!(errno(bob.setattr("a/f", chmod(0o777)).await), NotPermitted);
     assert_eq!(errno(bob.setattr("a/f", SetAttr { size: Some(1), ..none }).await), Denied);
-    assert_eq!(errno(bob.setattr("a/f", SetAttr { mtime: Some(SetTime::Now), ..none }).await), Denied);
+    let now = Some(SetTime::Now);
+    assert_eq!(errno(bob.setattr("a/f", SetAttr { atime: now, mtime: now, ..none }).await), Denied);
+    assert_eq!(errno(bob.setattr("a/f", SetAttr { mtime: now, ..none }).await), NotPermitted);
     assert_eq!(errno(alice.setattr("a/f", SetAttr { uid: Some(20), ..none }).await), NotPermitted);
     assert_eq!(errno(alice.setattr("a/f", SetAttr { gid: Some(20), ..none }).await), NotPermitted);
     assert_eq!(errno(root.setattr("a", SetAttr { size: Some(0), ..none }).await), IsDirectory);
