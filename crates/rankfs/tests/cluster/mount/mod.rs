@@ -4,6 +4,7 @@ pub mod c_interface;
 mod coherence;
 mod confined;
 mod contents;
+mod differential;
 mod imported;
 mod jobs;
 mod links;

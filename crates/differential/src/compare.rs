@@ -1,0 +1,121 @@
+//! Whether two answers are the same. Inode numbers and clocks differ between the sides, so those are compared by
+//! what they mean.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail, ensure};
+use rustix::fs::{FileType, Stat};
+
+use crate::call::{Answer, Outcome};
+
+/// Times that a call sets are before this, in seconds, and the clock's are after it.
+pub const LONG_AGO: i64 = 1_000_000_000;
+
+type Time = (i64, u64);
+
+/// The local inodes that have been seen on a mount, by their numbers.
+#[derive(Default)]
+pub struct Comparer {
+    twins: HashMap<u64, u64>,
+    twins_on_mounts: HashMap<u64, u64>,
+    /// The last times of change, locally and on a mount.
+    changed: HashMap<u64, (Time, Time)>,
+}
+
+/// What must be equal in two `stat`s.
+#[derive(Debug, PartialEq)]
+struct Attributes {
+    mode: String,
+    owner: (u32, u32),
+    links: u64,
+    /// A directory's is up to each file system.
+    size: Option<i64>,
+    /// Unless it came from the clock.
+    modified: Option<Time>,
+}
+
+impl Comparer {
+    /// A local disk gives the numbers of removed inodes to new ones.
+    pub fn note_new(&mut self, local: u64) {
+        if let Some(twin) = self.twins.remove(&local) {
+            self.twins_on_mounts.remove(&twin);
+        }
+        self.changed.remove(&local);
+    }
+
+    pub fn compare(&mut self, local: &Outcome, mounted: &Outcome) -> Result<()> {
+        use Answer::*;
+        match (local, mounted) {
+            (Ok(Attributes(local)), Ok(Attributes(mounted))) => self.attributes(local, mounted),
+            (Ok(Listing(ours)), Ok(Listing(theirs))) if describe(local) == describe(mounted) => {
+                // The top's parent is outside the test.
+                let mut entries = ours.iter().zip(theirs).filter(|(entry, _)| entry.name != "..");
+                entries.try_for_each(|(local, mounted)| self.same_inode(local.ino, mounted.ino))
+            }
+            (Ok(Bytes(local)), Ok(Bytes(mounted))) if local.len() == mounted.len() => {
+                match local.iter().zip(mounted).position(|(local, mounted)| local != mounted) {
+                    Some(at) => bail!("byte {at} is {} locally and {} on the mount", local[at], mounted[at]),
+                    None => Ok(()),
+                }
+            }
+            _ if describe(local) == describe(mounted) => Ok(()),
+            _ => bail!("the answers differ"),
+        }
+    }
+
+    fn attributes(&mut self, local: &Stat, mounted: &Stat) -> Result<()> {
+        ensure!(Attributes::of(local) == Attributes::of(mounted), "the attributes differ");
+        self.same_inode(local.st_ino, mounted.st_ino)?;
+        // Reads move the local time of access, but only ever to the present.
+        let accessed = |stat: &Stat| (stat.st_atime, stat.st_atime_nsec);
+        ensure!(
+            local.st_atime > LONG_AGO || accessed(local) == accessed(mounted),
+            "the times of access differ"
+        );
+        // The local clock may be too coarse to show a change, so nothing follows if its time stands still.
+        let now = ((local.st_ctime, local.st_ctime_nsec), (mounted.st_ctime, mounted.st_ctime_nsec));
+        if let Some(before) = self.changed.insert(local.st_ino, now) {
+            ensure!(now.0 == before.0 || now.1 != before.1, "the time of change has moved only locally");
+        }
+        Ok(())
+    }
+
+    fn same_inode(&mut self, local: u64, mounted: u64) -> Result<()> {
+        let twins = (
+            *self.twins.entry(local).or_insert(mounted),
+            *self.twins_on_mounts.entry(mounted).or_insert(local),
+        );
+        ensure!(
+            twins == (mounted, local),
+            "inode {local} is {mounted} on the mount, which contradicts earlier answers"
+        );
+        Ok(())
+    }
+}
+
+impl Attributes {
+    fn of(stat: &Stat) -> Attributes {
+        Attributes {
+            mode: format!("{:o}", stat.st_mode),
+            owner: (stat.st_uid, stat.st_gid),
+            links: stat.st_nlink,
+            size: (!FileType::from_raw_mode(stat.st_mode).is_dir()).then_some(stat.st_size),
+            modified: (stat.st_mtime <= LONG_AGO).then_some((stat.st_mtime, stat.st_mtime_nsec)),
+        }
+    }
+}
+
+/// All of an answer but its bytes, inode numbers and times from the clock.
+pub fn describe(outcome: &Outcome) -> String {
+    match outcome {
+        Err(errno) => errno.to_string(),
+        Ok(Answer::Done | Answer::Opened(_)) => "done".into(),
+        Ok(Answer::Number(number)) => number.to_string(),
+        Ok(Answer::Bytes(bytes)) => format!("{} bytes", bytes.len()),
+        Ok(Answer::Names(names)) => format!("{names:?}"),
+        Ok(Answer::Attributes(stat)) => format!("{:?}", Attributes::of(stat)),
+        Ok(Answer::Listing(entries)) => {
+            format!("{:?}", entries.iter().map(|entry| (&entry.name, entry.kind)).collect::<Vec<_>>())
+        }
+    }
+}

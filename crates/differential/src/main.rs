@@ -1,0 +1,7 @@
+use clap::Parser;
+use rankfs_differential::{Options, run};
+
+fn main() -> anyhow::Result<()> {
+    print!("{}", run(&Options::parse())?);
+    Ok(())
+}
