@@ -16,6 +16,7 @@ use crate::{
     cluster::{Fault, MOUNTS, RANKS},
     compare::LONG_AGO,
     pair::{Pair, SLOTS},
+    tolerated::can_compare_sticky_directories,
     users::{GROUPS, ROOT, USERS, User},
 };
 
@@ -37,6 +38,8 @@ pub struct Chooser {
     mount: usize,
     /// The last path from the top. To use it again, often from another mount, is what finds stale caches.
     last_path: String,
+    /// Those of set-uid, set-gid and sticky that may be used.
+    special_bits: u32,
 }
 
 /// What a path should end in. It is only a leaning, since errors need testing too.
@@ -51,7 +54,14 @@ enum Wanted {
 
 impl Chooser {
     pub fn new(seed: u64, local: PathBuf) -> Chooser {
-        Chooser { random: SmallRng::seed_from_u64(seed), local, mount: 0, last_path: NAMES[0].into() }
+        let special_bits = if can_compare_sticky_directories() { 0o7000 } else { 0o6000 };
+        Chooser {
+            special_bits,
+            random: SmallRng::seed_from_u64(seed),
+            local,
+            mount: 0,
+            last_path: NAMES[0].into(),
+        }
     }
 
     pub fn fault(&mut self, step: u64) -> Option<Fault> {
@@ -295,7 +305,7 @@ impl Chooser {
         let usual = self.one_of(&[0o777, 0o777, 0o777, 0o775, 0o770, 0o755, 0o767, 0o707]);
         let rights = if self.percent(15) { self.random.random_range(0..0o1000) } else { usual };
         let special = if self.percent(35) { self.random.random_range(0..8) } else { 0 };
-        Bits(special << 9 | rights)
+        Bits((special << 9) & self.special_bits | rights)
     }
 
     fn time(&mut self) -> Timespec {

@@ -5,7 +5,10 @@
 
 use std::{os::unix::fs::FileTypeExt, path::Path};
 
-use rustix::io::Errno;
+use rustix::{
+    fs::{FileType, OFlags},
+    io::Errno,
+};
 
 use crate::{
     call::{Call, Outcome, Side, Step, Target},
@@ -14,6 +17,7 @@ use crate::{
 
 /// Names a difference that was tolerated.
 pub type Difference = &'static str;
+const TWO_FAULTS: Difference = "a call that is both forbidden and wrong may fail for either reason";
 const OLD_TREE: Difference =
     "a rename through a directory that another client has moved is judged by the old tree";
 
@@ -49,39 +53,67 @@ impl Case<'_> {
             && self.step.call.targets().iter().filter_map(Target::slot).any(has_moved)
     }
 
-    /// Why the mount's answer may differ from this local one.
+    /// Why the mount's answer may differ from this local one. Both must be errors, so that nothing has changed.
     pub fn may_differ_from(&self, local: &Outcome) -> Option<Difference> {
+        use Errno as E;
         let (Err(local), Err(mounted)) = (local, self.mounted) else { return None };
-        // The kernel has missed that one name lies above the other, and has found another fault first.
-        if matches!(*local, Errno::INVAL | Errno::NOTEMPTY)
-            && matches!(*mounted, Errno::ACCESS | Errno::PERM | Errno::ISDIR | Errno::NOTDIR)
-            && self.renames_in_the_old_tree()
-        {
-            return Some(OLD_TREE);
-        }
-        // The kernel does not know that another client has removed the directory.
-        let is_removed = |slot| self.disk.stat(&Target::Open(slot)).is_ok_and(|stat| stat.st_nlink == 0);
-        if *local == Errno::NOENT
-            && matches!(*mounted, Errno::ACCESS | Errno::PERM | Errno::INVAL | Errno::NOTEMPTY)
-            && self.step.call.targets().iter().filter_map(Target::slot).any(is_removed)
-        {
-            return Some(
-                "a call in a directory that another client has removed may fail for a second reason",
-            );
-        }
-        let has_both_faults = if kernel_checks_permissions(self.step) {
-            false
-        } else if (*local, *mounted) == (Errno::NOTDIR, Errno::ACCESS) {
+        let mount_checks = !kernel_checks_permissions(self.step);
+        match (*local, *mounted) {
+            // The kernel has missed that one name lies above the other, and another fault was found first.
+            (E::INVAL | E::NOTEMPTY, E::ACCESS | E::PERM | E::ISDIR | E::NOTDIR)
+                if self.renames_in_the_old_tree() =>
+            {
+                Some(OLD_TREE)
+            }
+            (E::NOENT, E::ACCESS | E::PERM | E::INVAL | E::NOTEMPTY | E::NAMETOOLONG)
+                if self.starts_in_a_removed_directory() =>
+            {
+                Some("a call in a directory that another client has removed may fail for a second reason")
+            }
+            (E::ACCESS, E::LOOP | E::NXIO) if mount_checks && self.creates_over_a_link_or_socket() => {
+                Some("the kernel does not guard O_CREAT in a sticky directory")
+            }
             // A pipe's permissions are checked when its name is looked up, which may be in the middle of a path.
-            let (Call::Open(_, place, ..) | Call::ReadAll(place)) = &self.step.call else { return None };
-            leads_through_a_pipe(self.disk.path(place).trim_end_matches('/').as_ref())
-        } else {
-            // If root's call succeeds, the trees no longer agree, but then the test has failed anyway.
-            matches!(*local, Errno::ACCESS | Errno::PERM)
-                && self.disk.make(&self.step.call).is_err_and(|errno| errno == *mounted)
-        };
-        has_both_faults.then_some("a call that is both forbidden and wrong may fail for either reason")
+            (E::NOTDIR, E::ACCESS) if mount_checks && self.opens_through_a_pipe() => Some(TWO_FAULTS),
+            (E::ACCESS | E::PERM, _) if mount_checks && self.fails_for_root_with(*mounted) => {
+                Some(TWO_FAULTS)
+            }
+            _ => None,
+        }
     }
+
+    fn starts_in_a_removed_directory(&self) -> bool {
+        let is_removed = |slot| self.disk.stat(&Target::Open(slot)).is_ok_and(|stat| stat.st_nlink == 0);
+        self.step.call.targets().iter().filter_map(Target::slot).any(is_removed)
+    }
+
+    fn creates_over_a_link_or_socket(&self) -> bool {
+        let Call::Open(_, place, flags, _) = &self.step.call else { return false };
+        let found = self
+            .disk
+            .stat(&Target::NoFollow(place.clone()))
+            .map(|stat| FileType::from_raw_mode(stat.st_mode));
+        flags.contains(OFlags::CREATE) && matches!(found, Ok(FileType::Symlink | FileType::Socket))
+    }
+
+    fn opens_through_a_pipe(&self) -> bool {
+        let (Call::Open(_, place, ..) | Call::ReadAll(place)) = &self.step.call else { return false };
+        leads_through_a_pipe(self.disk.path(place).trim_end_matches('/').as_ref())
+    }
+
+    /// If root's call succeeds, the trees no longer agree, but then the test has failed anyway.
+    fn fails_for_root_with(&self, errno: Errno) -> bool {
+        self.disk.make(&self.step.call).is_err_and(|failure| failure == errno)
+    }
+}
+
+/// Linux's optional protections in sticky directories need `default_permissions`. Where any is on, no directory is
+/// made sticky.
+pub fn can_compare_sticky_directories() -> bool {
+    let is_off = |name| {
+        std::fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|value| value.starts_with(b"0"))
+    };
+    ["symlinks", "regular", "fifos"].into_iter().all(is_off)
 }
 
 fn leads_through_a_pipe(path: &Path) -> bool {
