@@ -18,6 +18,7 @@ use crate::{
     call::{Answer, Call, Outcome, Place, Side, Slot, Step},
     compare::{Comparer, describe},
     tolerated::{self, Case, Difference},
+    users::ROOT,
 };
 
 pub const SLOTS: usize = 12;
@@ -116,8 +117,8 @@ impl Pair {
         {
             self.make(Step { call: Call::Lock(slot), ..step })?;
         }
-        if let Some(target) = tolerated::needs_a_fresh_owner(&step) {
-            self.make(Step { call: Call::Stat(target), ..step })?;
+        if let Some(target) = tolerated::needs_fresh_attributes(&step) {
+            self.make(Step { user: ROOT, call: Call::Stat(target), ..step })?;
         }
         self.make(step)
     }

@@ -11,7 +11,7 @@ use rustix::{
 };
 
 use crate::{
-    call::{Call, Outcome, Side, Step, Target},
+    call::{Call, Outcome, Place, Side, Step, Target},
     cluster::MOUNTS,
 };
 
@@ -29,12 +29,19 @@ pub struct Case<'a> {
     pub mounted: &'a Outcome,
 }
 
-/// With `default_permissions` the kernel judges these calls on a descriptor by the owner that it last heard of, so an
-/// `fstat` has to come first.
-pub fn needs_a_fresh_owner(step: &Step) -> Option<Target> {
+/// The kernel decides a few things by the attributes that it last heard of, which no look-up renews for a descriptor.
+/// So an `fstat` of this has to come first.
+pub fn needs_fresh_attributes(step: &Step) -> Option<Target> {
+    const SET_GID_PROGRAM: u32 = 0o2010;
     match &step.call {
         Call::Chmod(target, _) | Call::Chown(target, ..) | Call::SetTimes(target, ..) => {
             (kernel_checks_permissions(step) && matches!(target, Target::Open(_))).then(|| target.clone())
+        }
+        Call::Mknod(place, _, mode) | Call::Open(_, place, _, mode)
+            if mode.0 & SET_GID_PROGRAM == SET_GID_PROGRAM =>
+        {
+            let top = Target::Follow(Place { from: None, path: ".".into() });
+            (!place.path.contains('/')).then(|| place.from.map_or(top, Target::Open))
         }
         _ => None,
     }
