@@ -98,3 +98,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
 - 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
 - 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
+- 106 [Against a local disk](106-against-a-local-disk.md)

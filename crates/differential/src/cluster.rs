@@ -81,7 +81,7 @@ impl Cluster {
         self.rankfs(&["check"]).map(drop)
     }
 
-    /// Returns once the rank has another.
+    /// Returns once the rank has another, and the victim is so far gone that `up` will start it again.
     fn kill_holder(&self, rank: usize) -> Result<()> {
         let holder = || -> Result<Option<Pid>> {
             let status: serde_json::Value = serde_json::from_str(&self.rankfs(&["status", "--json"])?)?;
@@ -89,7 +89,8 @@ impl Cluster {
         };
         let (victim, start) = (holder()?.context("a rank has no holder")?, Instant::now());
         kill_process(victim, Signal::KILL)?;
-        while holder()?.is_none_or(|holder| holder == victim) {
+        let count = |what| fs::read_dir(format!("/proc/{victim}/{what}")).map_or(0, Iterator::count);
+        while count("task") > 1 || count("fd") > 0 || holder()?.is_none_or(|holder| holder == victim) {
             ensure!(start.elapsed() < PATIENCE, "nobody has taken rank {rank} over");
             thread::sleep(Duration::from_millis(20));
         }
