@@ -94,10 +94,12 @@ impl Kernel {
     }
 
     /// Counts a look-up that is about to be answered. A directory keeps the node id that it had before it was sealed,
-    /// so that whoever is working in it is not disturbed.
+    /// so that whoever is working in it is not disturbed. On a tree's own mount a file has no names outside the tree,
+    /// so it needs no id of its own either.
     pub fn remember_sealed(&self, dir: INodeNo, name: Name, node: Arc<SealedNode>) -> INodeNo {
         let Attr { handle, core, .. } = node.attr;
-        let which = if core.kind == Kind::Directory { Node::Shared } else { Node::Sealed };
+        let is_own_mount = self.sealed(INodeNo::ROOT).is_some();
+        let which = if core.kind == Kind::Directory || is_own_mount { Node::Shared } else { Node::Sealed };
         let (id, _) = self.remember(Found { dir, name, handle, core, counts: None, node: which });
         self.note_sealed(id, node);
         id

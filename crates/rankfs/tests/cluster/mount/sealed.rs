@@ -19,6 +19,19 @@ const REFUSED: &str = r#"refused() { local said; if said=$("${@:2}" 2>&1) || [[ 
 const DESCRIBE: &str = r#"describe() { (cd "$1"; find . -mindepth 1 -printf '%p %i %y %m %U %s %n %T@ %C@ %l\n'
     find . -type f -size +0 -exec cksum {} +); }"#;
 
+/// `map FILE COMMAND...` runs the command while the file is mapped for writing.
+const MAP_AND_RUN: &str = r#"#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    int file = open(words[1], O_RDWR), status;
+    if (mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0) == MAP_FAILED || close(file)) return 2;
+    if (!fork()) execv(words[2], words + 2);
+    wait(&status);
+    return status != 0;
+}"#;
+
 /// A tree's own mount, which ends when this is dropped.
 struct OwnMount(PathBuf);
 
@@ -59,6 +72,13 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     let writer = File::options().append(true).open(mounts.b.join("one/outside")).unwrap();
     mounts.sh(&format!("{REFUSED}; refused 'is open for writing' $RANKFS seal a/sw/env"));
     drop(writer);
+    // A mapping can write after its descriptor has been closed.
+    mounts.compile("map", MAP_AND_RUN);
+    eventually("the mapping is blamed", || {
+        let sealing = mounts.shell("./map b/sw/env/program $RANKFS seal a/sw/env").output().unwrap();
+        assert!(!sealing.status.success());
+        String::from_utf8_lossy(&sealing.stderr).contains("./program is open for writing")
+    });
     eventually("the writer has gone", || {
         mounts.shell("$RANKFS seal a/sw/env").output().unwrap().status.success()
     });
@@ -147,6 +167,14 @@ fn the_kernels_cache_shows_nobody_what_they_may_not_read_and_only_an_owner_can_s
         }
         assert_eq!(allowed(1002, &[2000], "env/members/file"), [true; 3]);
     }
+
+    // The kernel's own checks would let root in.
+    mounts.sh("$RANKFS credential issue squashed --root-squash; $RANKFS --cluster squashed mount --sealed /env spare");
+    let squashed = OwnMount(mounts.cluster.scratch().join("spare"));
+    for path in ["secret", "private/file"].map(|path| squashed.0.join(path)) {
+        assert_eq!(as_user(1001, &[], || fs::read(&path)).unwrap(), b"text\n");
+        assert_eq!(fs::read(&path).unwrap_err().kind(), ErrorKind::PermissionDenied);
+    }
 }
 
 #[test]
@@ -178,6 +206,7 @@ fn jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back
     purge_another();
     assert_eq!(fs::read(own.0.join("lib/data")).unwrap(), data);
     drop(own);
+    mounts.kill_holder(0);
     purge_another();
     assert_eq!(version(), "one");
     assert_eq!(fs::read(format!("/proc/{}/cwd/lib/data", job.id())).unwrap(), data);
