@@ -99,3 +99,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
 - 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
 - 106 [Against a local disk](106-against-a-local-disk.md)
+- 108 [What the kernel may keep of a sealed tree](108-what-the-kernel-may-keep-of-a-sealed-tree.md)
+- 109 [Letting go of a removed tree](109-letting-go-of-a-removed-tree.md)
