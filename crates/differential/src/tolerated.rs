@@ -72,7 +72,7 @@ impl Case<'_> {
             {
                 Some(OLD_TREE)
             }
-            (E::NOENT, E::ACCESS | E::PERM | E::INVAL | E::NOTEMPTY | E::NAMETOOLONG)
+            (E::NOENT, E::ACCESS | E::PERM | E::INVAL | E::NOTEMPTY | E::NOTDIR | E::NAMETOOLONG)
                 if self.starts_in_a_removed_directory() =>
             {
                 Some("a call in a directory that another client has removed may fail for a second reason")
