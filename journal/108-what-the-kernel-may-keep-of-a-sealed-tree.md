@@ -37,3 +37,8 @@ Its users skip the way to the tree. Checking that way as the user who mounts is 
 
 **Sealing through a mount** is an extended attribute, `system.rankfs.seal`, because the kernel passes that on with the caller's identity and no check of its own. Reading
 it gives the progress, or the reason for a failure, which an errno cannot carry. The kernel holds the top directory's lock during the call, so on that one machine a listing of the top waits until the seal is done.
+
+**Checks.** The tests in `tests/cluster/mount/sealed.rs` were seen to fail with each of these defects planted: names kept in every directory, files without ids of their own,
+and the kernel trusted under a credential that squashes root. I also ran the example pipeline once on two mounts and two ranks, with its environment sealed, and changed so that each
+variant call hard-linked a sealed reference from the other rank. The holders were killed in turn, 16 times. All 1,279 variants were the same as on a local disk, and after
+the environment's removal `rankfs check` found only the five inodes that should be left.

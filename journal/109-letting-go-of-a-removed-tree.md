@@ -22,6 +22,8 @@ An absent name holds its directory too, and it has no node, so the kernel never 
 invalidated, there is no name left by which to reach all that is under it. The mount therefore notes the absent names that it has answered, up to 16,384 for
 a tree, and invalidates those too. Past that bound a removed tree can stay until the machine is short of memory.
 
+The test of publishing a new version fails without the hold (the tree goes from under a mount of it), without the invalidation, and without the absent names alone (the space never comes back).
+
 **What is left.**
 - An evicted client holds nothing, so its tree can be taken apart while its kernel still has a part. At its next check the mount finds that, and fails look-ups and opens with ESTALE.
   Until then, and through a descriptor that is open already, it could read a file that has since been changed under another name.
