@@ -25,3 +25,18 @@ every link to a reference genome would have revoked its directory from every nod
 
 **What it does not cover.** A file belongs to the directory where it was made or last renamed to, and the counts of a file with several names are never cached. So a conda environment, whose
 files are links into a package cache, still costs a request for each `stat`. Sealing is meant for that.
+
+## Measured
+`rankfs bench imports --clients 1000`, on the local store and 8 idle cores, old and new in turn, three times each. Requests are for each client, and are the reported rate times the seconds.
+
+| | First start, during the upgrade | Second start | Seconds for both |
+|---|---|---|---|
+| `6c1af07`, a release build | 488 to 494 | 310 to 316 | 10.5 to 11.4 |
+| Whole directories, a test build | 237 to 266 | 109 to 115 | 7.0 to 8.6 |
+| **And asking at the first miss after a listing** (`82da480`), a test build | 183 to 195 | 67 to 76 | 6.1 to 6.2 |
+
+**The second row showed what my wrong guess's mend had cost.** A first listing comes before the read grant, so it cannot be kept, and the client then missed four names before it asked again. Now one miss is enough after such a listing.
+A directory that is listed, looked into once and found busy costs one more request than it did.
+
+That is a third of the old requests, and **the goal of a fifth is missed.** I did not count where the rest go. By the workload's design, the upgrade changes the ten most popular packages all through the first start, and a directory that is
+changing is not leased; and each directory that is new to a client costs two requests at least. [Journal 111](111-what-leases-and-seals-gained.md) has real programs.

@@ -42,3 +42,12 @@ Two kinds of request could still touch any number of locks.
 - **One with many dead locks in its way,** which may be a query and unable to write. It waits while a background task drops them, 64 at a time.
 
 Each change also looks at two other locks, in turn, and drops them if their session has ended. So dead locks go faster than new ones can come.
+
+## Measured
+One run each, on 8 idle cores, with a test build and the local store. A bystander on another mount made directories on the same rank, and synced each.
+
+| | Seconds | The bystander's slowest call |
+|---|---|---|
+| 12,000 shared locks on one file | 17.5 | 24 ms |
+| Their holder is evicted, and another takes an exclusive lock | 10.7, most of it the cache lease | 10 ms |
+| 16,384 ranges of one file | 24.5, and 4 MiB written. It was 165 s and 5 GB | 27 ms |
