@@ -64,5 +64,5 @@ two were the sticky directory, and one was a set-gid bit that the kernel took by
 differences, all of them errors. Seeds 209 and 211 were run twice, since the test itself had called `up` while the server that it killed was still dying. That build had these
 fixes, but its sources were rebased while it compiled, so it is no exact commit.
 
-So we began a third million at `058ac57`: seeds 301 to 340, 25,000 steps each. When this was written 37 had passed and two were still running. Seed 323 met one more second reason in a removed directory,
-ENOTDIR for a trailing slash, which is now tolerated with the others.
+So we ran a third million at `058ac57`: seeds 301 to 340, 25,000 steps each. 39 passed. Seed 323 met one more second reason in a removed directory,
+ENOTDIR for a trailing slash, which is now tolerated with the others. Its second run is not recorded here.
