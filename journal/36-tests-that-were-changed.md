@@ -159,7 +159,7 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Chaos draws three more kinds of fault, and its judge excuses an eviction from the start of `evict-by-hand` | The new fault evicts a running client on purpose | Accepted, from reading. The excuse is for that client alone, and the old faults keep their weights, though a seed that may draw the new ones takes another course |
 | `no_forged_replay_leads_out` and `no_guessed_inode_leads_out_…` forge tokens and receipts, where they forged names and times | The protocol's proofs changed | Accepted, from reading. The kills, the forbidden changes and the assertions are the same. The receipt is blank, so these replays are judged as new changes, and a true receipt on another change is left to the hostile client |
 | `a_full_window_holds_changes_back_…` is replaced by a test of one user's share, and `truncating_a_vast_file` demands one change, not several | A user now has three quarters of the window, and a truncation is done in one change | Accepted, from reading. Both follow the design, and neither has a fault. The first still holds a change back until another is safe, and the second now reads every page of extents that is left |
-| `caches_are_coherent_through_takeovers` waits for two more rounds before each crash, as well as for 400 ms | It demands more than three rounds, to show that it was not idle, and so demanded a speed of the disk. That guard failed twice on a machine with a load over 200. No read was wrong. The crashes, the rounds and every assertion are the same | Accepted in what it asserts, from reading: nothing promises a rate, every read is judged as before, and each of the first two takeovers must now be followed by a whole round. But its timing is **weaker in one way**. Whenever two rounds take over 400 ms, the crash is begun just as a round ends, so it no longer falls at a chance point of the round, or on clients that are still recovering from the last. Waiting for the rounds first and the 400 ms afterwards would give back the chance point |
+| `caches_are_coherent_through_takeovers` waits for two more rounds before each crash, as well as for 400 ms | It demands more than three rounds, to show that it was not idle, and so demanded a speed of the disk. That guard failed twice on a machine with a load over 200. No read was wrong. The crashes, the rounds and every assertion are the same | Accepted in what it asserts, from reading: nothing promises a rate, every read is judged as before, and each of the first two takeovers must now be followed by a whole round. But its timing is **weaker in one way**. Whenever two rounds take over 400 ms, the crash is begun just as a round ends, so it no longer falls at a chance point of the round, or on clients that are still recovering from the last. Waiting for the rounds first and the 400 ms afterwards would give back the chance point. It now does |
 | Before it had ever passed, the run of sealing stopped making calls on the clients that the storm adds only to revoke | Six seeds of the first 200 failed on "the credential has been revoked", which was the right answer. Other runs leave those clients alone too. No check is changed | Accepted, from reading the present code, since the earlier form was never committed. The storm revokes only a client that it has just added, so refusal is the right answer, and every client of the plan still makes calls. No seed of sealing revokes a client that holds a tree or is sealing one |
 | Before it had ever passed, `a_removed_tree_goes_whole_whenever_the_holders_die` also kills at each message between ranks | It asks for ten steps to interrupt, and the first kinds of step gave seven. The ten is unchanged | Accepted, from reading the present code, since the earlier form was never committed. One more kind of step only adds places to kill, each run has the same assertions, and ten steps are still demanded |
 | `setting_attributes` expects EPERM, where it expected EACCES, when a stranger sets one time alone to the present. Calls of `allocate` in tests name a caller (`7dd8a83`) | The old answer differed from a local disk's ([106](106-against-a-local-disk.md)), and `allocate` now takes a caller | Accepted, from reading. Linux gives EPERM there, so the old test was wrong, and EACCES is still demanded when both times are set. The calls of `allocate` keep their ranges and assertions |
@@ -168,4 +168,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The differential test makes an `fstat` of the directory before it creates a set-group-id program there, and root now makes every such `fstat` (`f0e0ab6`) | A seed failed because the kernel took the bit by the directory's old attributes | **Weaker,** from reading: the old test found a real difference from a local disk, and the workload now steps around it. The step is narrow, and the mode is still compared. It is a documented gap, and not a defect mended |
 | The differential test's kill waits until the victim's threads and descriptors are gone (`058ac57`) | Two seeds called `up` while the victim was still dying | Accepted, from reading. The fault was the test's own. The kill, the demand for a successor and its deadline are the same |
 | Three tests in `mount/sealed.rs` gain a writable mapping, a mount with root squashed, and a kill of a holder (`4933d7d`) | To cover more | Stricter, from reading. Nothing was taken out |
-| `jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back_after_them` runs only with `--ignored` (`0098369`) | It takes about a minute | **Rejected,** from reading: the test was not wrong, and nothing replaces it. It is the only test that runs `seal --remove` under a mount's jobs, it has a kill, and [109](109-letting-go-of-a-removed-tree.md) rests on the three planted defects that it notices. The usual run no longer makes that check, so the `#[ignore]` should go |
+| `jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back_after_them` runs only with `--ignored` (`0098369`) | It takes about a minute | **Rejected,** from reading: the test was not wrong, and nothing replaces it. It is the only test that runs `seal --remove` under a mount's jobs, it has a kill, and [109](109-letting-go-of-a-removed-tree.md) rests on the three planted defects that it notices. The usual run no longer makes that check, so the `#[ignore]` should go. It has gone |

@@ -64,7 +64,7 @@ carries the version that wrote it, and a row that is older than a cut which cove
 | ceph-fuse | 156, 228, 261, 230, 236 | 241, 284, 280, 333, 397 |
 
 ## Errors, times and privileges
-- An opening that has lost bytes fails every later write, flush and `fsync`. Other openings of the file hear once, at `fsync`, as on Linux.
+- An opening that has lost bytes fails every later write, flush and `fsync`. Other openings of the file hear at their next `fsync`. At first they heard only once, as on Linux, and chaos seed 13 then saw a `close` succeed after an `fsync` had failed. A program cannot tell whose bytes were lost, so now any `fsync` that fails with EIO is for good.
 - A commit carries the time of the last write, and that becomes both `mtime` and `ctime`, so `close` moves neither. If the file has changed since, or the client's clock is behind, the times move on by a nanosecond. They never go back, and a write never goes unnoticed.
 - The rank clears set-id bits and capabilities for every kind of write. A client used to be able to keep them by calling its write a compaction. A background compaction that would clear them is refused instead.
 - The last write-back of a mapping can come after the file's last `close`, and the release that follows it is not waited for. Nothing says which write-back is the last, so each is committed before it is answered.

@@ -153,7 +153,7 @@ pub struct Opening {
     /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it
     /// is closed, and nothing says whose `close` is the one that matters.
     pub failed: Option<Errno>,
-    /// Another opening's were, which its next `fsync` reports, as on Linux.
+    /// Another opening's were, which its next `fsync` reports.
     pub witnessed: Option<Errno>,
     pub read_ahead: super::reads::ReadAhead,
 }

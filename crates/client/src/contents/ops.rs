@@ -280,10 +280,11 @@ impl Contents {
             _ => Ok(()),
         };
         self.check_opening(client, opening)?;
-        let (opening, synced) = (self.opening(opening)?, synced.and(exists));
-        // Its caller must take its own bytes for lost, and no later call may say otherwise.
+        let opening = self.opening(opening)?;
+        let synced = opening.witnessed.take().map_or(synced.and(exists), Err);
+        // Whosever bytes were lost, the caller must take its own for lost, and no later call may say otherwise.
         opening.failed = synced.err().filter(|&errno| errno == Errno::Io);
-        Ok(opening.witnessed.take().map_or(synced, Err)?)
+        Ok(synced?)
     }
 
     fn sync(&mut self, run: &mut Running) -> Step<()> {

@@ -52,8 +52,8 @@ async fn caches_are_coherent_through_takeovers() {
     for ranks in [&[0][..], &[1], &[0, 1]] {
         // However slow the disk is, there is a whole round between two crashes.
         let before = *progress.borrow();
-        pause(400).await;
         soon(progress.wait_for(|&round| round >= before + 2)).await.unwrap();
+        pause(400).await;
         rig.crash(ranks).await;
     }
     let (rounds, hits) = (load.stop().await, reader.client().stats().cache_hits);

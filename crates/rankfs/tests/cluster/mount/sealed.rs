@@ -178,7 +178,6 @@ fn the_kernels_cache_shows_nobody_what_they_may_not_read_and_only_an_owner_can_s
 }
 
 #[test]
-#[ignore = "it waits for several purges, about a minute"]
 fn jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back_after_them() {
     let mounts = Mounts::start();
     mounts.sh("mkdir -p a/one/{v1,v2}/lib; echo one > a/one/v1/lib/version; echo two > a/one/v2/lib/version");
