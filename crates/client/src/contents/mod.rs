@@ -270,6 +270,11 @@ impl Contents {
         self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr))
     }
 
+    /// Whether the file has writes that only the rank can place.
+    pub fn has_unplaced(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.backlog.has_unplaced())
+    }
+
     /// Whether the file has writes that are not committed.
     pub fn has_backlog(&self, ino: Ino) -> bool {
         self.files.get(&ino).is_some_and(|file| !file.backlog.is_empty())

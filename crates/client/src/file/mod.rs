@@ -92,6 +92,9 @@ impl Files {
             let empty =
                 SetAttr { size: Some(0), mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             core = self.setattr(caller, handle, empty).await?.core;
+        } else if access.read && self.0.client.contents(|contents| contents.has_unplaced(handle.ino)) {
+            // Others' appends may yet come before ours, and a reader that stops at today's size would then miss ours.
+            file.inode.commit().await;
         } else if access.read {
             self.settle_size(Attr { handle, core, counts: Counts::default() }).await;
         }

@@ -111,6 +111,19 @@ fn the_size_has_another_mounts_append_while_ours_is_buffered() {
 }
 
 #[test]
+fn the_size_at_open_holds_our_earlier_appends_whatever_others_append_later() {
+    let mounts = Mounts::start();
+    let log = |mount: &Path| File::options().append(true).create(true).open(mount.join("log")).unwrap();
+    let mut ours = log(&mounts.a);
+    ours.write_all(b"ours\n").unwrap();
+    let reader = File::open(mounts.a.join("log")).unwrap();
+    let mut read = vec![0; reader.metadata().unwrap().len() as usize];
+    log(&mounts.b).write_all(b"another's\n").unwrap();
+    reader.read_exact_at(&mut read, 0).unwrap();
+    assert_eq!(read, b"ours\n");
+}
+
+#[test]
 fn what_is_never_closed_is_seen_all_the_same() {
     let mounts = Mounts::start();
     let file = open(mounts.a.join("file"));
