@@ -6,6 +6,8 @@
 mod logs;
 mod ranges;
 
+use rankfs_proto::Errno;
+
 use super::{
     files::{Files, Usage},
     record::{Action, Call, NEVER, Record, Tick},
@@ -70,7 +72,8 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
     }
 }
 
-/// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, so must all else.
+/// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, or an `fsync` has
+/// given EIO, so must all else.
 fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
     let mut failed_flush = None;
     for &call in calls {
@@ -84,15 +87,20 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         };
         let until = if is_removed { NEVER } else { call.ended };
         let is_excused = record.had_trouble(opening.client, since..until);
-        promise!(!call.failed() || is_excused, "no fault explains this error: {}", record.describe(call));
         if let Some(flush) = failed_flush
             .filter(|_| matches!(call.action, Action::Write { .. } | Action::Flush | Action::Fsync))
         {
             let (flush, next) = (record.describe(flush), record.describe(call));
             promise!(!call.succeeded(), "an opening that lost writes has forgotten it:\n{flush}\n{next}");
+            continue;
         }
-        failed_flush =
-            failed_flush.or(Some(call).filter(|call| call.action == Action::Flush && call.failed()));
+        promise!(!call.failed() || is_excused, "no fault explains this error: {}", record.describe(call));
+        let is_for_good = match call.action {
+            Action::Flush => call.failed(),
+            Action::Fsync => matches!(call.result, Some(Err(Errno::Io))),
+            _ => false,
+        };
+        failed_flush = failed_flush.or(is_for_good.then_some(call));
     }
 }
 
