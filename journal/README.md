@@ -101,3 +101,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 106 [Against a local disk](106-against-a-local-disk.md)
 - 108 [What the kernel may keep of a sealed tree](108-what-the-kernel-may-keep-of-a-sealed-tree.md)
 - 109 [Letting go of a removed tree](109-letting-go-of-a-removed-tree.md)
+- 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
