@@ -70,6 +70,8 @@ pub struct Contents {
     files: BTreeMap<Ino, File>,
     openings: BTreeMap<OpeningId, Opening>,
     last_opening: u64,
+    /// The newest opening when a session last ended. No later one can have lost a lock with it.
+    last_opening_at_end: u64,
     /// The highest serial of any file that has been forgotten. An upload or a sync may still name it when the
     /// file is opened again.
     retired_serial: u64,
@@ -112,6 +114,7 @@ impl Contents {
             files: BTreeMap::new(),
             openings: BTreeMap::new(),
             last_opening: 0,
+            last_opening_at_end: 0,
             retired_serial: 0,
             ops: BTreeMap::new(),
             woken_ops: BTreeSet::new(),
@@ -203,6 +206,7 @@ impl Contents {
             }
             Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),
             Notice::SessionEnded(end) => {
+                self.last_opening_at_end = self.last_opening;
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
+    os::unix::fs::FileExt,
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
@@ -111,6 +112,23 @@ fn writes_that_an_eviction_loses_are_reported() {
         assert_eq!(file.sync_all().unwrap_err().raw_os_error(), Some(Errno::IO.raw_os_error()));
     }
     assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
+}
+
+#[test]
+fn a_read_under_a_lock_that_an_eviction_took_fails_until_the_lock_is_given_up() {
+    let mounts = Mounts::start();
+    fs::write(mounts.b.join("count"), "1").unwrap();
+    let [ours, theirs] = [&mounts.a, &mounts.b].map(|mount| File::open(mount.join("count")).unwrap());
+    flock(&ours, FlockOperation::LockExclusive).unwrap();
+    mounts.cluster.pause("mount0");
+    flock(&theirs, FlockOperation::LockExclusive).unwrap();
+    mounts.cluster.resume("mount0");
+
+    let read = || ours.read_at(&mut [0], 0).map_err(|error| error.raw_os_error());
+    assert_eq!(read(), Err(Some(Errno::IO.raw_os_error())));
+    assert_eq!(fs::read(mounts.a.join("count")).unwrap(), b"1", "a later opening has lost nothing");
+    flock(&ours, FlockOperation::Unlock).unwrap();
+    assert_eq!(read(), Ok(1));
 }
 
 /// Linux ends the other threads of such a program as if they were killed, and the last of them closes its files.
