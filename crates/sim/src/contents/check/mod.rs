@@ -87,9 +87,12 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         };
         let until = if is_removed { NEVER } else { call.ended };
         let is_excused = record.had_trouble(opening.client, since..until);
-        if let Some(flush) = failed_flush
-            .filter(|_| matches!(call.action, Action::Write { .. } | Action::Flush | Action::Fsync))
-        {
+        if let Some(flush) = failed_flush.filter(|_| {
+            matches!(
+                call.action,
+                Action::Write { .. } | Action::Allocate { .. } | Action::Flush | Action::Fsync
+            )
+        }) {
             let (flush, next) = (record.describe(flush), record.describe(call));
             promise!(!call.succeeded(), "an opening that lost writes has forgotten it:\n{flush}\n{next}");
             continue;
