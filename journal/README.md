@@ -77,28 +77,29 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 83 [A budget inside the view](83-a-budget-inside-the-view.md)
 - 84 [Moving what is too large for one step](84-moving-what-is-too-large-for-one-step.md)
 - 85 [A successor must not die as its predecessor did](85-a-successor-must-not-die-the-same-way.md)
-- 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
-- 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
 - 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)
 - 87 [Checking and charging at the door](87-charging-at-the-door.md)
 - 88 [A hostile client, and what it found](88-a-hostile-client.md)
 - 89 [The end of a segment: how far it may grow, and how its loss is seen](89-the-end-of-a-segment.md)
 - 90 [Compaction in steps, and counting dead bytes](90-compaction-in-steps.md)
 - 91 [Checking a cluster that is in use](91-checking-a-busy-cluster.md)
-- 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
-- 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
-- 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
 - 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
 - 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
 - 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
+- 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
+- 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
+- 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
+- 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
+- 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
 - 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
 - 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
-- 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
 - 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
-- 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
-- 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
+- 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
 - 106 [Against a local disk](106-against-a-local-disk.md)
+- 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
 - 108 [What the kernel may keep of a sealed tree](108-what-the-kernel-may-keep-of-a-sealed-tree.md)
 - 109 [Letting go of a removed tree](109-letting-go-of-a-removed-tree.md)
+- 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
 - 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
+- 112 [Checking the fixes for contents, bounds and shared nodes](112-checking-steps-1-to-3.md)
