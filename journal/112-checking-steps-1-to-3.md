@@ -41,7 +41,7 @@ Two to three of the 109 rare branches were not reached by a run of `mixed` or `s
 | `eb17d2d` | 13, 14, 15 | All three, as above. In 13 a bystander's `close` also took **278 ms,** for a reason that I did not trace |
 | `497481e` | 13 three times, 21, 28, 29, 31, 38, 39 | One of 13, by the read under a lost lock |
 | `e9d205e` | 13, 14, 16, 17, 18 | 16: a bystander's `fsync` took 286 ms |
-| `08d9c23` | 13 three times, 41, 48, 49, 51, 58, 59 | **58,** as above, with bystanders' waits of up to 411 ms. In one of 13 a bystander's `close` took **8.6 s,** beginning a second after a holder was killed. I traced none of these waits |
+| `08d9c23` | 13 three times, 41, 48, 49, 51, 58, 59, 61; 68 and 69 were cut short with no result | **58,** as above, with bystanders' waits of up to 411 ms. In one of 13 a bystander's `close` took **8.6 s,** beginning a second after a holder was killed. I traced none of these waits |
 | `08d9c23`, on RADOS with every fault, side by side and beside two other tests | 71, 72 | **Both,** by 13 and 25 bystanders' waits of up to 1.9 s. In 71 `status` also said healthy while a rename had waited 10 s through several short faults. No answer was wrong |
 
 | Check | Result |
@@ -49,7 +49,7 @@ Two to three of the 109 rare branches were not reached by a run of `mixed` or `s
 | Removing 1,000 files of 100 GiB, their rows only | Freed in 423 s, and a bystander's slowest safe create took 91 ms. Before the purge's steps were shortened it took 255 ms |
 | SIGKILL of a job with 1,000 open outputs, three runs each | Gone in 0.45 to 0.58 s with every server down, and 0.66 to 0.77 s with every monitor down. All outputs were kept. With the store down it was measured only on the loaded machine: 0.41 and 1.09 s |
 | An hour of mixed load on two mounts, at `43618df` | The mounts peaked at 1,190 and 906 MiB, of a documented 2 GiB. All 288 rounds of work checked out |
-| An hour of the hostile client, at `ccff7a6` with bounded pools of threads | **Fails two limits.** After 55 minutes and 268 million messages, 1,614 of 10.9 million bystanders' calls had taken over 250 ms, the longest 461 ms. All that it printed were renames. A server had peaked at 2,622 MiB. Half of its resident memory was in huge pages, which mounts turn off and servers do not |
+| An hour of the hostile client, at `ccff7a6` with bounded pools of threads | **Fails two limits.** In 288 million messages there was no takeover and nothing outside the path was touched. But 2,047 of 11.8 million bystanders' calls took over 250 ms, the longest 461 ms; those that I looked at were renames. The attacker shared the 8 cores, and the servers waited for one 2.6 times as long as they ran. A server grew by 2,541 MiB, of 2,048 allowed. Half of its resident memory was in huge pages, which mounts turn off and servers do not |
 | Following a log that the same mount and another append to | 1 of 998 reads had a NUL or a line twice. It was 6 of 2,308 before the mend in [105](105-reviewing-contents.md) |
 | `bench imports --seal`, one run each, with servers and clients on the same 8 cores | 3,000 cold clients start in 3.5 s, and **12,000 in 26.1 s,** against a goal of 5. The monitors used more of the processor than the holder did, which is the first thing to look at |
 
