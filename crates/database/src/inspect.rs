@@ -44,7 +44,7 @@ pub struct Record<N> {
     pub seq: Seq,
     pub epoch: Epoch,
     pub rows: Vec<(Key, Option<Value>)>,
-    pub notes: Vec<N>,
+    pub edits: Vec<N>,
 }
 
 #[derive(Debug)]
@@ -141,14 +141,14 @@ fn visit_records<N: DeserializeOwned>(
     if frame.label.after != *seq {
         return Err(Flaw::Malformed);
     }
-    let (mut rows, mut notes) = (Vec::new(), Vec::new());
+    let (mut rows, mut edits) = (Vec::new(), Vec::new());
     frame.visit(|item| match item {
         Item::Row(row) => rows.push((row.key.into(), row.value.map(Value::from))),
-        Item::Note(note) => notes.push(note),
+        Item::Edit(edit) => edits.push(edit),
         Item::EndOfRecord => {
             *seq += 1;
-            let (rows, notes) = (std::mem::take(&mut rows), std::mem::take(&mut notes));
-            visit(Record { seq: *seq, epoch: frame.label.epoch, rows, notes });
+            let (rows, edits) = (std::mem::take(&mut rows), std::mem::take(&mut edits));
+            visit(Record { seq: *seq, epoch: frame.label.epoch, rows, edits });
         }
     })
 }

@@ -11,9 +11,9 @@ use crate::{
 
 /// Sessions, results, grants and open transactions. A checkpoint clones it, and encodes the clone in a job.
 pub trait Ledger: Clone + Default + Send + Sync + Serialize + DeserializeOwned + 'static {
-    type Note: Send + Serialize + DeserializeOwned + 'static;
+    type Edit: Send + Serialize + DeserializeOwned + 'static;
 
-    fn apply(&mut self, note: Self::Note);
+    fn apply(&mut self, edit: Self::Edit);
 }
 
 /// The default is the ledger of a new rank, which takes no object.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rankfs_proto::{
-    Caller, Entry, Handle, Ino, Kind, Name, RankId, Timestamp, Topic,
+    Caller, Entry, Handle, Ino, Kind, Name, RankId, Resource, Timestamp,
     block::{Block, BlockId, BlockName},
     content::{CHUNK_BYTES, Data, Extent, MAX_FILE_BYTES, Room},
     ids::MAX_RANKS,
@@ -16,7 +16,7 @@ use rankfs_proto::{
         Write, WriteKind, XattrMode,
     },
     seal::{SealId, SealStep, Span, WriterSearch},
-    session::{MAX_TOPICS, ToClient},
+    session::{MAX_RESOURCES, ToClient},
     token::{Access, OpenToken},
     validate::{MAX_GROUPS, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES},
 };
@@ -39,7 +39,7 @@ const SURPLUS_FORGOTTEN_A_SECOND: i64 = 5;
 pub enum Invention {
     Query(Query),
     Change(Change),
-    Release(Vec<Topic>),
+    Release(Vec<Resource>),
     Holding,
     Flush,
 }
@@ -184,7 +184,7 @@ impl Inventor {
             Verb::Lock => change(Change::Lock { file: node, lock: self.lock() }),
             Verb::Place if flag => change(Change::Spread { dir, on: true }),
             Verb::Place => change(Change::Move { dir, to: node.rank, pinned: true }),
-            Verb::Release => Invention::Release(self.topics()),
+            Verb::Release => Invention::Release(self.resources()),
             Verb::Holding => Invention::Holding,
             Verb::Flush => Invention::Flush,
             Verb::Seal => self.seal(dir, node, name),
@@ -238,12 +238,17 @@ impl Inventor {
     }
 
     /// Some that others will want to change, and then a run that would collide in a naive hash table.
-    pub fn topics(&mut self) -> Vec<Topic> {
+    pub fn resources(&mut self) -> Vec<Resource> {
         let (dir, name, step) = (self.dir().ino, self.name(), self.one_of(&[0, 1, 1 << 20, 1 << 45]));
-        let real = [Topic::core(dir), Topic::counts(dir), Topic::name(dir, &name), Topic::own_names(dir)];
-        let (count, first) = (self.count(MAX_TOPICS, 8), self.number());
+        let real = [
+            Resource::core(dir),
+            Resource::counts(dir),
+            Resource::name(dir, &name),
+            Resource::own_names(dir),
+        ];
+        let (count, first) = (self.count(MAX_RESOURCES, 8), self.number());
         real.into_iter()
-            .chain((0..).map(|at: u64| Topic(first.wrapping_add(at.wrapping_mul(step)))))
+            .chain((0..).map(|at: u64| Resource(first.wrapping_add(at.wrapping_mul(step)))))
             .take(count)
             .collect()
     }

@@ -70,7 +70,7 @@ pub struct Mood {
     pub acknowledges: bool,
     /// Without this it sends replays and capabilities for ever.
     pub finishes_joining: bool,
-    /// The chance that it asks for an epoch that has yet to come, and so stays in the server's lobby.
+    /// The chance that it asks for an epoch that has yet to come, and so stays in the server's backlog.
     pub too_early: f64,
 }
 

@@ -190,7 +190,7 @@ impl Session {
         let (request, outcome, receipt) = match env.inventor.invent(&env.mood, &mut self.blocks) {
             _ if !self.early.is_empty() && env.rng.random_bool(0.3) => self.early.remove(0),
             Invention::Change(change) => (self.open_change(change, env), outcome, receipt),
-            _ => return self.send(ToRank::Rejoin(env.inventor.topics()), env),
+            _ => return self.send(ToRank::Rejoin(env.inventor.resources()), env),
         };
         self.send(ToRank::Replay { request, outcome: outcome.into(), receipt }, env);
     }
@@ -201,7 +201,7 @@ impl Session {
             Invention::Change(change) if (self.changes.len() as u64) < WINDOW => {
                 ToRank::Change(self.open_change(change, env))
             }
-            Invention::Release(topics) => ToRank::Release(topics),
+            Invention::Release(resources) => ToRank::Release(resources),
             Invention::Holding => ToRank::Holding { census: self.census, open: env.inventor.inodes() },
             _ => ToRank::Flush,
         };
@@ -281,7 +281,7 @@ impl Session {
         let mut request = self.open_change(Change::Link { file: dir, dir, name }, env);
         let message = match env.rng.random_range(0..6) {
             0 => ToRank::Ready,
-            1 => ToRank::Rejoin(env.inventor.topics()),
+            1 => ToRank::Rejoin(env.inventor.resources()),
             2 => ToRank::Revoked { serial: number },
             3 => ToRank::Renew {
                 sent: Instant(number),

@@ -42,35 +42,35 @@ impl Handle {
 /// A hash that names what a capability or a lock covers. A collision costs a needless revoke or
 /// wait, never a wrong answer, provided that a cache keeps the real key beside each value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Topic(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Resource(#[serde(with = "postcard::fixint::le")] pub u64);
 
-impl Topic {
+impl Resource {
     /// One name in a directory, present or absent.
-    pub fn name(dir: Ino, name: &[u8]) -> Topic {
+    pub fn name(dir: Ino, name: &[u8]) -> Resource {
         // XXH3 only xors its seed into a short input, so with a plain inode number as the seed, similar
         // names in neighbouring directories would collide.
-        Topic(xxh3_64_with_seed(name, Topic::core(dir).0))
+        Resource(xxh3_64_with_seed(name, Resource::core(dir).0))
     }
 
     /// An inode's [`Core`](crate::Core), extended attributes, link target and extents.
-    pub fn core(ino: Ino) -> Topic {
-        Topic(xxh3_64(&ino.0.to_le_bytes()))
+    pub fn core(ino: Ino) -> Resource {
+        Resource(xxh3_64(&ino.0.to_le_bytes()))
     }
 
     /// That a directory has no names but those which its maker has asked for through the same session.
-    pub fn own_names(dir: Ino) -> Topic {
-        Topic::name(dir, b"/own")
+    pub fn own_names(dir: Ino) -> Resource {
+        Resource::name(dir, b"/own")
     }
 
     /// A [`WholeDirectory`](crate::ops::WholeDirectory). Whatever changes any part of it changes this too.
-    pub fn directory(dir: Ino) -> Topic {
-        Topic::name(dir, b"/all")
+    pub fn directory(dir: Ino) -> Resource {
+        Resource::name(dir, b"/all")
     }
 
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.
-    pub fn counts(ino: Ino) -> Topic {
+    pub fn counts(ino: Ino) -> Resource {
         // With only the top bit to tell them apart, the two halves are neighbours in a hash table.
-        Topic(Topic::core(ino).0 ^ 1 << 63)
+        Resource(Resource::core(ino).0 ^ 1 << 63)
     }
 }
 
@@ -81,9 +81,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn short_names_in_neighbouring_directories_have_topics_of_their_own() {
+    fn short_names_in_neighbouring_directories_have_resources_of_their_own() {
         let pairs = (1..=100).flat_map(|dir| (0..2000).map(move |name: u32| (Ino(dir), name.to_string())));
-        let topics: BTreeSet<_> = pairs.map(|(dir, name)| Topic::name(dir, name.as_bytes())).collect();
-        assert_eq!(topics.len(), 200_000);
+        let resources: BTreeSet<_> = pairs.map(|(dir, name)| Resource::name(dir, name.as_bytes())).collect();
+        assert_eq!(resources.len(), 200_000);
     }
 }

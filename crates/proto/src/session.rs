@@ -19,15 +19,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Caller, Epoch, Ino, Instant, RankId, Topic,
+    Caller, Epoch, Ino, Instant, RankId, Resource,
     ops::{Answer, Change, Outcome, Query},
     token::{OpenToken, Receipt},
 };
 
 /// How many changes, and how many queries, a session may have open.
 pub const WINDOW: u64 = 1024;
-/// The most topics in one message.
-pub const MAX_TOPICS: usize = 16 << 10;
+/// The most resources in one message.
+pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
 
@@ -90,7 +90,7 @@ pub struct Request {
     pub change: Change,
     /// Saves the rank revoking these from the sender, which has dropped them and caches none of them
     /// again until this change is answered.
-    pub released: SmallVec<[Topic; 6]>,
+    pub released: SmallVec<[Resource; 6]>,
     /// Its caller has gone, and the job may have been run again. It is sent only to learn what became of an earlier
     /// sending, so a rank that has none refuses it.
     pub is_abandoned: bool,
@@ -106,7 +106,7 @@ pub enum ToRank {
         receipt: Receipt,
     },
     /// Capabilities that the client still holds. Only a new holder needs to be told.
-    Rejoin(Vec<Topic>),
+    Rejoin(Vec<Resource>),
     Ready,
     Query {
         id: u64,
@@ -124,7 +124,7 @@ pub enum ToRank {
     },
     /// Capabilities dropped to save memory. The client takes none from the answers to requests that
     /// it sent before this.
-    Release(Vec<Topic>),
+    Release(Vec<Resource>),
     /// Answers a census: every inode that the client has open, on whatever rank.
     Holding {
         census: u64,
@@ -159,7 +159,7 @@ pub enum ToClient {
         answer: Answer,
     },
     /// `early` comes with a change that is not yet safe. `cacheable` leases a `Node` outcome's core
-    /// and counts. For `Make` it also leases a file's name, or a directory's [`Topic::own_names`].
+    /// and counts. For `Make` it also leases a file's name, or a directory's [`Resource::own_names`].
     Reply {
         id: RequestId,
         outcome: Outcome,
@@ -175,10 +175,10 @@ pub enum ToClient {
         sent: Instant,
         lease: bool,
     },
-    /// No topics means all. It may come before `Welcome`. Serials start anew with each connection.
+    /// No resources means all. It may come before `Welcome`. Serials start anew with each connection.
     Revoke {
         serial: u64,
-        topics: Vec<Topic>,
+        resources: Vec<Resource>,
     },
     /// The rank wants to purge unlinked inodes. Answer with `Holding`.
     Census(u64),

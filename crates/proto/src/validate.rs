@@ -13,7 +13,7 @@ use crate::{
     name::MAX_NAME,
     ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
-    session::{Acked, MAX_TOPICS, Request, ToRank, WINDOW},
+    session::{Acked, MAX_RESOURCES, Request, ToRank, WINDOW},
 };
 
 /// Linux's limits.
@@ -23,7 +23,7 @@ pub const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
 
 /// The most memory that one change may hold.
 pub const MAX_CHANGE_BYTES: usize = 3 << 20;
-/// A change touches no more topics than this.
+/// A change touches no more resources than this.
 const MAX_RELEASED: usize = 16;
 /// The rank keeps only the start of it.
 const MAX_LABEL_BYTES: usize = 4096;
@@ -53,7 +53,9 @@ impl ToRank {
             ToRank::Hello(hello) => at_most(hello.label.as_bytes(), MAX_LABEL_BYTES, Errno::TooBig),
             ToRank::Change(request) | ToRank::Replay { request, .. } => request.check(),
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
-            ToRank::Rejoin(topics) | ToRank::Release(topics) => at_most(topics, MAX_TOPICS, Errno::TooBig),
+            ToRank::Rejoin(resources) | ToRank::Release(resources) => {
+                at_most(resources, MAX_RESOURCES, Errno::TooBig)
+            }
             ToRank::Holding { open, .. } => Ok(size_of_val(&open[..])),
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),

@@ -1,11 +1,11 @@
 //! From a plan to a journal record.
 
 use rankfs_database::Seq;
-use rankfs_proto::{Topic, ops::Outcome};
+use rankfs_proto::{Resource, ops::Outcome};
 
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Mode, Plan, Rows},
     outbox::Held,
     rows::SessionNo,
@@ -58,30 +58,30 @@ impl Rank {
 
     /// `early_for` has been told of the change already, and may see it before it is durable.
     pub(crate) fn record(&mut self, plan: Plan, rows: Rows, early_for: Option<SessionNo>) -> Seq {
-        let Plan { local, claims, notes, .. } = plan;
-        let inodes = (local.inodes_added != 0).then_some(Note::Inodes { added: local.inodes_added });
-        let seq = self.db.commit_unhurried(rows, notes.into_iter().chain(inodes));
+        let Plan { local, claims, edits, .. } = plan;
+        let inodes = (local.inodes_added != 0).then_some(Edit::Inodes { added: local.inodes_added });
+        let seq = self.db.commit_unhurried(rows, edits.into_iter().chain(inodes));
         if early_for.is_none() {
             self.db.hurry(seq);
         }
-        self.wrote(claims.iter().map(|claim| (claim.topic, claim.mode)), seq, early_for);
+        self.wrote(claims.iter().map(|claim| (claim.resource, claim.mode)), seq, early_for);
         seq
     }
 
     pub(crate) fn wrote(
         &mut self,
-        claims: impl Iterator<Item = (Topic, Mode)>,
+        claims: impl Iterator<Item = (Resource, Mode)>,
         seq: Seq,
         early_for: Option<SessionNo>,
     ) {
-        for (topic, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
-            self.undurable.hide(topic, seq, early_for);
-            self.capabilities.changed(topic, mode, self.now.instant);
+        for (resource, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
+            self.undurable.hide(resource, seq, early_for);
+            self.capabilities.changed(resource, mode, self.now.instant);
         }
     }
 
     /// Journals a change to the ledger alone.
-    pub(crate) fn note(&mut self, note: Note) -> Seq {
-        self.db.commit([], [note])
+    pub(crate) fn edit_ledger(&mut self, edit: Edit) -> Seq {
+        self.db.commit([], [edit])
     }
 }

@@ -17,7 +17,7 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ledger::Note,
+    ledger::Edit,
     namespace::{Node, Step, Stop, View, require, shadows},
     rows::{self, Arrival, Key},
 };
@@ -71,7 +71,7 @@ pub(crate) fn answer(view: &mut View, request: &[u8]) -> Step<Answer> {
         Request::Begin { inodes } => {
             require(serving && inodes <= MAX_INODES, Errno::Invalid)?;
             let first = view.db.ledger().next_imported(view.rank);
-            view.plan.depends_on = view.db.commit([], [Note::ReserveInodes { count: inodes }]);
+            view.plan.depends_on = view.db.commit([], [Edit::ReserveInodes { count: inodes }]);
             Reply::Begun { layer: view.db.reserve_layer(until), first }
         }
         Request::Renew(layer) if serving && view.db.renew_reservation(layer, until) => Reply::Pending,

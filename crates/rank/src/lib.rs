@@ -36,7 +36,7 @@ mod takeover;
 mod tasks;
 mod txn;
 
-pub use ledger::{Ledger, Note, number_base};
+pub use ledger::{Edit, Ledger, number_base};
 pub use rank::{Rank, RankDone, Setup};
 pub use sessions::MemoryLimits;
 pub use tasks::{Limits, Peaks};

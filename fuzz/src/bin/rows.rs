@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 rankfs_fuzz::target!(|input: &[u8]| {
     if let Some(key) = Key::decode(input) {
         assert_eq!(&key.encode()[..], input, "two keys must not decode alike");
-        key.topic();
+        key.resource();
     }
     survives::<Entry>(input);
     survives::<Place>(input);

@@ -327,7 +327,7 @@ impl ClientMachine {
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: true } => session.cache.renew(env.now, sent),
             ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}
-            ToClient::Revoke { serial, topics } => session.on_revoke(serial, &topics, env),
+            ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
             ToClient::Census(census) => {
                 env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
             }

@@ -4,12 +4,12 @@ use std::{mem, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
-    Caller, Instant, RankId, Topic,
+    Caller, Instant, RankId, Resource,
     control::RankMap,
     mark,
     ops::{Answer, Query},
     probe::Breach,
-    session::{Deferred, MAX_TOPICS, SessionToken, ToRank, WINDOW},
+    session::{Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
 };
 use rustc_hash::FxHashMap;
 
@@ -164,8 +164,8 @@ impl Session {
         }
         self.link.say_hello(heir, self.token, self.new, env);
         self.replay(env);
-        for topics in self.cache.reclaim(env.now).chunks(MAX_TOPICS) {
-            self.link.send(ToRank::Rejoin(topics.to_vec()), env);
+        for resources in self.cache.reclaim(env.now).chunks(MAX_RESOURCES) {
+            self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
         self.link.send(ToRank::Ready, env);
         self.take_back_queries();
@@ -204,9 +204,9 @@ impl Session {
         Some(asked)
     }
 
-    pub fn on_revoke(&mut self, serial: u64, topics: &[Topic], env: &mut Env) {
+    pub fn on_revoke(&mut self, serial: u64, resources: &[Resource], env: &mut Env) {
         let answers_due = !self.asked.is_empty() || !self.window.is_empty();
-        let released = self.cache.revoke(topics, answers_due);
+        let released = self.cache.revoke(resources, answers_due);
         self.link.send(ToRank::Revoked { serial }, env);
         self.give_back(&released, env);
     }
@@ -218,9 +218,9 @@ impl Session {
         self.give_back(&evicted, env);
     }
 
-    fn give_back(&self, topics: &[Topic], env: &mut Env) {
-        for topics in topics.chunks(MAX_TOPICS) {
-            self.link.send(ToRank::Release(topics.to_vec()), env);
+    fn give_back(&self, resources: &[Resource], env: &mut Env) {
+        for resources in resources.chunks(MAX_RESOURCES) {
+            self.link.send(ToRank::Release(resources.to_vec()), env);
         }
     }
 

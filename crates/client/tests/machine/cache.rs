@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use rankfs_client::{Read, Value};
 use rankfs_proto::{
-    Caller, Errno, Ino, Kind, Name, Topic,
+    Caller, Errno, Ino, Kind, Name, Resource,
     ops::{Answer, Leased, Listed, Outcome},
     session::{ToClient, ToRank},
 };
 
 use crate::stage::*;
 
-fn topic(name: &str) -> Topic {
-    Topic::name(Ino::ROOT, name.as_bytes())
+fn resource(name: &str) -> Resource {
+    Resource::name(Ino::ROOT, name.as_bytes())
 }
 
 fn with_a_cached() -> Stage {
@@ -45,11 +45,11 @@ fn hits_last_until_the_revoke() {
     assert_eq!(stage.cached(lookup("a")), Some(Ok(Value::Attr(file(5, 0)))));
     assert_eq!(stage.cached(lookup("b")), Some(Err(Errno::NotFound)));
 
-    stage.tell(0, ToClient::Revoke { serial: 1, topics: vec![topic("b"), Topic::counts(Ino(5))] });
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![resource("b"), Resource::counts(Ino(5))] });
     assert_eq!(stage.sent(0), [ToRank::Revoked { serial: 1 }]);
     assert_eq!((stage.cached(lookup("a")), stage.cached(lookup("b"))), (None, None));
     assert!(stage.cached(step("a")).is_some(), "a path step needs no counts");
-    stage.tell(0, ToClient::Revoke { serial: 2, topics: vec![] });
+    stage.tell(0, ToClient::Revoke { serial: 2, resources: vec![] });
     assert_eq!(stage.cached(step("a")), None);
 }
 
@@ -95,8 +95,8 @@ fn capabilities_outlive_a_takeover_while_the_lease_runs() {
     let mut stage = with_a_cached();
     stage.renewing.clear();
     stage.take_over(0);
-    let [_, ToRank::Rejoin(topics), _] = &stage.sent(0)[..] else { panic!() };
-    assert_eq!(topics.len(), 4);
+    let [_, ToRank::Rejoin(resources), _] = &stage.sent(0)[..] else { panic!() };
+    assert_eq!(resources.len(), 4);
     stage.pass(9900);
     assert!(stage.cached(lookup("a")).is_some());
     stage.tell(0, ToClient::Renewed { sent: stage.now, lease: false });
@@ -111,7 +111,7 @@ fn an_answer_that_a_revoke_overtook_is_not_cached() {
     let mut stage = with_a_cached();
     stage.read(lookup("b"));
     let (id, _) = stage.query(0);
-    stage.tell(0, ToClient::Revoke { serial: 1, topics: vec![topic("b")] });
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![resource("b")] });
     stage.tell(0, ToClient::Answer { id, answer: absent() });
     assert_eq!(stage.cached(lookup("b")), None);
 }
@@ -121,7 +121,7 @@ fn a_change_releases_what_it_touches_and_bars_the_answers_that_overlap_it() {
     let mut stage = with_a_cached();
     stage.change(unlink("a"));
     let released = stage.request(0).released;
-    assert_eq!(released[..], [topic("a"), Topic::counts(Ino(5)), Topic::core(Ino(5))]);
+    assert_eq!(released[..], [resource("a"), Resource::counts(Ino(5)), Resource::core(Ino(5))]);
     stage.fetch(0, lookup("a"), found(file(5, 0))).unwrap();
     assert_eq!(stage.cached(step("a")), None);
 
@@ -164,8 +164,8 @@ fn the_cache_is_bounded_and_gives_back_what_it_drops() {
     for n in 0..1000 {
         stage.fetch(0, lookup(&n.to_string()), absent()).unwrap_err();
         for sent in stage.sent(0) {
-            let ToRank::Release(topics) = sent else { panic!() };
-            (batches, released) = (batches + 1, released + topics.len() as u64);
+            let ToRank::Release(resources) = sent else { panic!() };
+            (batches, released) = (batches + 1, released + resources.len() as u64);
         }
         assert!(stage.cached(lookup("hot")).is_some() && stage.machine.stats().capabilities <= 64);
     }
@@ -190,7 +190,7 @@ fn a_listing_answers_for_as_far_as_it_reaches() {
 fn pages_from_either_side_of_a_revoke_do_not_make_a_listing() {
     let mut stage = with_a_cached();
     stage.fetch(0, list("", 2), page(&["a", "c"], Some("c"))).unwrap();
-    stage.tell(0, ToClient::Revoke { serial: 1, topics: vec![Topic::counts(Ino::ROOT)] });
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![Resource::counts(Ino::ROOT)] });
     stage.sent(0);
     stage.fetch(0, list("c", 2), page(&["e"], None)).unwrap();
     assert_eq!((stage.cached(lookup("b")), stage.cached(list("", 9))), (None, None));
@@ -210,7 +210,7 @@ fn link_targets_and_extended_attributes_live_under_the_core() {
         stage.fetch(0, read.clone(), Answer::Bytes(leased(Bytes::from(bytes)))).unwrap();
         assert_eq!(stage.cached(read), Some(Ok(Value::Bytes(bytes.into()))));
     }
-    stage.tell(0, ToClient::Revoke { serial: 1, topics: vec![Topic::core(Ino(6))] });
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![Resource::core(Ino(6))] });
     assert_eq!(reads.map(|(read, _)| stage.cached(read)), [None, None]);
 }
 
@@ -223,14 +223,14 @@ fn a_client_gives_back_the_idle_names_of_a_directory_that_is_being_cleared() {
     assert!(stage.cached(lookup("99")).is_some());
     let mut released = Vec::new();
     for serial in 0..10 {
-        stage.tell(0, ToClient::Revoke { serial, topics: vec![topic(&serial.to_string())] });
+        stage.tell(0, ToClient::Revoke { serial, resources: vec![resource(&serial.to_string())] });
         for sent in stage.sent(0) {
-            if let ToRank::Release(topics) = sent {
-                released.extend(topics);
+            if let ToRank::Release(resources) = sent {
+                released.extend(resources);
             }
         }
     }
-    assert!(released.contains(&topic("50")) && released.contains(&Topic::counts(Ino(150))));
+    assert!(released.contains(&resource("50")) && released.contains(&Resource::counts(Ino(150))));
     assert_eq!(stage.cached(lookup("50")), None);
-    assert!(!released.contains(&topic("99")) && stage.cached(lookup("99")).is_some());
+    assert!(!released.contains(&resource("99")) && stage.cached(lookup("99")).is_some());
 }

@@ -2,7 +2,7 @@
 
 use rankfs_client::{Read, Usage, Value};
 use rankfs_proto::{
-    Attr, Errno, Ino, Kind, Name, Topic,
+    Attr, Errno, Ino, Kind, Name, Resource,
     control::Control,
     ops::{Answer, Change, Query},
     session::{ToClient, ToRank},
@@ -23,7 +23,7 @@ fn a_name_leads_to_its_inode_on_another_rank_and_on_to_where_that_has_moved() {
     stage.answer(2, Answer::Node(node(file(5, 2))));
     assert_eq!(stage.result(ticket), Some(Ok(Value::Attr(file(5, 2)))));
 
-    stage.tell(2, ToClient::Revoke { serial: 1, topics: vec![Topic::counts(Ino(5))] });
+    stage.tell(2, ToClient::Revoke { serial: 1, resources: vec![Resource::counts(Ino(5))] });
     stage.sent(2);
     stage.fetch(2, lookup("a"), Answer::Node(node(file(5, 2)))).unwrap();
     assert_eq!((stage.sent(0), stage.sent(1)), (vec![], vec![]));
@@ -68,21 +68,21 @@ fn a_shadow_answers_for_a_silent_owner_under_the_lender_s_lease() {
     stage.pass(120_000);
     assert!(stage.cached(step("a")).is_some() && stage.cached(Read::Core { node: ROOT }).is_some());
     assert_eq!(stage.connection(3), None);
-    stage.tell(1, ToClient::Revoke { serial: 1, topics: vec![Topic::name(Ino::ROOT, b"a")] });
+    stage.tell(1, ToClient::Revoke { serial: 1, resources: vec![Resource::name(Ino::ROOT, b"a")] });
     assert_eq!(stage.cached(step("a")), None);
 }
 
 #[test]
-fn a_topic_leased_by_two_ranks_is_revoked_and_reclaimed_at_each_apart() {
+fn a_resource_leased_by_two_ranks_is_revoked_and_reclaimed_at_each_apart() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     stage.read(step("a"));
     stage.pass(60);
     stage.answer(1, found(subtree()));
     stage.answer(0, found_elsewhere(subtree()));
-    let revoke = ToClient::Revoke { serial: 1, topics: vec![Topic::name(Ino::ROOT, b"a")] };
+    let revoke = ToClient::Revoke { serial: 1, resources: vec![Resource::name(Ino::ROOT, b"a")] };
     stage.tell(0, revoke.clone());
     stage.take_over(0);
-    assert_eq!(stage.welcome(0)[1], ToRank::Rejoin(vec![Topic::core(Ino::ROOT)]));
+    assert_eq!(stage.welcome(0)[1], ToRank::Rejoin(vec![Resource::core(Ino::ROOT)]));
     assert!(stage.cached(step("a")).is_some());
     stage.tell(1, revoke);
     assert_eq!(stage.cached(step("a")), None);

@@ -18,9 +18,9 @@ pub struct Results {
 
 impl Ledger for Results {
     /// A session, a request and its result.
-    type Note = (u64, u64, [u8; 16]);
+    type Edit = (u64, u64, [u8; 16]);
 
-    fn apply(&mut self, _: Self::Note) {
+    fn apply(&mut self, _: Self::Edit) {
         self.count += 1;
     }
 }

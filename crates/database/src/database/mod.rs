@@ -83,7 +83,7 @@ pub struct Inheritance<L: Ledger> {
     /// Empty.
     pub row_cache: RowCache,
     pub ledger: L,
-    pub chain: Chain<L::Note>,
+    pub chain: Chain<L::Edit>,
     pub checkpoint: Checkpoint,
     /// The manifest's, as is the guard.
     pub reached: Position,
@@ -149,9 +149,9 @@ impl<L: Ledger> Database<L> {
     pub fn commit(
         &mut self,
         rows: impl IntoIterator<Item = (Key, Option<Value>)>,
-        notes: impl IntoIterator<Item = L::Note>,
+        edits: impl IntoIterator<Item = L::Edit>,
     ) -> Seq {
-        let seq = self.commit_unhurried(rows, notes);
+        let seq = self.commit_unhurried(rows, edits);
         self.hurry(seq);
         seq
     }
@@ -165,7 +165,7 @@ impl<L: Ledger> Database<L> {
     pub fn commit_unhurried(
         &mut self,
         rows: impl IntoIterator<Item = (Key, Option<Value>)>,
-        notes: impl IntoIterator<Item = L::Note>,
+        edits: impl IntoIterator<Item = L::Edit>,
     ) -> Seq {
         let start = self.journal.unsent.bytes();
         for (key, value) in rows {
@@ -180,9 +180,9 @@ impl<L: Ledger> Database<L> {
             self.checkpoints.deleted_samples +=
                 u64::from(value.is_none() && self.rows.sample.has_live(hashed.hash));
         }
-        for note in notes {
-            self.journal.unsent.put_note(&note);
-            self.ledger.apply(note);
+        for edit in edits {
+            self.journal.unsent.put_edit(&edit);
+            self.ledger.apply(edit);
         }
         self.journal.unsent.end_record();
         self.largest_record = self.largest_record.max(self.journal.unsent.bytes() - start);

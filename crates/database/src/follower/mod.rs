@@ -56,7 +56,7 @@ pub enum Access {
 pub enum Finished<L: Ledger> {
     Manifest(Access, Fallible<Option<(Manifest, Guard)>>),
     Ledger(Fallible<L>),
-    Stretch(Ticket, Fallible<Stretch<L::Note>>),
+    Stretch(Ticket, Fallible<Stretch<L::Edit>>),
     Packed(Packed),
     Fetched(Fetched),
 }

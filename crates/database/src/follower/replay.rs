@@ -1,6 +1,6 @@
 //! The state that a checkpoint and the journal after it add up to.
 //!
-//! Only notes have to be applied in order. The ledger travels to a job for that, so that the follower's
+//! Only edits have to be applied in order. The ledger travels to a job for that, so that the follower's
 //! thread does no work for each record.
 
 use std::sync::Arc;
@@ -19,14 +19,14 @@ use crate::{
     work::Jobs,
 };
 
-/// Reading pauses while the notes of this many stretches wait for the ledger.
+/// Reading pauses while the edits of this many stretches wait for the ledger.
 const MAX_WAITING_STRETCHES: usize = 8;
 
 pub struct Replay<L: Ledger> {
-    pub chain: Chain<L::Note>,
+    pub chain: Chain<L::Edit>,
     stored: StoredLedger,
     ledger: Whereabouts<L>,
-    notes: Vec<Vec<L::Note>>,
+    edits: Vec<Vec<L::Edit>>,
 }
 
 enum Whereabouts<L> {
@@ -38,7 +38,7 @@ enum Whereabouts<L> {
 impl<L: Ledger> Replay<L> {
     pub fn new(checkpoint: Checkpoint) -> Self {
         let chain = Chain::new(checkpoint.position);
-        Replay { chain, stored: checkpoint.ledger, ledger: Whereabouts::InStore, notes: Vec::new() }
+        Replay { chain, stored: checkpoint.ledger, ledger: Whereabouts::InStore, edits: Vec::new() }
     }
 
     pub fn poll(
@@ -54,17 +54,17 @@ impl<L: Ledger> Replay<L> {
                 let (stored, objects) = (self.stored, objects.clone());
                 jobs.run(Job::heavy(async move { stored.read(&objects).await }), Finished::Ledger);
             }
-            Whereabouts::Here(mut ledger) if !self.notes.is_empty() => {
-                let notes = std::mem::take(&mut self.notes);
+            Whereabouts::Here(mut ledger) if !self.edits.is_empty() => {
+                let edits = std::mem::take(&mut self.edits);
                 let apply = async move {
-                    notes.into_iter().flatten().for_each(|note| ledger.apply(note));
+                    edits.into_iter().flatten().for_each(|edit| ledger.apply(edit));
                     Ok(ledger)
                 };
                 jobs.run(Job::heavy(apply), Finished::Ledger);
             }
             unchanged => self.ledger = unchanged,
         }
-        while self.notes.len() < MAX_WAITING_STRETCHES
+        while self.edits.len() < MAX_WAITING_STRETCHES
             && let Some((ticket, job)) = self.chain.next_read(now, seal, objects, tuning)
         {
             jobs.run(job, move |result| Finished::Stretch(ticket, result));
@@ -78,12 +78,12 @@ impl<L: Ledger> Replay<L> {
     }
 
     /// Takes the stretch that the chain has just stepped over.
-    pub fn apply(&mut self, stretch: Stretch<L::Note>, recent: &mut Recent) {
+    pub fn apply(&mut self, stretch: Stretch<L::Edit>, recent: &mut Recent) {
         if let Some(run) = stretch.rows {
             recent.push(Frozen::Run(Arc::new(run)), self.chain.at.seq);
         }
-        if !stretch.notes.is_empty() {
-            self.notes.push(stretch.notes);
+        if !stretch.edits.is_empty() {
+            self.edits.push(stretch.edits);
         }
     }
 
@@ -92,10 +92,10 @@ impl<L: Ledger> Replay<L> {
     }
 
     pub fn is_applied(&self) -> bool {
-        self.notes.is_empty() && matches!(self.ledger, Whereabouts::Here(_))
+        self.edits.is_empty() && matches!(self.ledger, Whereabouts::Here(_))
     }
 
-    pub fn into_parts(self) -> Option<(Chain<L::Note>, L)> {
+    pub fn into_parts(self) -> Option<(Chain<L::Edit>, L)> {
         let Whereabouts::Here(ledger) = self.ledger else { return None };
         Some((self.chain, ledger))
     }

@@ -16,7 +16,7 @@ use crate::{
 
 const END: u8 = 0;
 const ROW: u8 = 1;
-const NOTE: u8 = 2;
+const EDIT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -45,9 +45,9 @@ pub fn put_row(out: &mut Vec<u8>, row: Row) {
     row.put(out);
 }
 
-pub fn put_note(out: &mut Vec<u8>, note: &impl Serialize) {
-    out.push(NOTE);
-    format::put(out, note);
+pub fn put_edit(out: &mut Vec<u8>, edit: &impl Serialize) {
+    out.push(EDIT);
+    format::put(out, edit);
 }
 
 pub fn end_record(out: &mut Vec<u8>) {
@@ -70,7 +70,7 @@ pub struct Frame<'a> {
 
 pub enum Item<'a, N> {
     Row(Row<'a>),
-    Note(N),
+    Edit(N),
     EndOfRecord,
 }
 
@@ -90,7 +90,7 @@ impl<'a> Frame<'a> {
             visit(match tag {
                 END => Item::EndOfRecord,
                 ROW => Item::Row(Row::take(&mut rest)?),
-                NOTE => Item::Note(format::take(&mut rest)?),
+                EDIT => Item::Edit(format::take(&mut rest)?),
                 _ => return Err(Flaw::Malformed),
             });
         }

@@ -28,7 +28,7 @@ pub struct Stretch<N> {
     pub labels: Option<(Label, Label)>,
     pub records: u64,
     pub rows: Option<Run>,
-    pub notes: Vec<N>,
+    pub edits: Vec<N>,
     /// Where the sound frames end, and where the segment does. A tail that is to be cut lies between.
     pub end: u64,
     pub position: u64,
@@ -84,7 +84,7 @@ pub fn digest<N: DeserializeOwned>(
     let Frames { sound, end, cuts_earlier, .. } = frames;
     let labels = sound.first().zip(sound.last()).map(|(first, last)| (first.label, last.label));
     let first: Seq = labels.map_or(0, |(first, _)| first.after);
-    let (mut rows, mut notes, mut records) = (Vec::new(), Vec::new(), 0);
+    let (mut rows, mut edits, mut records) = (Vec::new(), Vec::new(), 0);
     for frame in &sound {
         let in_order = first.checked_add(records) == Some(frame.label.after);
         let outlives_segment = frame.label.next.is_some() && frame.end < position;
@@ -93,11 +93,11 @@ pub fn digest<N: DeserializeOwned>(
         }
         let visited = frame.visit(|item| match item {
             Item::Row(row) => rows.push(row),
-            Item::Note(note) => notes.push(note),
+            Item::Edit(edit) => edits.push(edit),
             Item::EndOfRecord => records += 1,
         });
         visited.map_err(|flaw| flaw.at(name, frame.offset))?;
     }
     let rows = (!rows.is_empty()).then(|| Run::from_history(&rows, block_bytes));
-    Ok(Stretch { labels, records, rows, notes, end, position, cuts_earlier })
+    Ok(Stretch { labels, records, rows, edits, end, position, cuts_earlier })
 }

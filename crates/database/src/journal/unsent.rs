@@ -27,8 +27,8 @@ impl Unsent {
         frame::put_row(&mut self.open, row);
     }
 
-    pub fn put_note(&mut self, note: &impl Serialize) {
-        frame::put_note(&mut self.open, note);
+    pub fn put_edit(&mut self, edit: &impl Serialize) {
+        frame::put_edit(&mut self.open, edit);
     }
 
     pub fn end_record(&mut self) {

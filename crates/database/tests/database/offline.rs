@@ -78,7 +78,7 @@ fn inspection_adds_up_to_the_rank_and_finds_damage() {
     inspector.tables(|key, value| _ = rows.insert(key.into(), value.into())).now_or_never().unwrap().unwrap();
     let journal = inspector.journal::<usize>(|record| {
         crate::world::apply(&mut rows, &record.rows);
-        history.0.extend(record.notes);
+        history.0.extend(record.edits);
     });
     let end = journal.now_or_never().unwrap().unwrap();
     assert_eq!((end.seq, end.torn_bytes), (203, 0));

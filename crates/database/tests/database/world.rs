@@ -22,7 +22,7 @@ const PATIENCE: usize = 200_000;
 pub struct History(pub Vec<usize>);
 
 impl Ledger for History {
-    type Note = usize;
+    type Edit = usize;
 
     fn apply(&mut self, record: usize) {
         self.0.push(record);

@@ -1,7 +1,7 @@
 //! create, mknod, mkdir and symlink.
 
 use rankfs_proto::{
-    Attr, Caller, Core, Counts, Errno, Ino, Kind, Name, RankId, Topic,
+    Attr, Caller, Core, Counts, Errno, Ino, Kind, Name, RankId, Resource,
     attr::SET_GID,
     ops::{NewNode, Outcome},
 };
@@ -66,5 +66,5 @@ fn scatter(view: &mut View, dir: &Node, name: &Name) -> RankId {
     // The map may differ by the time of a replay.
     view.plan.safe_only = true;
     let serving = view.map.serving().count().max(1) as u64;
-    view.map.serving().nth((Topic::name(dir.ino, name).0 % serving) as usize).unwrap_or(dir.rank)
+    view.map.serving().nth((Resource::name(dir.ino, name).0 % serving) as usize).unwrap_or(dir.rank)
 }

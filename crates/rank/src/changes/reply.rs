@@ -2,7 +2,7 @@
 
 use rankfs_database::Seq;
 use rankfs_proto::{
-    Attr, Ino, Kind, RankId, Topic,
+    Attr, Ino, Kind, RankId, Resource,
     machine::Conn,
     ops::{Change, Outcome},
     probe::Breach,
@@ -13,7 +13,7 @@ use super::ChangeTask;
 use crate::{
     Rank,
     commit::Proposal,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Plan, RemoteRows, Rows},
     outbox::Held,
     rows::SessionNo,
@@ -92,7 +92,7 @@ impl Rank {
 
     /// The result goes in the change's own record, with the client's word on which results it no longer needs.
     fn note_result(&self, session: SessionNo, request: &Request, outcome: Outcome, plan: &mut Plan) {
-        plan.notes.push(Note::Result { session, request: request.id, outcome });
+        plan.edits.push(Edit::Result { session, request: request.id, outcome });
         if self
             .db
             .ledger()
@@ -100,7 +100,7 @@ impl Rank {
             .get(&session)
             .is_some_and(|record| record.is_worth_noting(&request.acked))
         {
-            plan.notes.push(Note::Ack { session, acked: request.acked.clone() });
+            plan.edits.push(Edit::Ack { session, acked: request.acked.clone() });
         }
     }
 
@@ -117,17 +117,18 @@ impl Rank {
         let ino = attr.handle.ino;
         let scope = if attr.core.kind == Kind::Directory { ino } else { home };
         let name = match change {
-            Change::Make { .. } if scope == ino => Some((Topic::own_names(ino), ino)),
-            Change::Make { dir, name, .. } => Some((Topic::name(dir.ino, name), dir.ino)),
+            Change::Make { .. } if scope == ino => Some((Resource::own_names(ino), ino)),
+            Change::Make { dir, name, .. } => Some((Resource::name(dir.ino, name), dir.ino)),
             _ => None,
         };
         let (mut lessor, mut remote) = (self.lessor(session), RemoteRows::default());
         let mut view = self.view(Some(session), &mut remote);
         let steady = name.is_some()
             || view.stored_counts(attr.handle).is_ok_and(|counts| counts.are_steady(scope == ino));
-        let mut topics = name.into_iter().chain([(Topic::core(ino), scope), (Topic::counts(ino), scope)]);
-        let leased =
-            steady && topics.all(|(topic, scope)| lessor.lease(&mut view, topic, scope, ()).cacheable);
+        let mut resources =
+            name.into_iter().chain([(Resource::core(ino), scope), (Resource::counts(ino), scope)]);
+        let leased = steady
+            && resources.all(|(resource, scope)| lessor.lease(&mut view, resource, scope, ()).cacheable);
         drop(view);
         self.grant_reads(lessor);
         leased

@@ -15,7 +15,7 @@ use super::Author;
 use crate::{
     Rank,
     commit::Proposal,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Plan, RemoteRows, Step, Stop, View, require},
     rows::SessionNo,
     sessions::{Charge, Violation, authority, confine, tokens},
@@ -68,7 +68,7 @@ impl Rank {
         }
         let identity = session.identity.clone();
         if record.new_ino(self.id, id).is_none() {
-            session.range_journaled = self.db.commit([], [Note::Range { session: no, request: id }]);
+            session.range_journaled = self.db.commit([], [Edit::Range { session: no, request: id }]);
         }
         authority::vet(&identity, &self.key, &mut request.caller);
         self.counters.changes_total += 1;

@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    ledger::Note,
+    ledger::Edit,
     namespace::{Step, View, require},
     rows::{BlockIds, Garbage, LateUpload, Purge, SessionNo},
 };
@@ -21,7 +21,7 @@ pub fn reserve_blocks(view: &mut View, session: SessionNo, count: u32) -> Step<O
     require(count > 0, Errno::Invalid)?;
     require(record.blocks.len() + count as usize <= MAX_RESERVED_BLOCKS, Errno::TooBig)?;
     let (first, place) = (ledger.next_block(view.rank), record.place());
-    view.plan.notes.push(Note::ReserveBlocks { session, first, count });
+    view.plan.edits.push(Edit::ReserveBlocks { session, first, count });
     Ok(Outcome::Blocks { first, count, place })
 }
 
@@ -33,7 +33,7 @@ pub fn use_blocks(view: &mut View, session: SessionNo, blocks: &[Block]) -> Step
         name.place == record.place() && record.blocks.contains(name.id) && u64::from(size) <= CHUNK_BYTES
     };
     require(blocks.iter().all(is_reserved) && ids.len() == blocks.len(), Errno::Invalid)?;
-    view.plan.notes.extend((!ids.is_empty()).then_some(Note::UseBlocks { session, ids }));
+    view.plan.edits.extend((!ids.is_empty()).then_some(Edit::UseBlocks { session, ids }));
     Ok(())
 }
 
@@ -47,7 +47,7 @@ pub fn release_blocks(view: &mut View, session: SessionNo, ids: &[BlockId]) -> S
             ids.clone(),
             LateUpload::InFlight,
         )));
-        view.plan.notes.push(Note::UseBlocks { session, ids });
+        view.plan.edits.push(Edit::UseBlocks { session, ids });
     }
     Ok(Outcome::Done)
 }

@@ -17,7 +17,7 @@ use rankfs_proto::{Instant, RankId, machine::Job, mark, probe::Breach};
 use rankfs_store::{SharedStore, Store, StoreError};
 
 use crate::{
-    ledger::{Ledger, Note},
+    ledger::{Edit, Ledger},
     namespace::{Step, View},
     rows::{self, Garbage, Key, LateUpload, Purge, Table},
 };
@@ -120,7 +120,7 @@ impl Collector {
         if !draining {
             self.watched.due.end = Table::Watched.end_of(uptime);
             if uptime >= db.ledger().uptime_seconds + JOURNAL_UPTIME_EVERY_SECONDS {
-                db.commit_unhurried([], [Note::Uptime { seconds: uptime }]);
+                db.commit_unhurried([], [Edit::Uptime { seconds: uptime }]);
             }
         }
         if db.throttled() {
@@ -153,7 +153,7 @@ impl Collector {
                 writes.push((key.encode(), Some(rows::encode(&Purge::Blocks(garbage)))));
             }
         }
-        db.commit(writes, [Note::Uptime { seconds: uptime }]);
+        db.commit(writes, [Edit::Uptime { seconds: uptime }]);
     }
 }
 

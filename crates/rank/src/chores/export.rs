@@ -1,7 +1,7 @@
 //! Migration, a directory at a time and from the top down. Each step is an ordinary transaction over
 //! about a thousand names, so nothing is frozen for longer than a commit, and every name always has one owner.
 
-use rankfs_proto::{Entry, Errno, Ino, Kind, Name, RankId, Topic, control::Service, mark};
+use rankfs_proto::{Entry, Errno, Ino, Kind, Name, RankId, Resource, control::Service, mark};
 
 use crate::{
     namespace::{Node, Step, View, shadows},
@@ -77,7 +77,7 @@ fn copy_entries(view: &mut View, dir: &Node, entries: Vec<(Name, Entry)>, to: Ra
     let mut names = Vec::new();
     for (name, entry) in entries {
         // Files that transactions keep linking might never be free all at once, so each begins a step.
-        let busy = view.locks.is_held(Topic::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
+        let busy = view.locks.is_held(Resource::counts(entry.handle.ino)) && entry.kind != Kind::Directory;
         if !names.is_empty() && (busy || !view.has_room()) {
             break;
         }

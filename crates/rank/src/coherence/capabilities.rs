@@ -2,7 +2,7 @@
 
 use std::{collections::hash_map::Entry, time::Duration};
 
-use rankfs_proto::{Instant, Topic, session::MAX_CAPABILITIES, time::CACHE_LEASE};
+use rankfs_proto::{Instant, Resource, session::MAX_CAPABILITIES, time::CACHE_LEASE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,27 +30,27 @@ struct Cache {
 }
 
 pub struct Capabilities {
-    /// `shards` and `reclaimed` hold topics as scrambled with this.
+    /// `shards` and `reclaimed` hold resources as scrambled with this.
     seed: u64,
-    shards: Vec<FxHashMap<Topic, Holders>>,
+    shards: Vec<FxHashMap<Resource, Holders>>,
     reclaimed: Reclaimed,
     caches: FxHashMap<CacheId, Cache>,
     last_cache: CacheId,
-    /// Topics that a change is waiting for. They are not leased, so readers cannot starve it.
-    contended: FxHashMap<Topic, Instant>,
-    /// How many clients have yet to answer a revoke of each topic.
-    revoking: FxHashMap<Topic, u32>,
+    /// Resources that a change is waiting for. They are not leased, so readers cannot starve it.
+    contended: FxHashMap<Resource, Instant>,
+    /// How many clients have yet to answer a revoke of each resource.
+    revoking: FxHashMap<Resource, u32>,
     next_sweep: usize,
     sweeps_due: usize,
 }
 
-fn shard_of(topic: Topic) -> usize {
-    (topic.0 >> 32) as usize % SHARDS
+fn shard_of(resource: Resource) -> usize {
+    (resource.0 >> 32) as usize % SHARDS
 }
 
-/// A client can choose topics, and must not be able to choose where they are kept. No two come out the same.
-fn scramble(topic: Topic, seed: u64) -> Topic {
-    Topic(xxh3_64_with_seed(&topic.0.to_le_bytes(), seed))
+/// A client can choose resources, and must not be able to choose where they are kept. No two come out the same.
+fn scramble(resource: Resource, seed: u64) -> Resource {
+    Resource(xxh3_64_with_seed(&resource.0.to_le_bytes(), seed))
 }
 
 impl Capabilities {
@@ -93,11 +93,11 @@ impl Capabilities {
     }
 
     /// False if the cache is at its bound.
-    pub fn add(&mut self, id: CacheId, topics: &[Topic]) -> bool {
-        topics.iter().all(|&topic| self.enter(id, scramble(topic, self.seed)))
+    pub fn add(&mut self, id: CacheId, resources: &[Resource]) -> bool {
+        resources.iter().all(|&resource| self.enter(id, scramble(resource, self.seed)))
     }
 
-    fn enter(&mut self, id: CacheId, scrambled: Topic) -> bool {
+    fn enter(&mut self, id: CacheId, scrambled: Resource) -> bool {
         let Some(cache) = self.caches.get_mut(&id).filter(|cache| cache.held < MAX_CAPABILITIES) else {
             return false;
         };
@@ -110,34 +110,35 @@ impl Capabilities {
     }
 
     /// Like `add`, for a session that is back.
-    pub fn reclaim(&mut self, id: CacheId, topics: &[Topic]) -> bool {
+    pub fn reclaim(&mut self, id: CacheId, resources: &[Resource]) -> bool {
         match self.caches.get_mut(&id) {
-            Some(cache) if cache.held + topics.len() <= MAX_CAPABILITIES => {
-                let scrambled = topics.iter().map(|&topic| scramble(topic, self.seed));
+            Some(cache) if cache.held + resources.len() <= MAX_CAPABILITIES => {
+                let scrambled = resources.iter().map(|&resource| scramble(resource, self.seed));
                 let left_over = self.reclaimed.add(id, scrambled);
-                cache.held += topics.len() - left_over.len();
-                left_over.into_iter().all(|topic| self.enter(id, topic))
+                cache.held += resources.len() - left_over.len();
+                left_over.into_iter().all(|resource| self.enter(id, resource))
             }
             // Those that it holds already may leave room after all.
-            _ => self.add(id, topics),
+            _ => self.add(id, resources),
         }
     }
 
-    /// For the few topics that come with a change.
-    pub fn release(&mut self, id: CacheId, topics: &[Topic]) {
+    /// For the few resources that come with a change.
+    pub fn release(&mut self, id: CacheId, resources: &[Resource]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
-        for &topic in topics {
-            cache.held -= self.reclaimed.extract(scramble(topic, self.seed), |holder| holder == id).count();
+        for &resource in resources {
+            cache.held -=
+                self.reclaimed.extract(scramble(resource, self.seed), |holder| holder == id).count();
         }
-        self.release_in_bulk(id, topics);
+        self.release_in_bulk(id, resources);
     }
 
     /// Leaves those that are still among the reclaimed, since to find each would take a search. At worst such
     /// a one is revoked needlessly.
-    pub fn release_in_bulk(&mut self, id: CacheId, topics: &[Topic]) {
+    pub fn release_in_bulk(&mut self, id: CacheId, resources: &[Resource]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
-        for topic in topics.iter().map(|&topic| scramble(topic, self.seed)) {
-            let Entry::Occupied(mut slot) = self.shards[shard_of(topic)].entry(topic) else { continue };
+        for resource in resources.iter().map(|&resource| scramble(resource, self.seed)) {
+            let Entry::Occupied(mut slot) = self.shards[shard_of(resource)].entry(resource) else { continue };
             if let Ok(at) = slot.get().binary_search(&id) {
                 slot.get_mut().remove(at);
                 cache.held -= 1;
@@ -148,11 +149,11 @@ impl Capabilities {
         }
     }
 
-    /// Takes a topic away from all who hold it, and names them.
-    pub fn take(&mut self, topic: Topic) -> SmallVec<[SessionNo; 4]> {
-        let topic = scramble(topic, self.seed);
-        let mut holders = self.shards[shard_of(topic)].remove(&topic).unwrap_or_default();
-        holders.extend(self.reclaimed.extract(topic, |_| true));
+    /// Takes a resource away from all who hold it, and names them.
+    pub fn take(&mut self, resource: Resource) -> SmallVec<[SessionNo; 4]> {
+        let resource = scramble(resource, self.seed);
+        let mut holders = self.shards[shard_of(resource)].remove(&resource).unwrap_or_default();
+        holders.extend(self.reclaimed.extract(resource, |_| true));
         holders.sort_unstable();
         let sessions = holders.into_iter().filter_map(|id| {
             let cache = self.caches.get_mut(&id)?;
@@ -164,34 +165,34 @@ impl Capabilities {
         sessions
     }
 
-    pub fn is_contended(&self, topic: Topic, now: Instant) -> bool {
-        self.contended.get(&topic).is_some_and(|&until| now < until) || self.is_revoking(topic)
+    pub fn is_contended(&self, resource: Resource, now: Instant) -> bool {
+        self.contended.get(&resource).is_some_and(|&until| now < until) || self.is_revoking(resource)
     }
 
     /// Lasts until the change is made, or for as long as a revoke can take.
-    pub fn contend(&mut self, topic: Topic, now: Instant) {
-        self.contended.insert(topic, now + CACHE_LEASE + 2 * COOLING);
+    pub fn contend(&mut self, resource: Resource, now: Instant) {
+        self.contended.insert(resource, now + CACHE_LEASE + 2 * COOLING);
     }
 
-    pub fn changed(&mut self, topic: Topic, mode: Mode, now: Instant) {
-        match self.contended.get_mut(&topic) {
+    pub fn changed(&mut self, resource: Resource, mode: Mode, now: Instant) {
+        match self.contended.get_mut(&resource) {
             Some(until) if mode == Mode::Intent => *until = now + COOLING,
-            Some(_) => _ = self.contended.remove(&topic),
+            Some(_) => _ = self.contended.remove(&resource),
             None => {}
         }
     }
 
-    pub fn is_revoking(&self, topic: Topic) -> bool {
-        self.revoking.contains_key(&topic)
+    pub fn is_revoking(&self, resource: Resource) -> bool {
+        self.revoking.contains_key(&resource)
     }
 
-    pub fn revoke_sent(&mut self, topic: Topic) {
-        *self.revoking.entry(topic).or_default() += 1;
+    pub fn revoke_sent(&mut self, resource: Resource) {
+        *self.revoking.entry(resource).or_default() += 1;
     }
 
     /// True if that was the last one.
-    pub fn revoke_answered(&mut self, topic: Topic) -> bool {
-        let Entry::Occupied(mut waiting) = self.revoking.entry(topic) else { return true };
+    pub fn revoke_answered(&mut self, resource: Resource) -> bool {
+        let Entry::Occupied(mut waiting) = self.revoking.entry(resource) else { return true };
         *waiting.get_mut() -= 1;
         *waiting.get() == 0 && waiting.remove() == 0
     }
@@ -202,9 +203,9 @@ impl Capabilities {
             && let Some(bucket) = self.reclaimed.pop_bucket()
         {
             entered += bucket.len();
-            for (topic, id) in bucket {
+            for (resource, id) in bucket {
                 self.caches.entry(id).and_modify(|cache| cache.held -= 1);
-                self.enter(id, topic);
+                self.enter(id, resource);
             }
         }
     }
@@ -236,7 +237,7 @@ mod tests {
         for swept in [false, true] {
             let mut table = Capabilities::new(7);
             let [a, b, gone] = [1, 2, 3].map(|session| table.open_cache(session));
-            let [shared, released, kept] = [Topic(1), Topic(2), Topic(u64::MAX)];
+            let [shared, released, kept] = [Resource(1), Resource(2), Resource(u64::MAX)];
             table.add(a, &[shared, released]);
             for cache in [a, b, gone] {
                 assert!(table.reclaim(cache, &[shared, released, kept]));
@@ -253,10 +254,10 @@ mod tests {
     }
 
     #[test]
-    fn a_topic_that_is_reclaimed_over_and_over_makes_no_long_bucket() {
+    fn a_resource_that_is_reclaimed_over_and_over_makes_no_long_bucket() {
         let mut table = Capabilities::new(7);
         let cache = table.open_cache(1);
-        assert!(table.reclaim(cache, &vec![Topic(5); 500_000]));
+        assert!(table.reclaim(cache, &vec![Resource(5); 500_000]));
         assert_eq!(table.held_by(cache), MAX_BUCKET + 1);
     }
 }

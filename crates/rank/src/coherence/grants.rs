@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::Grant;
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Claim, Mode, Plan},
     rows::{Key, SessionNo},
 };
@@ -66,8 +66,8 @@ impl Rank {
         !plan.claims.is_empty()
             && self.within_write_grants(session, plan)
             && plan.claims.iter().all(|claim| {
-                !self.locks.is_held(claim.topic)
-                    && !self.undurable.includes(Grant::Unlocked(claim.topic))
+                !self.locks.is_held(claim.resource)
+                    && !self.undurable.includes(Grant::Unlocked(claim.resource))
                     && grant(claim).is_none_or(|grant| !self.undurable.includes(grant))
             })
     }
@@ -85,10 +85,10 @@ impl Rank {
             match (self.db.ledger().write_grants.get(&dir).copied(), author) {
                 (holder @ Some(_), _) if holder != author => {
                     mark!("rank: drops a contended write grant");
-                    plan.notes.push(Note::DropWriteGrant { dir });
+                    plan.edits.push(Edit::DropWriteGrant { dir });
                 }
                 (None, Some(session)) if alone && self.earns_all_of(dir, session, plan) => {
-                    plan.notes.push(Note::WriteGrant { session, dir });
+                    plan.edits.push(Edit::WriteGrant { session, dir });
                     self.undurable.granted(Grant::Write(dir), self.db.submitted() + 1);
                 }
                 (None, _) => self.update_prefix_grants(dir, author, plan),
@@ -111,25 +111,25 @@ impl Rank {
     /// These count at once: if the record is lost so is the directory, and the replay grants them again.
     pub(crate) fn grant_new_directory(&mut self, session: SessionNo, dir: Ino, plan: &mut Plan) {
         self.writers.saw(dir, Some(session), self.now.instant);
-        plan.notes.push(Note::WriteGrant { session, dir });
+        plan.edits.push(Edit::WriteGrant { session, dir });
         let may_cache = self.sessions.get(&session).is_some_and(|it| it.account.may_cache());
         if self.inherited.contains(session) || (may_cache && self.has_room_for_read_grant(session)) {
-            plan.notes.push(Note::ReadGrant { session, dir });
+            plan.edits.push(Edit::ReadGrant { session, dir });
         }
     }
 
     pub(crate) fn drop_idle_write_grants(&mut self) {
-        let (now, mut notes) = (self.now.instant, self.idle_prefix_grants());
+        let (now, mut edits) = (self.now.instant, self.idle_prefix_grants());
         self.writers.recent.retain(|_, recent| now < recent.idle_at.max(recent.shared_until));
         let in_use = |dir| self.writers.recent.get(dir).is_some_and(|recent| now < recent.idle_at);
         let grants = self.db.ledger().write_grants.iter();
         let idle = grants.filter(|&(dir, &session)| !self.inherited.contains(session) && !in_use(dir));
-        notes.extend(idle.map(|(&dir, _)| Note::DropWriteGrant { dir }));
+        edits.extend(idle.map(|(&dir, _)| Edit::DropWriteGrant { dir }));
         // The rest are still idle at the next upkeep.
-        notes.truncate(self.budget.limits().step);
-        if !notes.is_empty() {
-            self.budget.count_entries(notes.len());
-            self.db.commit([], notes);
+        edits.truncate(self.budget.limits().step);
+        if !edits.is_empty() {
+            self.budget.count_entries(edits.len());
+            self.db.commit([], edits);
         }
     }
 }

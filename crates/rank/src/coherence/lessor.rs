@@ -1,10 +1,10 @@
 //! Deciding whether an answer comes with a capability.
 
-use rankfs_proto::{Ino, Topic, ops::Leased};
+use rankfs_proto::{Ino, Resource, ops::Leased};
 use smallvec::SmallVec;
 
 use super::{CacheId, Grant};
-use crate::{Rank, ledger::Note, namespace::View, rows::SessionNo};
+use crate::{Rank, ledger::Edit, namespace::View, rows::SessionNo};
 
 /// At this many, the session must empty its cache, and its grants start again from none.
 const MAX_READ_GRANTS: usize = 4096;
@@ -20,14 +20,14 @@ pub struct Lessor {
 }
 
 impl Lessor {
-    pub fn lease<T>(&mut self, view: &mut View, topic: Topic, scope: Ino, value: T) -> Leased<T> {
+    pub fn lease<T>(&mut self, view: &mut View, resource: Resource, scope: Ino, value: T) -> Leased<T> {
         // An answer that is held back could be overtaken by its own revoke.
         let cacheable = self.cache.is_some_and(|cache| {
             self.has_grant(view, scope)
                 && view.plan.depends_on <= view.db.durable()
-                && !view.locks.is_changing(topic)
-                && !view.capabilities.is_contended(topic, view.now)
-                && view.capabilities.add(cache, &[topic])
+                && !view.locks.is_changing(resource)
+                && !view.capabilities.is_contended(resource, view.now)
+                && view.capabilities.add(cache, &[resource])
         });
         self.leased += usize::from(cacheable);
         Leased { value, cacheable }
@@ -84,7 +84,7 @@ impl Rank {
             if self.db.throttled() || !self.has_room_for_read_grant(session) {
                 return;
             }
-            let seq = self.note(Note::ReadGrant { session, dir });
+            let seq = self.edit_ledger(Edit::ReadGrant { session, dir });
             self.undurable.granted(Grant::Read(session, dir), seq);
         }
     }

@@ -1,6 +1,6 @@
 //! Why nobody reads old state after a reply, or sees a change that a crash could undo.
 //!
-//! - A *capability* lets a client cache one topic. It is revoked before a conflicting change is applied.
+//! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
 //! - A *grant* is a journaled note of the directories in which a session may hold capabilities or early
 //!   replies. A successor knows nothing finer until the session is back.
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Grant, grants::IDLE};
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::Edit,
     namespace::Plan,
     rows::{Key, SessionNo},
 };
@@ -136,12 +136,12 @@ impl Rank {
                 mark!("rank: drops a contended prefix");
                 self.habits.0.entry((dir, session)).or_default().too_short = contended.len();
                 let kept = sharers.prefixes_of(session).iter().filter(|prefix| *prefix != contended);
-                plan.notes.push(Note::PrefixGrants { session, dir, prefixes: kept.cloned().collect() });
+                plan.edits.push(Edit::PrefixGrants { session, dir, prefixes: kept.cloned().collect() });
             }
             (Some((name, None)), Some(session)) if plan.may_earn_grants() => {
                 let habit = self.habits.0.entry((dir, session)).or_default();
                 if let Some(prefixes) = habit.widen(sharers, session, name) {
-                    plan.notes.push(Note::PrefixGrants { session, dir, prefixes });
+                    plan.edits.push(Edit::PrefixGrants { session, dir, prefixes });
                     self.undurable.granted(Grant::Prefix(session, dir), self.db.submitted() + 1);
                 }
             }
@@ -149,13 +149,13 @@ impl Rank {
         }
     }
 
-    pub(super) fn idle_prefix_grants(&mut self) -> Vec<Note> {
+    pub(super) fn idle_prefix_grants(&mut self) -> Vec<Edit> {
         self.habits.0.retain(|_, habit| self.now.instant < habit.idle_at);
         let grants = self.db.ledger().prefix_grants.iter();
         grants
             .flat_map(|(&dir, sharers)| sharers.sessions().map(move |session| (dir, session)))
             .filter(|grant| !self.inherited.contains(grant.1) && !self.habits.0.contains_key(grant))
-            .map(|(dir, session)| Note::PrefixGrants { session, dir, prefixes: Vec::new() })
+            .map(|(dir, session)| Edit::PrefixGrants { session, dir, prefixes: Vec::new() })
             .collect()
     }
 }

@@ -3,7 +3,7 @@
 //! Entering millions of them in order of arrival is one cache miss after another, and every client in the
 //! queue would wait for that. So they are only dealt into buckets, which are short enough to search.
 
-use rankfs_proto::Topic;
+use rankfs_proto::Resource;
 
 use super::CacheId;
 
@@ -15,42 +15,42 @@ pub(super) const MAX_BUCKET: usize = 16 << 10;
 #[derive(Default)]
 pub struct Reclaimed {
     /// Either none, or all.
-    buckets: Vec<Vec<(Topic, CacheId)>>,
+    buckets: Vec<Vec<(Resource, CacheId)>>,
     /// Those from here on are empty.
     end: usize,
 }
 
-fn bucket_of(topic: Topic) -> usize {
-    (topic.0 >> 32) as usize % BUCKETS
+fn bucket_of(resource: Resource) -> usize {
+    (resource.0 >> 32) as usize % BUCKETS
 }
 
 impl Reclaimed {
     /// Returns those whose bucket is full.
-    pub fn add(&mut self, cache: CacheId, topics: impl Iterator<Item = Topic>) -> Vec<Topic> {
+    pub fn add(&mut self, cache: CacheId, resources: impl Iterator<Item = Resource>) -> Vec<Resource> {
         self.buckets.resize_with(BUCKETS, Vec::new);
         self.end = BUCKETS;
         let mut left_over = Vec::new();
-        for topic in topics {
-            match &mut self.buckets[bucket_of(topic)] {
-                bucket if bucket.len() < MAX_BUCKET => bucket.push((topic, cache)),
-                _ => left_over.push(topic),
+        for resource in resources {
+            match &mut self.buckets[bucket_of(resource)] {
+                bucket if bucket.len() < MAX_BUCKET => bucket.push((resource, cache)),
+                _ => left_over.push(resource),
             }
         }
         left_over
     }
 
-    /// Takes out the topic, for those of its holders that are `wanted`.
+    /// Takes out the resource, for those of its holders that are `wanted`.
     pub fn extract(
         &mut self,
-        topic: Topic,
+        resource: Resource,
         wanted: impl Fn(CacheId) -> bool,
     ) -> impl Iterator<Item = CacheId> {
-        let bucket = self.buckets.get_mut(bucket_of(topic));
-        let found = bucket.map(|bucket| bucket.extract_if(.., move |it| it.0 == topic && wanted(it.1)));
+        let bucket = self.buckets.get_mut(bucket_of(resource));
+        let found = bucket.map(|bucket| bucket.extract_if(.., move |it| it.0 == resource && wanted(it.1)));
         found.into_iter().flatten().map(|(_, cache)| cache)
     }
 
-    pub fn pop_bucket(&mut self) -> Option<Vec<(Topic, CacheId)>> {
+    pub fn pop_bucket(&mut self) -> Option<Vec<(Resource, CacheId)>> {
         let Some(last) = self.end.checked_sub(1) else {
             self.buckets = Vec::new();
             return None;

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use rankfs_proto::{
-    Instant, Topic, mark,
+    Instant, Resource, mark,
     probe::Breach,
-    session::{MAX_TOPICS, ToClient},
+    session::{MAX_RESOURCES, ToClient},
 };
 
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Plan, Step},
     rows::{Key, SessionNo},
     tasks::Wait,
@@ -19,7 +19,7 @@ use crate::{
 /// What one session has been told to drop.
 #[derive(Default)]
 pub struct Revokes {
-    queued: Vec<Topic>,
+    queued: Vec<Resource>,
     unanswered: VecDeque<Revoke>,
     serial: u64,
     emptying: bool,
@@ -28,7 +28,7 @@ pub struct Revokes {
 struct Revoke {
     serial: u64,
     /// None at all means the whole cache.
-    topics: Vec<Topic>,
+    resources: Vec<Resource>,
     /// The end of the client's lease when this was sent. Every later renewal travels behind it, so by
     /// then the client has either seen it or lost its lease.
     lapses: Instant,
@@ -39,14 +39,14 @@ impl Revokes {
         self.emptying
     }
 
-    pub fn owes(&self, topic: Topic) -> bool {
-        self.unanswered.iter().any(|revoke| revoke.topics.contains(&topic))
+    pub fn owes(&self, resource: Resource) -> bool {
+        self.unanswered.iter().any(|revoke| revoke.resources.contains(&resource))
     }
 
     pub fn messages(&self) -> impl Iterator<Item = ToClient> {
         self.unanswered
             .iter()
-            .map(|revoke| ToClient::Revoke { serial: revoke.serial, topics: revoke.topics.clone() })
+            .map(|revoke| ToClient::Revoke { serial: revoke.serial, resources: revoke.resources.clone() })
     }
 }
 
@@ -62,11 +62,11 @@ impl Rank {
         let changed = || plan.claims.iter().filter(|claim| claim.revokes);
         let mut wait = None;
         for claim in changed() {
-            for holder in self.capabilities.take(claim.topic) {
-                self.revoke(holder, claim.topic, replay && Some(holder) == author);
+            for holder in self.capabilities.take(claim.resource) {
+                self.revoke(holder, claim.resource, replay && Some(holder) == author);
             }
-            if self.capabilities.is_revoking(claim.topic) {
-                wait = Some(Wait::Revoked(claim.topic));
+            if self.capabilities.is_revoking(claim.resource) {
+                wait = Some(Wait::Revoked(claim.resource));
             }
             if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
                 wait = self.inherited.reader_of(self.db.ledger(), scope, author).map(Wait::Session);
@@ -74,24 +74,24 @@ impl Rank {
         }
         for (key, _) in plan.local.writes.iter().filter(|(_, value)| value.is_some()) {
             let Key::Entry(dir, _) = *key else { continue };
-            let topic = Topic::own_names(dir);
-            for maker in self.capabilities.take(topic) {
-                self.revoke(maker, topic, Some(maker) == author);
+            let resource = Resource::own_names(dir);
+            for maker in self.capabilities.take(resource) {
+                self.revoke(maker, resource, Some(maker) == author);
             }
-            wait = wait.or(self.capabilities.is_revoking(topic).then_some(Wait::Revoked(topic)));
+            wait = wait.or(self.capabilities.is_revoking(resource).then_some(Wait::Revoked(resource)));
         }
         let Some(wait) = wait else { return Ok(()) };
-        changed().for_each(|claim| self.capabilities.contend(claim.topic, self.now.instant));
+        changed().for_each(|claim| self.capabilities.contend(claim.resource, self.now.instant));
         Err(wait.into())
     }
 
-    fn revoke(&mut self, no: SessionNo, topic: Topic, spare: bool) {
+    fn revoke(&mut self, no: SessionNo, resource: Resource, spare: bool) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         if spare {
-            self.capabilities.add(session.cache, &[topic]);
+            self.capabilities.add(session.cache, &[resource]);
         } else if self.now.instant < session.lease_end {
-            session.revokes.queued.push(topic);
-            self.capabilities.revoke_sent(topic);
+            session.revokes.queued.push(resource);
+            self.capabilities.revoke_sent(resource);
             self.revokes_queued.insert(no);
             self.counters.revokes_total += 1;
         }
@@ -114,7 +114,7 @@ impl Rank {
         self.forget_capabilities(no);
         if let Some(session) = self.sessions.get_mut(&no) {
             session.revokes.emptying = false;
-            self.note(Note::ClearReadGrants { session: no });
+            self.edit_ledger(Edit::ClearReadGrants { session: no });
         }
         self.tasks.wake(Wait::Session(no));
     }
@@ -135,23 +135,23 @@ impl Rank {
     /// Must come before anything that extends the session's lease.
     pub(crate) fn flush_revokes(&mut self, no: SessionNo) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
-        for topics in std::mem::take(&mut session.revokes.queued).chunks(MAX_TOPICS) {
-            self.send_revoke(no, topics.to_vec());
+        for resources in std::mem::take(&mut session.revokes.queued).chunks(MAX_RESOURCES) {
+            self.send_revoke(no, resources.to_vec());
         }
     }
 
-    fn send_revoke(&mut self, no: SessionNo, topics: Vec<Topic>) {
+    fn send_revoke(&mut self, no: SessionNo, resources: Vec<Resource>) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         session.revokes.serial += 1;
         let serial = session.revokes.serial;
         session.revokes.unanswered.push_back(Revoke {
             serial,
-            topics: topics.clone(),
+            resources: resources.clone(),
             lapses: session.lease_end,
         });
         self.revokes_unanswered.insert(no);
         if let Some(conn) = session.conn {
-            self.send_without_lease(conn, ToClient::Revoke { serial, topics });
+            self.send_without_lease(conn, ToClient::Revoke { serial, resources });
         }
     }
 
@@ -179,13 +179,13 @@ impl Rank {
                 Some(_) => {}
                 None => break,
             }
-            let topics = unanswered.pop_front().map(|revoke| revoke.topics).unwrap_or_default();
-            if topics.is_empty() {
+            let resources = unanswered.pop_front().map(|revoke| revoke.resources).unwrap_or_default();
+            if resources.is_empty() {
                 self.cache_emptied(no);
             }
-            for topic in topics {
-                if self.capabilities.revoke_answered(topic) {
-                    self.tasks.wake(Wait::Revoked(topic));
+            for resource in resources {
+                if self.capabilities.revoke_answered(resource) {
+                    self.tasks.wake(Wait::Revoked(resource));
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! What the records that are not yet durable have changed.
 
 use rankfs_database::Seq;
-use rankfs_proto::{Ino, Topic, probe::Breach};
+use rankfs_proto::{Ino, Resource, probe::Breach};
 use rustc_hash::FxHashMap;
 
 use crate::rows::SessionNo;
@@ -12,20 +12,20 @@ pub enum Grant {
     Write(Ino),
     Prefix(SessionNo, Ino),
     /// A prepared transaction has let go of it. A successor might lock it again, and keep a replay waiting.
-    Unlocked(Topic),
+    Unlocked(Resource),
 }
 
 #[derive(Default)]
 pub struct Undurable {
-    topics: FxHashMap<Topic, Hidden>,
+    resources: FxHashMap<Resource, Hidden>,
     grants: FxHashMap<Grant, Seq>,
-    /// The last record that could bear on any topic.
+    /// The last record that could bear on any resource.
     everything: Seq,
 }
 
 #[derive(Default)]
 struct Hidden {
-    /// The last record to write the topic.
+    /// The last record to write the resource.
     seq: Seq,
     /// The session that got an early reply for that record, and the last one that it may not see.
     author: Option<(SessionNo, Seq)>,
@@ -38,8 +38,8 @@ impl Hidden {
 }
 
 impl Undurable {
-    pub fn hide(&mut self, topic: Topic, seq: Seq, early_for: Option<SessionNo>) {
-        let hidden = self.topics.entry(topic).or_default();
+    pub fn hide(&mut self, resource: Resource, seq: Seq, early_for: Option<SessionNo>) {
+        let hidden = self.resources.entry(resource).or_default();
         *hidden = Hidden { seq, author: early_for.map(|author| (author, hidden.until(early_for))) };
     }
 
@@ -47,10 +47,10 @@ impl Undurable {
         self.everything = seq;
     }
 
-    /// The record that must be durable before `reader` learns anything of this topic.
-    pub fn hidden_until(&self, topic: Topic, reader: Option<SessionNo>) -> Seq {
-        self.topics
-            .get(&topic)
+    /// The record that must be durable before `reader` learns anything of this resource.
+    pub fn hidden_until(&self, resource: Resource, reader: Option<SessionNo>) -> Seq {
+        self.resources
+            .get(&resource)
             .filter(|_| !Breach::NoHiding.planted())
             .map_or(0, |hidden| hidden.until(reader))
             .max(self.everything)
@@ -65,10 +65,10 @@ impl Undurable {
     }
 
     pub fn advance(&mut self, durable: Seq) {
-        let batch = self.topics.len();
-        self.topics.retain(|_, hidden| hidden.seq > durable);
+        let batch = self.resources.len();
+        self.resources.retain(|_, hidden| hidden.seq > durable);
         // `retain` visits the whole table, so one burst must not leave it large.
-        self.topics.shrink_to(4 * batch + 1024);
+        self.resources.shrink_to(4 * batch + 1024);
         let batch = self.grants.len();
         self.grants.retain(|_, seq| *seq > durable);
         self.grants.shrink_to(4 * batch + 1024);

@@ -1,7 +1,7 @@
 //! The durable state that is wholly in memory: sessions, results, grants and open transactions.
-//! It changes only by journaled notes, and every checkpoint carries it, so trimming waits for nobody.
+//! It changes only by journaled edits, and every checkpoint carries it, so trimming waits for nobody.
 
-mod note;
+mod edit;
 mod session;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::session::SessionRecord;
-pub use self::{note::Note, session::Tombstone};
+pub use self::{edit::Edit, session::Tombstone};
 use crate::{
     coherence::Sharers,
     rows::SessionNo,
@@ -56,7 +56,7 @@ impl Ledger {
         self.last_range + 1
     }
 
-    /// The first of the numbers that [`Note::ReserveInodes`] would reserve.
+    /// The first of the numbers that [`Edit::ReserveInodes`] would reserve.
     pub(crate) fn next_imported(&self, rank: RankId) -> Ino {
         Ino(number_base(rank) | (self.last_range + 1) << RANGE_BITS)
     }

@@ -1,6 +1,6 @@
 //! An inode's counts and times. Operations adjust them rather than write them, so that many can do so at once.
 
-use rankfs_proto::{Attr, Counts, Handle, Ino, RankId, Topic, mark, ops::SetTime};
+use rankfs_proto::{Attr, Counts, Handle, Ino, RankId, Resource, mark, ops::SetTime};
 
 use super::{Adjust, Claim, Mode, Node, Step, Stop, View};
 use crate::{
@@ -68,7 +68,7 @@ impl View<'_> {
             }
             let revokes = is_directory || self.may_be_cached(handle)?;
             let portion = if is_directory { Portion::Common } else { Portion::File(adjust.ino) };
-            self.claim(Claim::new(key.topic(), Mode::Intent, scope, revokes), portion)?;
+            self.claim(Claim::new(key.resource(), Mode::Intent, scope, revokes), portion)?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())
@@ -96,7 +96,7 @@ impl View<'_> {
         let stored: StoredCounts = self.peek(self.rank, &Key::Counts(ino))?.ok_or(Stop::Retry)?;
         if Counts::from(stored).links as usize <= losses {
             mark!("rank: a change waits to learn whether a file keeps a name");
-            return Err(Wait::Unlock(Topic::counts(ino)).into());
+            return Err(Wait::Unlock(Resource::counts(ino)).into());
         }
         Ok(())
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use rankfs_database::{Cold, Database, Key as RawKey, Seq, Value};
-use rankfs_proto::{Counts, Ino, RankId, Timestamp, Topic, block::Block, ops::SetTime};
+use rankfs_proto::{Counts, Ino, RankId, Resource, Timestamp, block::Block, ops::SetTime};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    ledger::{Ledger, Note, Tombstone},
+    ledger::{Edit, Ledger, Tombstone},
     rows::{self, Garbage, Key, LateUpload, Purge, StoredCounts},
     tasks::cost_of_row,
     txn::Pending,
@@ -18,9 +18,9 @@ use crate::{
 pub struct Plan {
     pub local: Part,
     pub remote: BTreeMap<RankId, Part>,
-    /// The local topics that it touched.
+    /// The local resources that it touched.
     pub claims: SmallVec<[Claim; 12]>,
-    pub notes: SmallVec<[Note; 4]>,
+    pub edits: SmallVec<[Edit; 4]>,
     /// It saw what this record wrote, and must not reveal that before the record is durable.
     pub depends_on: Seq,
     /// A replay might not reproduce it, or an absent session's grants would not protect it.
@@ -35,8 +35,8 @@ pub struct Plan {
 
 impl Plan {
     /// What a transaction must lock on this rank.
-    pub fn locks(&self) -> Vec<(Topic, Mode)> {
-        let mut locks: Vec<_> = self.claims.iter().map(|claim| (claim.topic, claim.mode)).collect();
+    pub fn locks(&self) -> Vec<(Resource, Mode)> {
+        let mut locks: Vec<_> = self.claims.iter().map(|claim| (claim.resource, claim.mode)).collect();
         for adjust in self.local.adjusts.iter().filter(|adjust| adjust.links != 0) {
             locks.push(if adjust.links > 0 { Pending::Link } else { Pending::Unlink }.lock(adjust.ino));
         }
@@ -48,8 +48,8 @@ impl Plan {
     /// No lock covers a session's block ids, so while a transaction is open its client could release them, or
     /// give them to another file.
     pub fn has_its_blocks(&self, ledger: &Ledger) -> bool {
-        self.notes.iter().all(|note| match note {
-            Note::UseBlocks { session, ids } => ledger
+        self.edits.iter().all(|edit| match edit {
+            Edit::UseBlocks { session, ids } => ledger
                 .sessions
                 .get(session)
                 .is_some_and(|record| ids.iter().all(|id| record.blocks.contains(id))),
@@ -69,7 +69,7 @@ impl Plan {
             !part.reads.is_empty()
         });
         self.claims.retain(|claim| claim.mode == Mode::Shared);
-        self.notes.clear();
+        self.edits.clear();
         (self.vacates, self.counts_links_on) = (None, None);
     }
 }
@@ -111,9 +111,9 @@ impl Mode {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
-    pub topic: Topic,
+    pub resource: Resource,
     pub mode: Mode,
-    /// The directory whose grants cover the topic. None for what no client can have seen.
+    /// The directory whose grants cover the resource. None for what no client can have seen.
     pub scope: Option<Ino>,
     /// It changes something that a client may have cached.
     pub revokes: bool,
@@ -122,12 +122,12 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn new(topic: Topic, mode: Mode, scope: Option<Ino>, revokes: bool) -> Claim {
-        Claim { topic, mode, scope, revokes, by_prefix: false }
+    pub fn new(resource: Resource, mode: Mode, scope: Option<Ino>, revokes: bool) -> Claim {
+        Claim { resource, mode, scope, revokes, by_prefix: false }
     }
 
-    pub fn reading(topic: Topic, scope: Option<Ino>) -> Claim {
-        Claim::new(topic, Mode::Shared, scope, false)
+    pub fn reading(resource: Resource, scope: Option<Ino>) -> Claim {
+        Claim::new(resource, Mode::Shared, scope, false)
     }
 }
 

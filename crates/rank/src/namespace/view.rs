@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::{Database, Key as RawKey, Value};
 use rankfs_proto::{
-    Core, Errno, Ino, Instant, Kind, RankId, Timestamp, Topic, control::RankMap, machine::Conn, mark,
+    Core, Errno, Ino, Instant, Kind, RankId, Resource, Timestamp, control::RankMap, machine::Conn, mark,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
@@ -104,7 +104,7 @@ impl View<'_> {
     pub fn count_plan(&mut self) -> Step<()> {
         let parts = self.plan.remote.values().chain([&self.plan.local]);
         let queued: usize = parts.map(Part::work_besides_rows).sum();
-        self.budget.spend(queued + self.plan.notes.len())
+        self.budget.spend(queued + self.plan.edits.len())
     }
 
     pub fn part(&mut self, rank: RankId) -> &mut Part {
@@ -148,11 +148,11 @@ impl View<'_> {
                 Stop::Fetch(rank)
             });
         }
-        let topic = key.topic();
-        if self.locks.is_exclusive(topic) {
-            return Err(Wait::Unlock(topic).into());
+        let resource = key.resource();
+        if self.locks.is_exclusive(resource) {
+            return Err(Wait::Unlock(resource).into());
         }
-        self.depend_on(topic);
+        self.depend_on(resource);
         let value = self.db.get(&key.encode())?.map(Value::from_slice);
         if let Key::Inode(ino) = *key {
             self.remember(ino, Whereabouts::of(ino, value.as_deref()));
@@ -167,7 +167,7 @@ impl View<'_> {
     pub fn rely_on(&mut self, rank: RankId, key: Key) -> Step<()> {
         if rank == self.rank {
             let scope = self.scope(&key)?;
-            return self.claim(Claim::reading(key.topic(), scope), Portion::read(&key, scope));
+            return self.claim(Claim::reading(key.resource(), scope), Portion::read(&key, scope));
         }
         if let Some(value) = self.remote.fetched.get(&(rank, key.clone())).cloned() {
             self.part(rank).reads.insert(key, value);
@@ -231,7 +231,7 @@ impl View<'_> {
     /// Keeps every name in a local directory, and every shadow name below it, as it is.
     pub fn claim_listing(&mut self, dir: Ino) -> Step<()> {
         self.wait_for_writers(dir, Portion::Whole)?;
-        self.claim(Claim::reading(Topic::counts(dir), Some(dir)), Portion::Whole)
+        self.claim(Claim::reading(Resource::counts(dir), Some(dir)), Portion::Whole)
     }
 
     pub fn put(&mut self, rank: RankId, key: Key, row: &impl Serialize) -> Step<()> {
@@ -264,11 +264,11 @@ impl View<'_> {
     }
 
     fn claim_for_writing(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
-        let (topic, scope) = (key.topic(), self.scope(key)?);
+        let (resource, scope) = (key.resource(), self.scope(key)?);
         let mut revokes = scope.is_some();
         match *key {
             Key::Entry(dir, _) | Key::ShadowName(dir, _) => {
-                self.claim(Claim::new(Topic::counts(dir), Mode::Intent, scope, revokes), Portion::Common)?;
+                self.claim(Claim::new(Resource::counts(dir), Mode::Intent, scope, revokes), Portion::Common)?;
             }
             Key::Inode(ino) => {
                 let old = self.whereabouts(ino)?;
@@ -284,33 +284,33 @@ impl View<'_> {
         }
         self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
         let mode = if shadows::is_casting(self, key, value)? { Mode::Casting } else { Mode::Exclusive };
-        self.claim(Claim::new(topic, mode, scope, revokes), Portion::written(key, scope))
+        self.claim(Claim::new(resource, mode, scope, revokes), Portion::written(key, scope))
     }
 
     pub fn claim(&mut self, mut claim: Claim, portion: Portion) -> Step<()> {
-        if self.locks.conflicts(claim.topic, claim.mode) {
-            return Err(Wait::Unlock(claim.topic).into());
+        if self.locks.conflicts(claim.resource, claim.mode) {
+            return Err(Wait::Unlock(claim.resource).into());
         }
         if let Some(scope) = claim.scope.filter(|_| claim.mode != Mode::Shared) {
             self.wait_for_writers(scope, portion)?;
         }
         // Counting a name reveals nothing of the others that were counted.
         if (claim.mode, portion) != (Mode::Intent, Portion::Common) {
-            self.depend_on(claim.topic);
+            self.depend_on(claim.resource);
         }
         claim.by_prefix = self.actor.zip(claim.scope).is_some_and(|(no, dir)| self.shares(no, dir, portion));
         self.plan.claims.push(claim);
         // Changes in one directory do not conflict over this, but each must take it from those who have it.
-        if let Some(topic) = claim.scope.filter(|_| claim.revokes).map(Topic::directory)
-            && !self.plan.claims.iter().rev().take(RECENT_CLAIMS).any(|earlier| earlier.topic == topic)
+        if let Some(resource) = claim.scope.filter(|_| claim.revokes).map(Resource::directory)
+            && !self.plan.claims.iter().rev().take(RECENT_CLAIMS).any(|earlier| earlier.resource == resource)
         {
-            self.plan.claims.push(Claim { topic, mode: Mode::Intent, ..claim });
+            self.plan.claims.push(Claim { resource, mode: Mode::Intent, ..claim });
         }
         Ok(())
     }
 
-    fn depend_on(&mut self, topic: Topic) {
-        self.plan.depends_on = self.plan.depends_on.max(self.undurable.hidden_until(topic, self.actor));
+    fn depend_on(&mut self, resource: Resource) {
+        self.plan.depends_on = self.plan.depends_on.max(self.undurable.hidden_until(resource, self.actor));
     }
 
     pub fn scope(&mut self, key: &Key) -> Step<Option<Ino>> {

@@ -1,7 +1,7 @@
 //! getattr and extended attributes.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Kind, Name, Topic,
+    Caller, Entry, Errno, Ino, Kind, Name, Resource,
     access::READ,
     ops::{self, Answer, Leased},
 };
@@ -50,11 +50,11 @@ impl Stat {
         let counts = self.counts.map(|stored| {
             let value = stored.into();
             match stored.are_steady(self.node.is_directory()) {
-                true => lessor.lease(view, Topic::counts(ino), scope, value),
+                true => lessor.lease(view, Resource::counts(ino), scope, value),
                 false => Leased { value, cacheable: false },
             }
         });
-        ops::Node { core: lessor.lease(view, Topic::core(ino), scope, core), counts }
+        ops::Node { core: lessor.lease(view, Resource::core(ino), scope, core), counts }
     }
 }
 
@@ -75,7 +75,7 @@ pub fn get_xattr(
     let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.ok_or(Errno::NoAttribute)?;
     check_namespace(caller, node.core(), name, READ)?;
     let value = xattrs.remove(name).ok_or(Errno::NoAttribute)?;
-    Ok(Answer::Bytes(lessor.lease(view, Topic::core(ino), node.scope(), value)))
+    Ok(Answer::Bytes(lessor.lease(view, Resource::core(ino), node.scope(), value)))
 }
 
 pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {

@@ -4,7 +4,7 @@
 //! name instead, so this never waits for a lock or an absent client: it declines.
 
 use rankfs_proto::{
-    Caller, Counts, Entry, Ino, Kind, Name, Topic,
+    Caller, Counts, Entry, Ino, Kind, Name, Resource,
     access::{EXECUTE, READ},
     mark,
     ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
@@ -29,7 +29,7 @@ pub fn lease_whole(
         Err(Stop::Wait(Wait::Unlock(_) | Wait::Session(_))) => None,
         read => read?,
     };
-    let leased = whole.filter(|_| lessor.lease(view, Topic::directory(dir), dir, ()).cacheable);
+    let leased = whole.filter(|_| lessor.lease(view, Resource::directory(dir), dir, ()).cacheable);
     if leased.is_some() {
         mark!("rank: leases a whole directory");
     } else {
@@ -53,7 +53,7 @@ fn read(
         && caller.may(READ | EXECUTE, dir.core()).is_ok()
         && counts.entries <= limit as u64
         && is_quiet(view, &counts)
-        && !view.capabilities.is_contended(Topic::directory(dir.ino), view.now);
+        && !view.capabilities.is_contended(Resource::directory(dir.ino), view.now);
     if !(is_worthwhile && lessor.may_cache_in(view, dir.ino)) {
         return Ok(None);
     }
@@ -72,7 +72,7 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
         let Some(file) = view.local(ino)?.filter(|file| file.scope() == dir.ino) else { continue };
         let stored = view.stored_counts(file.handle())?;
         // A transaction that began while the file had several names has not claimed the directory.
-        let is_steady = stored.are_steady(false) && !view.locks.is_changing(Topic::counts(ino));
+        let is_steady = stored.are_steady(false) && !view.locks.is_changing(Resource::counts(ino));
         let counts = is_steady.then(|| Counts::from(stored));
         if counts.is_some_and(|counts| !is_quiet(view, &counts)) {
             return Ok(None);

@@ -1,7 +1,7 @@
 //! readdir, a page at a time.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Name, Topic,
+    Caller, Entry, Errno, Ino, Name, Resource,
     access::{EXECUTE, READ},
     name::MAX_NAME,
     ops::{Answer, Listed, MAX_PAGE_ENTRIES},
@@ -49,7 +49,7 @@ pub fn list(
         Listed { name, entry, node }
     });
     let listed = listed.collect();
-    Ok(Answer::Page { entries: lessor.lease(view, Topic::counts(dir.ino), dir.ino, listed), next })
+    Ok(Answer::Page { entries: lessor.lease(view, Resource::counts(dir.ino), dir.ino, listed), next })
 }
 
 /// One busy inode does not hold up the page.

@@ -1,7 +1,7 @@
 //! Steps along a path, down and up.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Kind, Name, Topic,
+    Caller, Entry, Errno, Ino, Kind, Name, Resource,
     access::EXECUTE,
     mark,
     ops::{self, Answer, Leased},
@@ -31,8 +31,8 @@ pub fn lookup(
         None => None,
     };
     Ok(Answer::Lookup {
-        dir: lessor.lease(view, Topic::core(dir.ino), dir.ino, *dir.core()),
-        entry: lessor.lease(view, Topic::name(dir.ino, name), dir.ino, entry),
+        dir: lessor.lease(view, Resource::core(dir.ino), dir.ino, *dir.core()),
+        entry: lessor.lease(view, Resource::name(dir.ino, name), dir.ino, entry),
         node: stat.map(|stat| stat.lease(view, lessor)),
     })
 }
@@ -41,7 +41,7 @@ pub fn lookup(
 pub fn shadow(view: &mut View, lessor: &mut Lessor, caller: &Caller, dir: Ino, name: &Name) -> Step<Answer> {
     let Some(parent) = view.get::<Shadow>(view.rank, Key::Shadow(dir))? else { return Ok(Answer::NoShadow) };
     if name.is_empty() {
-        let dir = lessor.lease(view, Topic::core(dir), dir, parent.core);
+        let dir = lessor.lease(view, Resource::core(dir), dir, parent.core);
         return Ok(Answer::Lookup { dir, entry: Leased { value: None, cacheable: false }, node: None });
     }
     caller.may(EXECUTE, &parent.core)?;
@@ -55,9 +55,12 @@ pub fn shadow(view: &mut View, lessor: &mut Lessor, caller: &Caller, dir: Ino, n
     mark!("rank: answers a path step from its shadows");
     let entry = Entry { handle: child.handle, kind: Kind::Directory };
     Ok(Answer::Lookup {
-        dir: lessor.lease(view, Topic::core(dir), dir, parent.core),
-        entry: lessor.lease(view, Topic::name(dir, name), dir, Some(entry)),
-        node: Some(ops::Node { core: lessor.lease(view, Topic::core(ino), ino, child.core), counts: None }),
+        dir: lessor.lease(view, Resource::core(dir), dir, parent.core),
+        entry: lessor.lease(view, Resource::name(dir, name), dir, Some(entry)),
+        node: Some(ops::Node {
+            core: lessor.lease(view, Resource::core(ino), ino, child.core),
+            counts: None,
+        }),
     })
 }
 

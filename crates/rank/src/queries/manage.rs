@@ -109,17 +109,17 @@ impl Rank {
     pub(crate) fn explain(&self, wait: Wait) -> String {
         match wait {
             Wait::Block(_) => "a read from the object store".into(),
-            Wait::Unlock(topic) => match self.locks.holder(topic) {
+            Wait::Unlock(resource) => match self.locks.holder(resource) {
                 Some(txn) => match self.txns.veiled_until().find(|&(veiled, _)| veiled == txn) {
                     Some((_, rank)) => format!("transaction {txn}, whose link rank {rank} has yet to count"),
                     None => format!("transaction {txn}, which rank {} decides", txn.coordinator),
                 },
                 None => "a transaction".into(),
             },
-            Wait::Revoked(topic) => {
+            Wait::Revoked(resource) => {
                 let mut slow = self.revokes_unanswered.iter();
-                let slow =
-                    slow.find(|no| self.sessions.get(no).is_some_and(|session| session.revokes.owes(topic)));
+                let slow = slow
+                    .find(|no| self.sessions.get(no).is_some_and(|session| session.revokes.owes(resource)));
                 format!(
                     "{} to drop it from its cache",
                     slow.map_or("a client".into(), |&no| self.name_of(no))

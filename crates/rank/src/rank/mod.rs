@@ -21,7 +21,7 @@ use crate::{
     chores::{Chores, Collected},
     coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
     lease::Lease,
-    ledger::{Ledger, Note},
+    ledger::{Edit, Ledger},
     outbox::Outbox,
     quarantine::{Incidents, Quarantine},
     queries::ReadyPages,
@@ -186,7 +186,7 @@ impl Rank {
             (Key::Inode(Ino::ROOT), rows::encode(&Place::Here(inode))),
             (Key::Counts(Ino::ROOT), rows::encode(&counts)),
         ];
-        self.db.commit(rows.map(|(key, value)| (key.encode(), Some(value))), [Note::Inodes { added: 1 }]);
+        self.db.commit(rows.map(|(key, value)| (key.encode(), Some(value))), [Edit::Inodes { added: 1 }]);
     }
 
     pub fn set_map(&mut self, map: Arc<RankMap>) {

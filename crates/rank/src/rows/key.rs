@@ -1,7 +1,7 @@
 //! What names a row, and the order in which rows are stored.
 
 use rankfs_database::{Key as RawKey, Seq};
-use rankfs_proto::{Ino, Name, RankId, Topic};
+use rankfs_proto::{Ino, Name, RankId, Resource};
 use serde::{Deserialize, Serialize};
 
 use super::{SessionNo, decode, encode};
@@ -173,18 +173,18 @@ impl Key {
     }
 
     /// What must be locked, or revoked, to change this row.
-    pub fn topic(&self) -> Topic {
+    pub fn resource(&self) -> Resource {
         match self {
-            Key::Entry(dir, name) | Key::ShadowName(dir, name) => Topic::name(*dir, name),
+            Key::Entry(dir, name) | Key::ShadowName(dir, name) => Resource::name(*dir, name),
             Key::Inode(ino)
             | Key::Target(ino)
             | Key::Marks(ino)
             | Key::Xattrs(ino)
             | Key::Chunk(ino, _)
-            | Key::Shadow(ino) => Topic::core(*ino),
-            Key::Counts(ino) => Topic::counts(*ino),
-            Key::Lock(ino, _) => Key::Locks(*ino).topic(),
-            _ => Topic::name(Ino(0), &self.encode()),
+            | Key::Shadow(ino) => Resource::core(*ino),
+            Key::Counts(ino) => Resource::counts(*ino),
+            Key::Lock(ino, _) => Key::Locks(*ino).resource(),
+            _ => Resource::name(Ino(0), &self.encode()),
         }
     }
 }

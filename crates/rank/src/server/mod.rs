@@ -3,7 +3,7 @@
 //!
 //! Nothing but a newer map ever moves it, so it keeps serving with no monitor up.
 
-mod lobby;
+mod backlog;
 mod monitors;
 mod post;
 mod probe;
@@ -18,7 +18,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, Watch};
 
-use self::{lobby::Lobby, monitors::Monitors, post::Post, probe::Probes};
+use self::{backlog::Backlog, monitors::Monitors, post::Post, probe::Probes};
 use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
@@ -68,7 +68,7 @@ pub struct Server {
     life: Life,
     orders: Option<Orders>,
     post: Post,
-    lobby: Lobby,
+    backlog: Backlog,
     monitors: Monitors,
     probes: Probes,
     metadata_watch: Watch,
@@ -97,7 +97,7 @@ impl Server {
                 config.tuning,
                 config.limits,
             ),
-            lobby: Lobby::default(),
+            backlog: Backlog::default(),
             monitors: Monitors::new(config.monitors),
             probes: Probes::new(metadata),
             metadata_watch,
@@ -178,14 +178,14 @@ impl Server {
             out.push(Effect::Send { conn, message: Control::Orders(newer.clone()).into() });
         } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
             self.post.obey(now.instant, &self.id, &orders, out);
-            self.lobby.review(orders.map.clone(), self.post.seat(), out);
+            self.backlog.review(orders.map.clone(), self.post.seat(), out);
             self.orders = Some(orders);
         }
     }
 
     /// Stands in for the monitors, for a client that hears none.
     fn relay(&mut self, conn: Conn, wait: Option<ClientWait>, out: &mut Out) {
-        let Some(peer) = self.lobby.take_newcomer(conn) else { return };
+        let Some(peer) = self.backlog.take_newcomer(conn) else { return };
         if let Some(Orders { map, .. }) = &self.orders {
             let answer = if map.revoked.contains(&peer.name) {
                 Control::Revoked
@@ -241,7 +241,7 @@ impl Server {
         self.serial += 1;
         self.monitors.send(self.awake, &self.status(), out);
         self.watch_stores(out);
-        self.lobby.expire(now, out);
+        self.backlog.expire(now, out);
     }
 }
 
@@ -250,18 +250,20 @@ impl Machine for Server {
 
     fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
         match event {
-            Event::Accepted { conn, peer } => self.lobby.enter(now.instant, conn, peer, out),
+            Event::Accepted { conn, peer } => self.backlog.enter(now.instant, conn, peer, out),
             Event::Message { conn, message } if Monitors::owns(conn) => {
                 self.hear_monitor(now, conn, message, out)
             }
             Event::Message { conn, message: Message::Control(control) }
-                if matches!(*control, Control::Relay(_)) && self.lobby.has(conn) =>
+                if matches!(*control, Control::Relay(_)) && self.backlog.has(conn) =>
             {
                 if let Control::Relay(wait) = *control {
                     self.relay(conn, wait, out);
                 }
             }
-            Event::Message { conn, message } if self.lobby.has(conn) => self.lobby.hear(conn, message, out),
+            Event::Message { conn, message } if self.backlog.has(conn) => {
+                self.backlog.hear(conn, message, out)
+            }
             Event::Message { conn, message } => self.post.deliver(now, Event::Message { conn, message }, out),
             Event::Closed { conn } if Monitors::owns(conn) => {
                 // The monitor is about to take this server for dead, unless it hears from it again.
@@ -270,7 +272,7 @@ impl Machine for Server {
                 }
             }
             Event::Closed { conn } => {
-                self.lobby.remove(conn);
+                self.backlog.remove(conn);
                 self.post.deliver(now, Event::Closed { conn }, out);
             }
             Event::Done(ServerDone(Done::Probe { object, answered })) => {
@@ -286,12 +288,12 @@ impl Machine for Server {
         self.last_poll = now.instant;
         self.wind_down(now.instant, out);
         if self.rank().is_some() {
-            self.lobby.feed(|event| self.post.deliver(now, event, out));
+            self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
         let wake = self.post.poll(now, self.monitors.any_heard(self.awake), out);
-        self.lobby.set_seat(self.post.seat(), out);
+        self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
-        let feeding = self.rank().is_some() && self.lobby.has_backlog();
+        let feeding = self.rank().is_some() && self.backlog.has_backlog();
         let stopped = matches!(self.life, Life::Stopping { .. }) && self.holding().is_none();
         if feeding || stopped { now.instant } else { wake.min(self.next_beacon) }
     }

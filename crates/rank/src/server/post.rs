@@ -13,7 +13,7 @@ use rankfs_proto::{
 };
 use rankfs_store::SharedStore;
 
-use super::{Done, Out, ServerDone, lobby::Seat, monitors::DIALS_PER_TERM};
+use super::{Done, Out, ServerDone, backlog::Seat, monitors::DIALS_PER_TERM};
 use crate::{
     Ledger, Limits, Rank, RankDone, Setup,
     quarantine::{Activity, Quarantine},

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    Identity, Instant, Topic,
+    Identity, Instant, Resource,
     machine::Conn,
     manage::MAX_LABEL_BYTES,
     mark,
@@ -18,7 +18,7 @@ use rankfs_proto::{
 use super::{Replay, Session, Stage, Violation, authority};
 use crate::{
     Rank,
-    ledger::Note,
+    ledger::Edit,
     outbox::Held,
     rank::Link,
     rows::{Key, SessionNo},
@@ -67,7 +67,7 @@ impl Rank {
         let (no, now) = (self.db.ledger().next_session(), self.now.instant);
         let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
         let client = self.key.client_id(&identity.name, hello.secret);
-        let open = Note::Open { token: hello.token, client, label, credential: identity.name.clone() };
+        let open = Edit::Open { token: hello.token, client, label, credential: identity.name.clone() };
         self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
         self.sessions.insert(
             no,
@@ -135,7 +135,11 @@ impl Rank {
         }
     }
 
-    pub(super) fn reclaim_capabilities(&mut self, no: SessionNo, topics: &[Topic]) -> Result<(), Violation> {
+    pub(super) fn reclaim_capabilities(
+        &mut self,
+        no: SessionNo,
+        resources: &[Resource],
+    ) -> Result<(), Violation> {
         let Some(Session { stage: Stage::Rejoining(_), cache, account, .. }) = self.sessions.get(&no) else {
             return Err(Violation("a rejoin out of turn"));
         };
@@ -143,8 +147,8 @@ impl Rank {
         if !self.inherited.contains(no) {
             return Ok(());
         }
-        if account.may_cache() && self.capabilities.reclaim(*cache, topics) {
-            account.count_capabilities(topics.len());
+        if account.may_cache() && self.capabilities.reclaim(*cache, resources) {
+            account.count_capabilities(resources.len());
         } else {
             self.empty_cache(no);
         }

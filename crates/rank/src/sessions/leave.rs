@@ -5,7 +5,7 @@ use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient};
 
 use crate::{
     Rank,
-    ledger::{Note, SessionRecord},
+    ledger::{Edit, SessionRecord},
     rank::Link,
     rows::{Garbage, Key, LateUpload, Purge, SessionNo},
     tasks::Wait,
@@ -22,7 +22,7 @@ impl Rank {
     /// An evicted client has read its tombstone.
     pub(crate) fn erase_tombstone(&mut self, conn: Conn, tombstone: Option<SessionNo>) {
         if let Some(session) = tombstone {
-            self.note(Note::End { session, tombstone: false });
+            self.edit_ledger(Edit::End { session, tombstone: false });
         }
         self.links.insert(conn, Link::Ended(None));
         // It may have come to say goodbye, and found an eviction that a successor would not know of.
@@ -46,7 +46,7 @@ impl Rank {
             let Some(session) = self.sessions.get_mut(&no) else { continue };
             session.expelled = true;
             let conn = session.conn;
-            self.note(Note::Expel { session: no });
+            self.edit_ledger(Edit::Expel { session: no });
             conn.into_iter().for_each(|conn| self.close(conn));
         }
     }
@@ -88,7 +88,7 @@ impl Rank {
         let unused =
             reserver.map(|record| Purge::Blocks(Garbage::new(record.place(), record.blocks.clone(), late)));
         let rows = unused.map(|purge| purge.row(seq, 0)).into_iter().chain([(key.encode(), None)]);
-        self.undurable.hide(key.topic(), seq, None);
-        self.db.commit(rows, [Note::End { session: no, tombstone }])
+        self.undurable.hide(key.resource(), seq, None);
+        self.db.commit(rows, [Edit::End { session: no, tombstone }])
     }
 }

@@ -28,7 +28,7 @@ pub use self::{
 use crate::{
     Rank,
     coherence::{CacheId, Revokes},
-    ledger::{Note, SessionRecord},
+    ledger::{Edit, SessionRecord},
     rows::SessionNo,
     takeover::Takeover,
 };
@@ -147,11 +147,11 @@ impl Rank {
             (ToRank::Replay { request, outcome, receipt }, _) => {
                 self.queue_replay(no, request, *outcome, receipt, bytes)?
             }
-            (ToRank::Rejoin(topics), _) => self.reclaim_capabilities(no, &topics)?,
+            (ToRank::Rejoin(resources), _) => self.reclaim_capabilities(no, &resources)?,
             (ToRank::Ready, _) => self.start_replays(no)?,
             (ToRank::Renew { sent, acked }, _) => self.renew(no, conn, sent, acked),
             (ToRank::Revoked { serial }, _) => self.revokes_answered(no, serial),
-            (ToRank::Release(topics), _) => self.capabilities.release_in_bulk(session.cache, &topics),
+            (ToRank::Release(resources), _) => self.capabilities.release_in_bulk(session.cache, &resources),
             (ToRank::Holding { census, open }, _) => self.chores.purge.counted(no, census, open),
             (ToRank::Writing { census, open }, _) => self.count_writer(no, census, open),
             (ToRank::Flush, _) => self.db.hurry(session.last_early),
@@ -204,7 +204,7 @@ impl Rank {
             self.extend_lease(no);
             let record = self.db.ledger().sessions.get(&no);
             if record.is_some_and(|record| record.results.keys().any(|&id| acked.covers(id))) {
-                self.db.commit_unhurried([], [Note::Ack { session: no, acked }]);
+                self.db.commit_unhurried([], [Edit::Ack { session: no, acked }]);
             }
             self.send(conn, ToClient::Renewed { sent, lease });
         }

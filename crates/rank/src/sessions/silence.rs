@@ -13,7 +13,7 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::Session;
-use crate::{Rank, ledger::Note, namespace::Step, rows::SessionNo, tasks::Goal};
+use crate::{Rank, ledger::Edit, namespace::Step, rows::SessionNo, tasks::Goal};
 
 /// A client that is heard after this much silence may have been waiting in a queue, with others behind it.
 const STRAGGLING: Duration = Duration::from_secs(10);
@@ -104,10 +104,10 @@ impl Rank {
         Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))
     }
 
-    /// A welcome waits for this note, so an absence in the journal proves that no lease has been granted since.
+    /// A welcome waits for this edit, so an absence in the journal proves that no lease has been granted since.
     pub(super) fn end_absence(&mut self, no: SessionNo) {
         if self.db.ledger().sessions.get(&no).is_some_and(|record| !record.absence.total.is_zero()) {
-            self.note(Note::Absent { session: no, absence: Absence::default() });
+            self.edit_ledger(Edit::Absent { session: no, absence: Absence::default() });
         }
     }
 
@@ -146,8 +146,8 @@ impl Rank {
         let grown = away.filter_map(|(&no, session)| {
             let journaled = self.db.ledger().sessions.get(&no)?.absence;
             let absence = session.grown_absence(journaled, self.now.instant, caught_up)?;
-            Some(Note::Absent { session: no, absence })
+            Some(Edit::Absent { session: no, absence })
         });
-        grown.collect::<Vec<_>>().into_iter().for_each(|note| _ = self.note(note));
+        grown.collect::<Vec<_>>().into_iter().for_each(|edit| _ = self.edit_ledger(edit));
     }
 }

@@ -10,7 +10,7 @@ mod tenants;
 use std::collections::{BTreeSet, VecDeque};
 
 use rankfs_database::Cold;
-use rankfs_proto::{Ino, Instant, RankId, Timestamp, Topic, machine::Conn};
+use rankfs_proto::{Ino, Instant, RankId, Resource, Timestamp, machine::Conn};
 use rustc_hash::FxHashMap;
 
 pub use self::budget::{Budget, Limits, Peaks, cost_of_row};
@@ -30,9 +30,9 @@ const LIMITED_FIRST: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Wait {
     Block(Cold),
-    Unlock(Topic),
-    /// For every client that was told to drop this topic.
-    Revoked(Topic),
+    Unlock(Resource),
+    /// For every client that was told to drop this resource.
+    Revoked(Resource),
     /// For a session to come back, to empty its cache, or to end.
     Session(SessionNo),
     /// For every client to lose its grant in a directory that is to leave.
@@ -73,7 +73,7 @@ pub struct Task {
     /// How often it has waited for a block.
     pub misses: u32,
     /// The lock that it last waited for, and whether that is being kept for it.
-    queued_for: Option<Topic>,
+    queued_for: Option<Resource>,
     reserved: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankfs_database::Cold;
-use rankfs_proto::{Topic, mark, probe::Breach};
+use rankfs_proto::{Resource, mark, probe::Breach};
 
 use super::{Goal, Task, Wait};
 use crate::{
@@ -72,9 +72,9 @@ impl Rank {
     }
 
     fn run(&mut self, mut task: Task) {
-        if let Some(topic) = task.queued_for.filter(|_| std::mem::take(&mut task.reserved)) {
-            self.locks.end_reservation(topic);
-            self.tasks.wake(Wait::Unlock(topic));
+        if let Some(resource) = task.queued_for.filter(|_| std::mem::take(&mut task.reserved)) {
+            self.locks.end_reservation(resource);
+            self.tasks.wake(Wait::Unlock(resource));
         }
         let remote = &mut task.remote;
         let proposal = match &mut task.goal {
@@ -105,7 +105,7 @@ impl Rank {
             Stop::Wait(wait) => {
                 match wait {
                     Wait::Block(block) => self.await_block(&mut task, block),
-                    Wait::Unlock(topic) => self.await_lock(&mut task, topic),
+                    Wait::Unlock(resource) => self.await_lock(&mut task, resource),
                     Wait::LockSweep(file) => self.sweep_locks(file),
                     Wait::Throttle => self.counters.throttled_total += 1,
                     _ => {}
@@ -131,19 +131,19 @@ impl Rank {
             mark!("rank: a task that keeps missing the cache holds it still");
             self.db.insist(block);
         }
-        if let Some(topic) = task.queued_for
-            && let Some(lapses) = self.locks.reserve(topic, self.now.instant)
+        if let Some(resource) = task.queued_for
+            && let Some(lapses) = self.locks.reserve(resource, self.now.instant)
         {
             mark!("rank: keeps a lock free for a waiter that needs a block");
             task.reserved = true;
-            self.tasks.wake_at(lapses, Wait::Unlock(topic));
+            self.tasks.wake_at(lapses, Wait::Unlock(resource));
         }
     }
 
-    fn await_lock(&mut self, task: &mut Task, topic: Topic) {
-        task.queued_for = Some(topic);
-        if let Some(again) = self.locks.close_gate(topic, self.now.instant) {
-            self.tasks.wake_at(again, Wait::Unlock(topic));
+    fn await_lock(&mut self, task: &mut Task, resource: Resource) {
+        task.queued_for = Some(resource);
+        if let Some(again) = self.locks.close_gate(resource, self.now.instant) {
+            self.tasks.wake_at(again, Wait::Unlock(resource));
         }
     }
 

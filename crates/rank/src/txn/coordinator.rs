@@ -1,13 +1,13 @@
 //! The rank that accepted the request.
 
-use rankfs_proto::{RankId, Topic, machine::Conn, mark, ops::Outcome, probe::Breach, session::RequestId};
+use rankfs_proto::{RankId, Resource, machine::Conn, mark, ops::Outcome, probe::Breach, session::RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, TxnId, veil::Veil};
 use crate::{
     Rank,
     commit::Proposal,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Mode, Rows, Step},
     outbox::Held,
     rows::{self, Key, SessionNo, StoredCounts},
@@ -21,7 +21,7 @@ pub struct Undecided {
     pub task: Task,
     proposal: Proposal,
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
-    locks: Vec<(Topic, Mode)>,
+    locks: Vec<(Resource, Mode)>,
     pub awaited: Vec<RankId>,
     chore_bytes: usize,
 }
@@ -65,8 +65,10 @@ impl Rank {
             return self.retry(task);
         }
         let locks = proposal.plan.locks();
-        if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
-            return self.tasks.park(Wait::Unlock(topic), task);
+        if let Some(resource) =
+            self.locks.gated(locks.iter().map(|&(resource, _)| resource), self.now.instant)
+        {
+            return self.tasks.park(Wait::Unlock(resource), task);
         }
         let mut chore_bytes = 0;
         if matches!(task.goal, Goal::Chore(_)) {
@@ -132,7 +134,7 @@ impl Rank {
             Goal::Change(change) => Some((change.session, change.request.id)),
             _ => None,
         };
-        proposal.plan.notes.push(Note::Decide { txn, decision: Decision { participants, request, veil } });
+        proposal.plan.edits.push(Edit::Decide { txn, decision: Decision { participants, request, veil } });
         let seq = self.conclude(task.goal, proposal, rows);
         self.hold(seq, Held::Decided(txn));
         Ok(())
@@ -219,7 +221,7 @@ impl Rank {
         unfinished.ranks.retain(|&rank| rank != from);
         if unfinished.ranks.is_empty() {
             self.txns.unfinished.remove(&txn);
-            self.note(Note::Forget { txn });
+            self.edit_ledger(Edit::Forget { txn });
         }
     }
 

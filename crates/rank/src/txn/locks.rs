@@ -1,15 +1,15 @@
-//! The topics that open transactions hold. A change on one rank takes no lock: it is over at once.
+//! The resources that open transactions hold. A change on one rank takes no lock: it is over at once.
 
 use std::time::Duration;
 
-use rankfs_proto::{Ino, Instant, Topic};
+use rankfs_proto::{Ino, Instant, Resource};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Age, TxnId};
 use crate::namespace::Mode;
 
-/// A stream of compatible transactions could keep a topic locked for ever, so a waiter shuts newcomers
+/// A stream of compatible transactions could keep a resource locked for ever, so a waiter shuts newcomers
 /// out for as long as holders keep leaving, and a moment more. Then the gate stays open for three such
 /// moments, because a holder may be in doubt for long.
 const GATE_CLOSED: Duration = Duration::from_millis(50);
@@ -17,7 +17,7 @@ const GATE_PERIODS: u32 = 4;
 /// Holders on busy ranks may need longer than that, so it doubles each time that it was not enough.
 const MOST_GATE_CLOSED: Duration = Duration::from_millis(200);
 
-/// What open transactions may yet do to an inode's counts. Each is a shared lock on a topic of its own.
+/// What open transactions may yet do to an inode's counts. Each is a shared lock on a resource of its own.
 #[derive(Clone, Copy)]
 pub enum Pending {
     Link,
@@ -27,16 +27,16 @@ pub enum Pending {
 }
 
 impl Pending {
-    pub fn lock(self, ino: Ino) -> (Topic, Mode) {
-        (Topic::name(ino, &[b'/', self as u8]), Mode::Shared)
+    pub fn lock(self, ino: Ino) -> (Resource, Mode) {
+        (Resource::name(ino, &[b'/', self as u8]), Mode::Shared)
     }
 }
 
 #[derive(Default)]
 pub struct Locks {
-    held: FxHashMap<Topic, Lock>,
+    held: FxHashMap<Resource, Lock>,
     /// Kept, until this time at most, for a waiter whose turn had come when it needed a block.
-    reserved: FxHashMap<Topic, Instant>,
+    reserved: FxHashMap<Resource, Instant>,
 }
 
 #[derive(Default)]
@@ -55,8 +55,8 @@ impl Lock {
 }
 
 impl Locks {
-    pub fn is_held(&self, topic: Topic) -> bool {
-        self.held.contains_key(&topic)
+    pub fn is_held(&self, resource: Resource) -> bool {
+        self.held.contains_key(&resource)
     }
 
     /// How many transactions have this pending for the inode.
@@ -67,43 +67,43 @@ impl Locks {
         self.held.get(&what.lock(ino).0).map_or(0, |lock| lock.holders.len())
     }
 
-    pub fn is_exclusive(&self, topic: Topic) -> bool {
-        self.held.get(&topic).is_some_and(|lock| lock.has(Mode::Exclusive))
+    pub fn is_exclusive(&self, resource: Resource) -> bool {
+        self.held.get(&resource).is_some_and(|lock| lock.has(Mode::Exclusive))
     }
 
-    pub fn is_changing(&self, topic: Topic) -> bool {
-        self.conflicts(topic, Mode::Shared)
+    pub fn is_changing(&self, resource: Resource) -> bool {
+        self.conflicts(resource, Mode::Shared)
     }
 
-    pub fn conflicts(&self, topic: Topic, wanted: Mode) -> bool {
-        self.held.get(&topic).is_some_and(|lock| {
+    pub fn conflicts(&self, resource: Resource, wanted: Mode) -> bool {
+        self.held.get(&resource).is_some_and(|lock| {
             Mode::ALL.into_iter().any(|mode| lock.has(mode) && mode.conflicts_with(wanted))
         })
     }
 
-    pub fn holder(&self, topic: Topic) -> Option<TxnId> {
-        self.held.get(&topic)?.holders.iter().map(|&(age, _)| age).min().map(|(_, txn)| txn)
+    pub fn holder(&self, resource: Resource) -> Option<TxnId> {
+        self.held.get(&resource)?.holders.iter().map(|&(age, _)| age).min().map(|(_, txn)| txn)
     }
 
-    pub fn has_older_holder(&self, topic: Topic, than: Age) -> bool {
-        self.held.get(&topic).is_some_and(|lock| lock.holders.iter().any(|&(age, _)| age < than))
+    pub fn has_older_holder(&self, resource: Resource, than: Age) -> bool {
+        self.held.get(&resource).is_some_and(|lock| lock.holders.iter().any(|&(age, _)| age < than))
     }
 
-    /// The first of these topics on which a waiter has closed the gate.
-    pub fn gated(&self, mut topics: impl Iterator<Item = Topic>, now: Instant) -> Option<Topic> {
-        topics.find(|topic| {
-            self.reserved.get(topic).is_some_and(|&until| now < until)
+    /// The first of these resources on which a waiter has closed the gate.
+    pub fn gated(&self, mut resources: impl Iterator<Item = Resource>, now: Instant) -> Option<Resource> {
+        resources.find(|resource| {
+            self.reserved.get(resource).is_some_and(|&until| now < until)
                 || self
                     .held
-                    .get(topic)
+                    .get(resource)
                     .and_then(|lock| lock.gate)
                     .is_some_and(|(at, closed)| now < at + closed)
         })
     }
 
     /// Returns when the waiter should try again: when the gate opens, or may be closed anew.
-    pub fn close_gate(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
-        let lock = self.held.get_mut(&topic)?;
+    pub fn close_gate(&mut self, resource: Resource, now: Instant) -> Option<Instant> {
+        let lock = self.held.get_mut(&resource)?;
         if let Some((at, closed)) = lock.gate.filter(|&(at, closed)| now < at + GATE_PERIODS * closed) {
             return Some(if now < at + closed { at + closed } else { at + GATE_PERIODS * closed });
         }
@@ -112,43 +112,43 @@ impl Locks {
         Some(now + closed)
     }
 
-    /// Keeps newcomers from a topic that is free, or whose gate is closed. Returns until when, if it does.
-    pub fn reserve(&mut self, topic: Topic, now: Instant) -> Option<Instant> {
-        let open = self.gated([topic].into_iter(), now).is_none();
+    /// Keeps newcomers from a resource that is free, or whose gate is closed. Returns until when, if it does.
+    pub fn reserve(&mut self, resource: Resource, now: Instant) -> Option<Instant> {
+        let open = self.gated([resource].into_iter(), now).is_none();
         let until = now + MOST_GATE_CLOSED;
-        if self.reserved.contains_key(&topic) || (open && self.is_held(topic)) {
+        if self.reserved.contains_key(&resource) || (open && self.is_held(resource)) {
             return None;
         }
-        self.reserved.insert(topic, until);
+        self.reserved.insert(resource, until);
         Some(until)
     }
 
-    pub fn end_reservation(&mut self, topic: Topic) {
-        self.reserved.remove(&topic);
+    pub fn end_reservation(&mut self, resource: Resource) {
+        self.reserved.remove(&resource);
     }
 
     pub fn sweep(&mut self, now: Instant) {
         self.reserved.retain(|_, until| now < *until);
     }
 
-    pub fn take(&mut self, age: Age, claims: &[(Topic, Mode)]) {
-        for &(topic, mode) in claims {
-            let lock = self.held.entry(topic).or_default();
+    pub fn take(&mut self, age: Age, claims: &[(Resource, Mode)]) {
+        for &(resource, mode) in claims {
+            let lock = self.held.entry(resource).or_default();
             lock.holders.push((age, mode));
             lock.counts[mode as usize] += 1;
         }
     }
 
-    /// Calls `freed` with each topic on which a waiter might now get through.
+    /// Calls `freed` with each resource on which a waiter might now get through.
     pub fn release(
         &mut self,
         txn: TxnId,
-        claims: &[(Topic, Mode)],
+        claims: &[(Resource, Mode)],
         now: Instant,
-        mut freed: impl FnMut(Topic),
+        mut freed: impl FnMut(Resource),
     ) {
-        for &(topic, mode) in claims {
-            let Some(lock) = self.held.get_mut(&topic) else { continue };
+        for &(resource, mode) in claims {
+            let Some(lock) = self.held.get_mut(&resource) else { continue };
             let Some(at) = lock.holders.iter().position(|&((_, holder), held)| (holder, held) == (txn, mode))
             else {
                 continue;
@@ -157,10 +157,10 @@ impl Locks {
             lock.counts[mode as usize] -= 1;
             lock.gate = lock.gate.map(|(at, closed)| (if now < at + closed { now } else { at }, closed));
             if !lock.has(mode) {
-                freed(topic);
+                freed(resource);
             }
             if lock.holders.is_empty() {
-                self.held.remove(&topic);
+                self.held.remove(&resource);
             }
         }
     }

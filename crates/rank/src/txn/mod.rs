@@ -20,7 +20,7 @@ mod veil;
 use std::{collections::BTreeMap, fmt};
 
 use rankfs_database::Value;
-use rankfs_proto::{Epoch, Message, RankId, Timestamp, Topic, machine::Conn, session::RequestId};
+use rankfs_proto::{Epoch, Message, RankId, Resource, Timestamp, machine::Conn, session::RequestId};
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::Decision;
@@ -202,8 +202,8 @@ impl Rank {
         }
     }
 
-    fn unlock(&mut self, txn: TxnId, locks: &[(Topic, Mode)]) {
-        self.locks.release(txn, locks, self.now.instant, |topic| self.tasks.wake(Wait::Unlock(topic)));
+    fn unlock(&mut self, txn: TxnId, locks: &[(Resource, Mode)]) {
+        self.locks.release(txn, locks, self.now.instant, |resource| self.tasks.wake(Wait::Unlock(resource)));
     }
 
     /// A rank retires only with no transaction prepared and no decision to remember.

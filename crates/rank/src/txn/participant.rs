@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_proto::{Counts, Instant, Timestamp, Topic, control::Service, machine::Conn, mark};
+use rankfs_proto::{Counts, Instant, Resource, Timestamp, control::Service, machine::Conn, mark};
 use serde::{Deserialize, Serialize};
 
 use super::{PeerMessage, Pending, TxnId};
 use crate::{
     Rank,
     coherence::Grant,
-    ledger::Note,
+    ledger::Edit,
     namespace::{Mode, Part, Plan, RemoteRows, Step, Stop, View, shadows},
     rows::{Key, StoredCounts},
     sessions::Tenant,
@@ -30,7 +30,7 @@ pub struct Incoming {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepared {
     born: Timestamp,
-    locks: Vec<(Topic, Mode)>,
+    locks: Vec<(Resource, Mode)>,
     part: Part,
     /// It counts links to a popular file, whose readers must never have to wait for the coordinator.
     /// So this rank does not say that it has applied the commit until its successor would know that too.
@@ -39,7 +39,7 @@ pub struct Prepared {
 
 impl Prepared {
     /// What a successor must lock besides.
-    fn doubts(&self) -> Vec<(Topic, Mode)> {
+    fn doubts(&self) -> Vec<(Resource, Mode)> {
         let adjusts = self.part.adjusts.iter().filter(|_| !self.acknowledged_durably);
         adjusts.map(|adjust| Pending::MaybeAnswered.lock(adjust.ino)).collect()
     }
@@ -64,8 +64,8 @@ impl Rank {
         let Some(mut incoming) = self.txns.incoming.remove(&txn) else { return Ok(()) };
         match self.try_prepare(txn, &incoming, remote) {
             Ok(()) => return Ok(()),
-            Err(Stop::Wait(Wait::Unlock(topic)))
-                if self.locks.has_older_holder(topic, (incoming.born, txn)) =>
+            Err(Stop::Wait(Wait::Unlock(resource)))
+                if self.locks.has_older_holder(resource, (incoming.born, txn)) =>
             {
                 mark!("rank: a younger transaction gives way");
             }
@@ -91,23 +91,25 @@ impl Rank {
         }
         let mut view = self.view(None, remote);
         view.budget.allow_repetition();
-        if let Some(topic) = find_changed_read(&mut view, &incoming.part)? {
+        if let Some(resource) = find_changed_read(&mut view, &incoming.part)? {
             drop(view);
-            self.txns.priorities.lost(topic, incoming.born, self.now.instant, self.db.submitted());
+            self.txns.priorities.lost(resource, incoming.born, self.now.instant, self.db.submitted());
             return Err(Stop::Retry);
         }
         stage(&mut view, &incoming.part)?;
         let acknowledged_durably = counts_a_popular_file(&mut view, &incoming.part)?;
         let mut plan: Plan = view.plan;
         let locks = plan.locks();
-        if let Some(topic) = self.locks.gated(locks.iter().map(|&(topic, _)| topic), self.now.instant) {
-            return Err(Wait::Unlock(topic).into());
+        if let Some(resource) =
+            self.locks.gated(locks.iter().map(|&(resource, _)| resource), self.now.instant)
+        {
+            return Err(Wait::Unlock(resource).into());
         }
         self.give_way(&plan, Some(incoming.born))?;
         self.clear_caches(&plan, None, false)?;
         for key in incoming.part.reads.keys() {
-            if self.txns.priorities.won(key.topic(), incoming.born) {
-                self.tasks.wake(Wait::Unlock(key.topic()));
+            if self.txns.priorities.won(key.resource(), incoming.born) {
+                self.tasks.wake(Wait::Unlock(key.resource()));
             }
         }
 
@@ -115,8 +117,8 @@ impl Rank {
         self.locks.take((incoming.born, txn), &locks);
         let part = Part { reads: Default::default(), ..incoming.part.clone() };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, part, acknowledged_durably });
-        plan.notes.push(Note::Prepare { txn, prepared });
-        let seq = self.db.commit([], plan.notes);
+        plan.edits.push(Edit::Prepare { txn, prepared });
+        let seq = self.db.commit([], plan.edits);
         self.send_after(seq, incoming.conn, PeerMessage::Vote { txn, yes: true });
         Ok(())
     }
@@ -144,12 +146,12 @@ impl Rank {
             Some(prepared) if commit => self.apply(txn, prepared)?,
             // An abort leaves no trace. A commit was finished before, or prepared by a successor that we
             // have not heard of. A record that becomes durable rules out the second.
-            _ => _ = self.note(Note::Finish { txn }),
+            _ => _ = self.edit_ledger(Edit::Finish { txn }),
         }
         for locks in prepared.iter().flat_map(|prepared| [prepared.locks.clone(), prepared.doubts()]) {
-            locks
-                .iter()
-                .for_each(|&(topic, _)| self.undurable.granted(Grant::Unlocked(topic), self.db.submitted()));
+            locks.iter().for_each(|&(resource, _)| {
+                self.undurable.granted(Grant::Unlocked(resource), self.db.submitted())
+            });
             self.unlock(txn, &locks);
         }
         if commit && self.is_serving() {
@@ -167,8 +169,8 @@ impl Rank {
     fn apply(&mut self, txn: TxnId, Prepared { part, locks, .. }: &Prepared) -> Step<()> {
         let rows = part.rows(&mut self.db)?;
         self.budget.count(rows.len());
-        let notes = [Note::Finish { txn }, Note::Inodes { added: part.inodes_added }];
-        let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Note::Tombstone).chain(notes));
+        let edits = [Edit::Finish { txn }, Edit::Inodes { added: part.inodes_added }];
+        let seq = self.db.commit(rows, part.tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
         self.wrote(locks.iter().copied(), seq, None);
         Ok(())
     }
@@ -202,14 +204,14 @@ fn counts_a_popular_file(view: &mut View, part: &Part) -> Step<bool> {
 }
 
 /// Claims the rows that the coordinator has read, up to the first that is no longer as it was.
-fn find_changed_read(view: &mut View, part: &Part) -> Step<Option<Topic>> {
+fn find_changed_read(view: &mut View, part: &Part) -> Step<Option<Resource>> {
     // Many inodes arrive at once in a migration, and each is looked for first.
     for key in part.writes.keys().filter(|key| matches!(key, Key::Inode(_))) {
         view.prefetch(view.rank, key.clone());
     }
     for (key, expected) in &part.reads {
         if view.get_raw(view.rank, key.clone())? != *expected {
-            return Ok(Some(key.topic()));
+            return Ok(Some(key.resource()));
         }
     }
     Ok(None)

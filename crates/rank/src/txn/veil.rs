@@ -3,7 +3,7 @@
 //! Readers of the count wait for nobody, so readers of the names must. The coordinator keeps its own locked past
 //! the commit, and tells the other participants nothing, until the file's rank has applied it.
 
-use rankfs_proto::{RankId, Timestamp, Topic};
+use rankfs_proto::{RankId, Resource, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::TxnId;
@@ -21,7 +21,7 @@ pub struct Veil {
     pub until: RankId,
     born: Timestamp,
     /// On the coordinator's changed names, and the listings that they are in.
-    locks: Vec<(Topic, Mode)>,
+    locks: Vec<(Resource, Mode)>,
 }
 
 impl Veil {
@@ -30,7 +30,7 @@ impl Veil {
         let mut locks = Vec::new();
         for key in plan.local.writes.keys() {
             if let Key::Entry(dir, _) = *key {
-                locks.extend([(key.topic(), Mode::Exclusive), (Topic::counts(dir), Mode::Intent)]);
+                locks.extend([(key.resource(), Mode::Exclusive), (Resource::counts(dir), Mode::Intent)]);
             }
         }
         Some(Veil { until, born, locks })
@@ -54,10 +54,10 @@ impl Rank {
         self.txns.veils.get(&txn).is_some_and(|veil| veil.until != rank)
     }
 
-    /// Nothing that touches a locked topic is answered early. So if a replay finds one veiled, the predecessor
+    /// Nothing that touches a locked resource is answered early. So if a replay finds one veiled, the predecessor
     /// had lifted that veil, and the session need not wait for a rank that may be down. Returns whether it did.
     pub(crate) fn lift_veils_for_replay(&mut self, wait: Wait) -> bool {
-        let in_the_way = |veil: &Veil| veil.locks.iter().any(|&(topic, _)| wait == Wait::Unlock(topic));
+        let in_the_way = |veil: &Veil| veil.locks.iter().any(|&(resource, _)| wait == Wait::Unlock(resource));
         let stale = self.txns.veils.iter().filter(|(txn, veil)| txn.epoch < self.epoch && in_the_way(veil));
         let stale: Vec<_> = stale.map(|(&txn, _)| txn).collect();
         stale.iter().for_each(|&txn| self.lift_veil(txn));

@@ -5,11 +5,11 @@ mod rig;
 use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Caller, Handle, Instant, Kind, Name, Role, Topic,
+    Caller, Handle, Instant, Kind, Name, Resource, Role,
     control::{Control, Duty, Phase, Reach, Release},
     machine::Event,
     ops::{Change, MAX_RESERVED_BLOCKS, NewNode, Outcome},
-    session::{MAX_TOPICS, Request, ToClient, ToRank},
+    session::{MAX_RESOURCES, Request, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
 use rig::Rig;
@@ -81,9 +81,9 @@ fn a_storm_is_fed_in_slices_and_a_flood_is_cut_off() {
     let mut rig = Rig::new("new", &MemoryStore::new());
     rig.stalled = true;
     rig.order("new", 1, |_| {});
-    let rejoin = |count| ToRank::Rejoin((0..count as u64).map(Topic).collect());
+    let rejoin = |count| ToRank::Rejoin((0..count as u64).map(Resource).collect());
     let flood = rig.greet(0, 1);
-    (0..300).for_each(|_| rig.say(flood, rejoin(MAX_TOPICS)));
+    (0..300).for_each(|_| rig.say(flood, rejoin(MAX_RESOURCES)));
     assert_eq!(rig.closed, [flood]);
 
     let clients: Vec<_> = (0..6000).map(|_| rig.greet(0, 1)).collect();

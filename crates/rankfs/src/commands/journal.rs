@@ -10,7 +10,7 @@ use rankfs_database::{
 };
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{RankId, ids::MAX_RANKS};
-use rankfs_rank::{Ledger, Note, rows::Key};
+use rankfs_rank::{Edit, Ledger, rows::Key};
 use rankfs_store::SharedStore;
 
 use crate::output::say;
@@ -54,7 +54,7 @@ async fn open(store: SharedStore, rank: RankId) -> Result<Inspector> {
 }
 
 async fn abandon_tail(store: SharedStore, rank: RankId) -> Result<()> {
-    let abandoned = open(store, rank).await?.abandon_tail::<Note>().await;
+    let abandoned = open(store, rank).await?.abandon_tail::<Edit>().await;
     let bytes =
         abandoned.context("nothing was abandoned")?.context("that journal has no damaged tail left")?;
     say(format_args!(
@@ -78,7 +78,7 @@ async fn inspect(store: SharedStore, rank: RankId) -> Result<()> {
     say(format_args!("ends at byte {} of {}, before {} torn bytes", end.offset, end.object, end.torn_bytes))
 }
 
-fn print_record(record: Record<Note>) -> Result<()> {
+fn print_record(record: Record<Edit>) -> Result<()> {
     say(format_args!("record {} of epoch {}", record.seq, record.epoch))?;
     for (raw, value) in &record.rows {
         let key = Key::decode(raw).map_or_else(|| format!("{raw:x?}"), |key| format!("{key:?}"));
@@ -87,7 +87,7 @@ fn print_record(record: Record<Note>) -> Result<()> {
             None => say(format_args!("  delete {key}"))?,
         }
     }
-    record.notes.iter().try_for_each(|note| say(format_args!("  note {note:?}")))
+    record.edits.iter().try_for_each(|edit| say(format_args!("  edit {edit:?}")))
 }
 
 async fn verify(store: &SharedStore, ranks: impl Iterator<Item = RankId>) -> Result<()> {
@@ -112,7 +112,7 @@ async fn read_everything(inspector: &Inspector) -> Result<String, Failure> {
     let (mut rows, mut records) = (0u64, 0u64);
     inspector.ledger::<Ledger>().await?;
     // Before the tables, because a running holder trims it soonest.
-    let end = inspector.journal::<Note>(|_| records += 1).await?;
+    let end = inspector.journal::<Edit>(|_| records += 1).await?;
     inspector.tables(|_, _| rows += 1).await?;
     Ok(format!("sound: {rows} rows in tables, {records} records to replay, {} torn bytes", end.torn_bytes))
 }

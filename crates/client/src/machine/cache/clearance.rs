@@ -3,7 +3,7 @@
 //! Each name that we have cached costs its remover a round trip to us. So once several have gone that we
 //! had not used since fetching them, we give back the others there that we have not used either.
 
-use rankfs_proto::{Ino, Kind, Topic, mark};
+use rankfs_proto::{Ino, Kind, Resource, mark};
 
 use super::{Cached, Slot, Table};
 
@@ -24,9 +24,9 @@ impl Slot {
 }
 
 impl Table {
-    /// Counts a topic that is about to be revoked, and returns any others that it has dropped as well.
-    pub(super) fn make_way(&mut self, topic: Topic) -> Vec<Topic> {
-        let Some((dir, _)) = self.slots.get(&topic).and_then(Slot::idle_name) else { return Vec::new() };
+    /// Counts a resource that is about to be revoked, and returns any others that it has dropped as well.
+    pub(super) fn make_way(&mut self, resource: Resource) -> Vec<Resource> {
+        let Some((dir, _)) = self.slots.get(&resource).and_then(Slot::idle_name) else { return Vec::new() };
         let revokes = self.idle_names_revoked.entry(dir).or_default();
         *revokes += 1;
         // A tiny cache has little to lose.
@@ -36,13 +36,13 @@ impl Table {
         }
         mark!("client: left a directory that is being cleared");
         self.idle_names_revoked.remove(&dir);
-        let files = self.slots.iter().filter(|(other, _)| **other != topic).filter_map(|(&name, slot)| {
+        let files = self.slots.iter().filter(|(other, _)| **other != resource).filter_map(|(&name, slot)| {
             let (_, file) = slot.idle_name().filter(|(of, _)| *of == dir)?;
-            Some([name, Topic::core(file), Topic::counts(file)])
+            Some([name, Resource::core(file), Resource::counts(file)])
         });
         let mut dropped: Vec<_> = files.flatten().collect();
-        dropped.retain(|&topic| self.remove(topic));
-        self.bars.bar_everything();
+        dropped.retain(|&resource| self.remove(resource));
+        self.invalidations.invalidate_all();
         dropped
     }
 }

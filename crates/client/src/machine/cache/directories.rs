@@ -5,7 +5,7 @@
 //! A path that merely passes through does neither.
 
 use rankfs_proto::{
-    Core, Counts, Handle, Ino, Topic,
+    Core, Counts, Handle, Ino, Resource,
     ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
 };
 use rustc_hash::FxHashMap;
@@ -47,7 +47,7 @@ struct Misses {
     count: u32,
     ask_at: u32,
     /// A name that is missed over and over counts once.
-    last_name: Option<Topic>,
+    last_name: Option<Resource>,
     /// We have listed it and could not keep the page, most likely because our read grant was still on its way.
     just_listed: bool,
 }
@@ -93,7 +93,7 @@ impl Table {
         if limit == 0 || self.whole(dir).is_some() {
             return None;
         }
-        let (misses, name) = (self.directories.misses_in(dir), Some(Topic::name(dir, name)));
+        let (misses, name) = (self.directories.misses_in(dir), Some(Resource::name(dir, name)));
         misses.count =
             misses.count.saturating_add((std::mem::replace(&mut misses.last_name, name) != name).into());
         let is_due = misses.count >= misses.ask_at;
@@ -108,7 +108,7 @@ impl Table {
     }
 
     pub(in crate::machine) fn whole(&mut self, dir: Ino) -> Option<&Whole> {
-        match self.get(Topic::directory(dir))? {
+        match self.get(Resource::directory(dir))? {
             Cached::Directory(whole) if whole.ino == dir => Some(whole),
             _ => None,
         }
@@ -132,7 +132,7 @@ impl Table {
     pub(super) fn prune_homes(&mut self) {
         if self.directories.homes.len() > 2 * self.weight {
             let is_held =
-                |dir| self.slots.get(&Topic::directory(dir)).is_some_and(|slot| slot.value.weight() > 1);
+                |dir| self.slots.get(&Resource::directory(dir)).is_some_and(|slot| slot.value.weight() > 1);
             self.directories.homes.retain(|_, dir| is_held(*dir));
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Core, Counts, Entry, Ino, Instant, Kind, Name, Topic, mark,
+    Core, Counts, Entry, Ino, Instant, Kind, Name, Resource, mark,
     ops::{Answer, Change, Leased, Listed, Node, Outcome, Query, WholeDirectory},
 };
 
@@ -67,10 +67,10 @@ impl Table {
         now: Instant,
         stamp: Stamp,
         change: &Change,
-        released: &[Topic],
+        released: &[Resource],
         leased: Option<Outcome>,
     ) {
-        released.iter().for_each(|&topic| self.bars.change_answered(topic));
+        released.iter().for_each(|&resource| self.invalidations.change_answered(resource));
         if let Some(Outcome::Node(attr)) = leased {
             let mut intake = self.intake(now, stamp);
             intake.core(attr.handle.ino, attr.core);
@@ -85,7 +85,7 @@ impl Table {
                 _ => {}
             }
         }
-        released.iter().for_each(|&topic| self.bars.bar(topic));
+        released.iter().for_each(|&resource| self.invalidations.invalidate(resource));
     }
 
     fn intake(&mut self, now: Instant, stamp: Stamp) -> Intake<'_> {
@@ -96,13 +96,13 @@ impl Table {
 
 impl Intake<'_> {
     /// Notes the capability, and lets `fill` have its value unless that may already be out of date.
-    fn take(&mut self, topic: Topic, fill: impl FnOnce(&mut Cached)) {
+    fn take(&mut self, resource: Resource, fill: impl FnOnce(&mut Cached)) {
         let table = &mut *self.table;
-        let slot = table.slots.entry(topic).or_insert_with(|| {
+        let slot = table.slots.entry(resource).or_insert_with(|| {
             table.weight += 1;
             Slot { value: Cached::Unused, used: false }
         });
-        if !table.bars.allows(topic, self.stamp) {
+        if !table.invalidations.allows(resource, self.stamp) {
             mark!("client: declined a capability from an overtaken answer");
         } else if self.wanted {
             table.weight -= slot.value.weight();
@@ -112,11 +112,13 @@ impl Intake<'_> {
     }
 
     fn name(&mut self, dir: Ino, name: &Name, entry: Option<Entry>) {
-        self.take(Topic::name(dir, name), |value| *value = Cached::Name { dir, name: name.clone(), entry });
+        self.take(Resource::name(dir, name), |value| {
+            *value = Cached::Name { dir, name: name.clone(), entry }
+        });
     }
 
     fn own_names(&mut self, dir: Ino) {
-        self.take(Topic::own_names(dir), |value| {
+        self.take(Resource::own_names(dir), |value| {
             *value = Cached::OwnNames { dir, hashes: Default::default() }
         });
     }
@@ -126,7 +128,7 @@ impl Intake<'_> {
         self.wanted &= directory.entries.len() <= self.table.most_in_a_whole();
         self.table.prune_homes();
         self.table.directories.note_leased(&whole);
-        self.take(Topic::directory(dir), |value| *value = Cached::Directory(Box::new(whole)));
+        self.take(Resource::directory(dir), |value| *value = Cached::Directory(Box::new(whole)));
     }
 
     fn node(&mut self, ino: Ino, node: &Node) {
@@ -143,7 +145,7 @@ impl Intake<'_> {
     }
 
     fn core(&mut self, ino: Ino, core: Core) {
-        self.take(Topic::core(ino), |value| match value {
+        self.take(Resource::core(ino), |value| match value {
             Cached::Core { ino: of, core: known, .. } if *of == ino && *known == core => {}
             _ => *value = Cached::Core { ino, core, extras: None },
         });
@@ -154,7 +156,7 @@ impl Intake<'_> {
         if let Some((core, _)) = self.table.covered(ino) {
             self.core(ino, core);
         }
-        self.take(Topic::core(ino), |value| match value {
+        self.take(Resource::core(ino), |value| match value {
             Cached::Core { ino: of, extras, .. } if *of == ino => add(extras.get_or_insert_default()),
             _ => {}
         });
@@ -165,7 +167,7 @@ impl Intake<'_> {
     }
 
     fn counts_slot(&mut self, ino: Ino, fill: impl FnOnce(&mut Option<Counts>, &mut Option<Box<Listing>>)) {
-        self.take(Topic::counts(ino), |value| {
+        self.take(Resource::counts(ino), |value| {
             if !matches!(value, Cached::Counts { ino: of, .. } if *of == ino) {
                 *value = Cached::Counts { ino, counts: None, listing: None };
             }

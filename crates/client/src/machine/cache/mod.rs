@@ -1,22 +1,22 @@
 //! What one rank has leased to us. Each session has a table of its own, so a revoke, a lapse, a rejoin
-//! or a release concerns exactly one rank, even if two have leased the same topic.
+//! or a release concerns exactly one rank, even if two have leased the same resource.
 
-mod bars;
 mod clearance;
 mod directories;
+mod invalidations;
 mod learn;
 mod own_names;
 mod touched;
 mod values;
 
 use indexmap::IndexMap;
-use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Topic, mark, time::CACHE_LEASE};
+use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, mark, time::CACHE_LEASE};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
-use self::{bars::Bars, directories::Directories, values::Cached};
+use self::{directories::Directories, invalidations::Invalidations, values::Cached};
 pub(super) use self::{
-    bars::Stamp,
+    invalidations::Stamp,
     values::{Extras, Listing},
 };
 
@@ -25,8 +25,8 @@ pub(super) const BATCHES: usize = 16;
 /// With no cache, the capabilities that ranks give anyway are still given back in batches.
 const BOUND_WITHOUT_CACHE: usize = 4096;
 
-/// Topics that a change gives back.
-pub(super) type Released = SmallVec<[Topic; 6]>;
+/// Resources that a change gives back.
+pub(super) type Released = SmallVec<[Resource; 6]>;
 
 /// The most that all tables together may weigh.
 pub(super) fn bound(cache_entries: usize) -> usize {
@@ -43,13 +43,13 @@ pub(super) struct Table {
     rank: RankId,
     /// That of the whole cache.
     capacity: usize,
-    slots: IndexMap<Topic, Slot, FxBuildHasher>,
+    slots: IndexMap<Resource, Slot, FxBuildHasher>,
     weight: usize,
     /// Where eviction goes on, by the clock algorithm.
     hand: usize,
     /// None: the lease has lapsed, or not begun.
     lease_end: Option<Instant>,
-    bars: Bars,
+    invalidations: Invalidations,
     directories: Directories,
     /// By directory, since the last renewal.
     idle_names_revoked: FxHashMap<Ino, usize>,
@@ -64,7 +64,7 @@ impl Table {
             weight: 0,
             hand: 0,
             lease_end: None,
-            bars: Bars::default(),
+            invalidations: Invalidations::default(),
             directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
         }
@@ -80,7 +80,7 @@ impl Table {
 
     /// Numbers a request as it is sent. What its answer may be cached for depends on it.
     pub fn stamp(&mut self) -> Stamp {
-        self.bars.stamp()
+        self.invalidations.stamp()
     }
 
     /// Whether the lease runs. If it has just ended, every capability goes with it, for good.
@@ -97,33 +97,33 @@ impl Table {
     /// The rank has granted the renewal that was sent at `sent`.
     pub fn renew(&mut self, now: Instant, sent: Instant) {
         if !self.check_lease(now) {
-            self.bars.bar_everything();
+            self.invalidations.invalidate_all();
         }
         self.idle_names_revoked.clear();
         self.lease_end = self.lease_end.max(Some(sent.min(now) + CACHE_LEASE));
     }
 
-    /// No topics means all. With `answers_due`, one that was worked out before the revoke may yet come.
-    /// Returns other topics that it has chosen to drop too.
-    pub fn revoke(&mut self, topics: &[Topic], answers_due: bool) -> Vec<Topic> {
+    /// No resources means all. With `answers_due`, one that was worked out before the revoke may yet come.
+    /// Returns other resources that it has chosen to drop too.
+    pub fn revoke(&mut self, resources: &[Resource], answers_due: bool) -> Vec<Resource> {
         let mut released = Vec::new();
-        if topics.is_empty() {
+        if resources.is_empty() {
             self.slots.clear();
             self.weight = 0;
-            self.bars.bar_everything();
+            self.invalidations.invalidate_all();
         }
-        for &topic in topics {
-            released.append(&mut self.make_way(topic));
-            self.remove(topic);
+        for &resource in resources {
+            released.append(&mut self.make_way(resource));
+            self.remove(resource);
             if answers_due {
-                self.bars.bar(topic);
+                self.invalidations.invalidate(resource);
             }
         }
         released
     }
 
     /// The capabilities to claim on a new connection.
-    pub fn reclaim(&mut self, now: Instant) -> Vec<Topic> {
+    pub fn reclaim(&mut self, now: Instant) -> Vec<Resource> {
         self.check_lease(now);
         let before = self.slots.len();
         self.slots.retain(|_, slot| !matches!(slot.value, Cached::Unused));
@@ -132,28 +132,28 @@ impl Table {
     }
 
     /// Drops at least this much weight if it can, sparing what was used lately.
-    pub fn evict(&mut self, weight: usize) -> Vec<Topic> {
+    pub fn evict(&mut self, weight: usize) -> Vec<Resource> {
         let goal = self.weight.saturating_sub(weight);
         let mut evicted = Vec::new();
         while self.weight > goal {
             self.hand = (self.hand + 1) % self.slots.len();
             if !std::mem::take(&mut self.slots[self.hand].used)
-                && let Some((topic, slot)) = self.slots.swap_remove_index(self.hand)
+                && let Some((resource, slot)) = self.slots.swap_remove_index(self.hand)
             {
                 self.weight -= slot.value.weight();
-                evicted.push(topic);
+                evicted.push(resource);
             }
         }
-        self.bars.bar_everything();
+        self.invalidations.invalidate_all();
         evicted
     }
 
-    fn remove(&mut self, topic: Topic) -> bool {
-        self.slots.swap_remove(&topic).inspect(|slot| self.weight -= slot.value.weight()).is_some()
+    fn remove(&mut self, resource: Resource) -> bool {
+        self.slots.swap_remove(&resource).inspect(|slot| self.weight -= slot.value.weight()).is_some()
     }
 
-    fn get(&mut self, topic: Topic) -> Option<&Cached> {
-        let slot = self.slots.get_mut(&topic)?;
+    fn get(&mut self, resource: Resource) -> Option<&Cached> {
+        let slot = self.slots.get_mut(&resource)?;
         slot.used = true;
         Some(&slot.value)
     }
@@ -163,7 +163,7 @@ impl Table {
 impl Table {
     /// `Some(None)`: the name is known to be absent.
     pub fn entry(&mut self, dir: Ino, name: &[u8]) -> Option<Option<Entry>> {
-        match self.get(Topic::name(dir, name)) {
+        match self.get(Resource::name(dir, name)) {
             Some(Cached::Name { dir: of, name: known, entry }) if *of == dir && **known == *name => {
                 Some(*entry)
             }
@@ -176,14 +176,14 @@ impl Table {
     }
 
     pub fn core_and_extras(&mut self, ino: Ino) -> Option<(Core, Option<&Extras>)> {
-        match self.get(Topic::core(ino))? {
+        match self.get(Resource::core(ino))? {
             Cached::Core { ino: of, core, extras } if *of == ino => Some((*core, extras.as_deref())),
             _ => None,
         }
     }
 
     pub fn attr(&mut self, ino: Ino) -> Option<Attr> {
-        let counts = match self.get(Topic::counts(ino)) {
+        let counts = match self.get(Resource::counts(ino)) {
             Some(Cached::Counts { ino: of, counts: Some(counts), .. }) if *of == ino => *counts,
             _ => self.covered(ino)?.1?,
         };
@@ -194,7 +194,7 @@ impl Table {
         if self.whole(dir).is_some() {
             return self.whole(dir).map(|whole| &whole.listing);
         }
-        match self.get(Topic::counts(dir))? {
+        match self.get(Resource::counts(dir))? {
             Cached::Counts { ino, listing, .. } if *ino == dir => listing.as_deref(),
             _ => None,
         }

@@ -1,7 +1,7 @@
 //! In a directory that we made and nobody else has added to, every name that we never asked for is absent.
 //! That answers the look-up which the kernel makes before each create.
 
-use rankfs_proto::{Ino, Topic, mark, ops::Change};
+use rankfs_proto::{Ino, Resource, mark, ops::Change};
 
 use super::{Cached, Table};
 
@@ -9,12 +9,12 @@ use super::{Cached, Table};
 const SHARE: usize = 4;
 
 fn hash(dir: Ino, name: &[u8]) -> u32 {
-    Topic::name(dir, name).0 as u32
+    Resource::name(dir, name).0 as u32
 }
 
 impl Table {
     pub(super) fn never_made(&mut self, dir: Ino, name: &[u8]) -> bool {
-        let own = self.get(Topic::own_names(dir));
+        let own = self.get(Resource::own_names(dir));
         let never = matches!(own, Some(Cached::OwnNames { dir: of, hashes }) if *of == dir && !hashes.contains(&hash(dir, name)));
         if never {
             mark!("client: knew a name to be absent from a directory of its own");
@@ -30,7 +30,7 @@ impl Table {
         else {
             return;
         };
-        let Some(slot) = self.slots.get_mut(&Topic::own_names(dir.ino)) else { return };
+        let Some(slot) = self.slots.get_mut(&Resource::own_names(dir.ino)) else { return };
         self.weight -= slot.value.weight();
         if let Cached::OwnNames { hashes, .. } = &mut slot.value {
             hashes.insert(hash(dir.ino, name));

@@ -1,4 +1,4 @@
-//! What a capability holds. Topics are hashes, so each value has its real key beside it.
+//! What a capability holds. Resources are hashes, so each value has its real key beside it.
 
 use bytes::Bytes;
 use rankfs_proto::{Core, Counts, Entry, Ino, Name};

@@ -73,7 +73,7 @@ impl Bytes {
 }
 
 #[derive(Default)]
-pub struct Lobby {
+pub struct Backlog {
     guests: BTreeMap<Conn, Guest>,
     bytes: Bytes,
     map: Arc<RankMap>,
@@ -83,7 +83,7 @@ pub struct Lobby {
     queue: VecDeque<Conn>,
 }
 
-impl Lobby {
+impl Backlog {
     pub fn has(&self, conn: Conn) -> bool {
         self.guests.contains_key(&conn)
     }
@@ -188,7 +188,7 @@ impl Lobby {
         }
     }
 
-    /// Gives the rank one slice. A connection leaves the lobby with the last of its messages.
+    /// Gives the rank one slice. A connection leaves the backlog with the last of its messages.
     pub fn feed(&mut self, mut deliver: impl FnMut(Event<RankDone>)) {
         let target = self.bytes.total.saturating_sub(SLICE_BYTES);
         while let Some(&conn) = self.queue.front() {

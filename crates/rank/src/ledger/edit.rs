@@ -1,4 +1,4 @@
-//! The notes that a journal record can carry, and what each does to the ledger. A note's place in the list is
+//! The edits that a journal record can carry, and what each does to the ledger. An edit's place in the list is
 //! its number in the journal, so new ones go last.
 
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Note {
+pub enum Edit {
     Open {
         token: SessionToken,
         client: u64,
@@ -110,54 +110,54 @@ pub enum Note {
 }
 
 impl rankfs_database::Ledger for Ledger {
-    type Note = Note;
+    type Edit = Edit;
 
-    fn apply(&mut self, note: Note) {
-        match note {
-            Note::Open { token, client, label, credential } => self.open(token, client, label, credential),
-            Note::End { session, tombstone } => self.end(session, tombstone),
-            Note::Range { session, request } => {
+    fn apply(&mut self, edit: Edit) {
+        match edit {
+            Edit::Open { token, client, label, credential } => self.open(token, client, label, credential),
+            Edit::End { session, tombstone } => self.end(session, tombstone),
+            Edit::Range { session, request } => {
                 self.last_range += 1;
                 let range = self.last_range;
                 self.edit(session, |record| record.add_range(request, range));
             }
-            Note::Result { session, request, outcome } => {
+            Edit::Result { session, request, outcome } => {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));
             }
-            Note::Ack { session, acked } => self.edit(session, |record| record.ack(acked)),
-            Note::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
-            Note::Expel { session } => self.edit(session, |record| record.expelled = true),
-            Note::ReadGrant { session, dir } => {
+            Edit::Ack { session, acked } => self.edit(session, |record| record.ack(acked)),
+            Edit::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
+            Edit::Expel { session } => self.edit(session, |record| record.expelled = true),
+            Edit::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
             }
-            Note::ClearReadGrants { session } => {
+            Edit::ClearReadGrants { session } => {
                 self.edit(session, |record| record.read_grants = Arc::default())
             }
-            Note::WriteGrant { session, dir } => {
+            Edit::WriteGrant { session, dir } => {
                 self.write_grants.insert(dir, session);
                 self.prefix_grants.remove(&dir);
             }
-            Note::PrefixGrants { session, dir, prefixes } => {
+            Edit::PrefixGrants { session, dir, prefixes } => {
                 if !self.prefix_grants.entry(dir).or_default().set(session, prefixes) {
                     self.prefix_grants.remove(&dir);
                 }
             }
-            Note::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
-            Note::ReserveBlocks { session, first, count } => {
+            Edit::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
+            Edit::ReserveBlocks { session, first, count } => {
                 self.blocks_issued += u64::from(count);
                 self.edit(session, |record| record.blocks.insert(first, count));
             }
-            Note::UseBlocks { session, ids } => {
+            Edit::UseBlocks { session, ids } => {
                 self.edit(session, |record| ids.iter().for_each(|id| record.blocks.remove(id)))
             }
-            Note::Uptime { seconds } => self.uptime_seconds = seconds,
-            Note::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
-            Note::Finish { txn } => _ = self.prepared.remove(&txn),
-            Note::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
-            Note::Forget { txn } => _ = self.decisions.remove(&txn),
-            Note::Tombstone(Tombstone(record)) => self.adopt(record),
-            Note::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
-            Note::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
+            Edit::Uptime { seconds } => self.uptime_seconds = seconds,
+            Edit::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
+            Edit::Finish { txn } => _ = self.prepared.remove(&txn),
+            Edit::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
+            Edit::Forget { txn } => _ = self.decisions.remove(&txn),
+            Edit::Tombstone(Tombstone(record)) => self.adopt(record),
+            Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
+            Edit::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }
     }
 }
