@@ -1,6 +1,10 @@
-//! The program. All that it does is in the library.
+//! The `rankfs` command. `commands` has a module for each subcommand, and `web` serves the status page and metrics.
 
-use rankfs::{commands::Cli, output::OutputClosed, runtime::exit};
+mod commands;
+mod web;
+
+use crate::commands::Cli;
+use rankfs_admin::{output::OutputClosed, runtime::exit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,10 +1,9 @@
 //! The object store: the only durable part of rankfs, and the part that does the fencing.
 //!
 //! [`Store`] is the contract, and [`conformance`] tests it. [`RadosStore`] keeps it on a Ceph pool,
-//! [`LocalStore`] in a directory, and [`MemoryStore`] for tests. [`ceph`] starts a Ceph cluster on loopback.
+//! [`LocalStore`] in a directory, and [`MemoryStore`] for tests.
 //! A cluster opens its stores through [`Pools`], which checks that they are its own.
 
-pub mod ceph;
 mod config;
 pub mod conformance;
 mod layer;
@@ -12,7 +11,6 @@ mod local;
 mod memory;
 mod per_process;
 mod pools;
-mod ports;
 mod rados;
 mod settings;
 mod watch;
@@ -28,8 +26,7 @@ pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::Pools;
-pub use ports::free_port;
-pub use rados::{Login, RadosStore};
+pub use rados::{Cluster, DataUser, Login, RadosStore, Service};
 pub use settings::replace_file;
 pub use watch::{OpenOperation, Unanswered, Watch};
 

@@ -11,10 +11,7 @@ mod replay;
 use std::{path::PathBuf, sync::Arc};
 
 use clap::{Parser, Subcommand};
-use rankfs_store::{
-    MemoryStore, StoreConfig,
-    ceph::{self, LocalCeph},
-};
+use rankfs_store::{MemoryStore, StoreConfig};
 
 /// As in the servers.
 #[global_allocator]
@@ -22,9 +19,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 struct Arguments {
-    /// Start or restart a loopback Ceph cluster in this folder and use it, and not memory.
+    /// Use the Ceph cluster that this `ceph.conf` describes, and not memory. `rankfs up --store rados` starts one.
     #[arg(long)]
     ceph: Option<PathBuf>,
+    #[arg(long, default_value = "rankfs-metadata")]
+    pool: String,
     /// Use this directory, and not memory.
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -49,12 +48,8 @@ enum Scenario {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
-    let ceph = arguments.ceph.map(LocalCeph::new);
-    let store = match (&ceph, arguments.dir) {
-        (Some(ceph), _) => {
-            ceph.start(&ceph::Options::default())?;
-            ceph.store_config().open_metadata()?
-        }
+    let store = match (arguments.ceph, arguments.dir) {
+        (Some(conf), _) => StoreConfig::rados(conf, &arguments.pool).open_metadata()?,
         (None, Some(dir)) => StoreConfig::Local { dir }.open_metadata()?,
         (None, None) => Arc::new(MemoryStore::new()),
     };
@@ -65,5 +60,5 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Scenario::Replay(options) => replay::run(&site, options),
         Scenario::Lookup(options) => lookup::run(&site, options, arguments.seed),
     }
-    Ok(ceph.map_or(Ok(()), |ceph| ceph.stop())?)
+    Ok(())
 }

@@ -3,9 +3,8 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rankfs_admin::Admin;
 use rankfs_proto::control::Action;
-
-use crate::admin::Admin;
 
 #[derive(clap::Args)]
 pub struct Args {

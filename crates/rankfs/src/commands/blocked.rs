@@ -3,13 +3,13 @@
 use std::{cmp::Reverse, path::Path};
 
 use anyhow::Result;
+use rankfs_admin::output::{say, table};
 use rankfs_proto::manage::{Manage, Report};
 
 use super::{
     Format, session,
     survey::{self, AtRank},
 };
-use crate::output::{say, table};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::as_admin(dir, async |paths| {

@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-
-use super::{Format, session};
-use crate::{
-    admin::check::{Verdict, check},
+use rankfs_admin::{
+    check::{Verdict, check},
     output::say,
 };
+
+use super::{Format, session};
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::as_admin(dir, async |paths| {

@@ -4,6 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use rankfs_admin::output::{say, table};
 use rankfs_client::Client;
 use rankfs_proto::manage::{ClientInfo, Manage, Report};
 
@@ -11,7 +12,6 @@ use super::{
     Format, session,
     survey::{self, AtRank, Survey},
 };
-use crate::output::{say, table};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 

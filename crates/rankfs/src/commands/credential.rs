@@ -4,14 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use rankfs_admin::{
+    Admin,
+    ceph_key::CephKey,
+    kit,
+    output::{say, table},
+};
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::Action};
 
 use super::Format;
-use crate::{
-    admin::{Admin, ceph_key::CephKey, kit},
-    output::{say, table},
-};
 
 #[derive(clap::Subcommand)]
 pub enum Args {

@@ -70,5 +70,5 @@ pub fn listen(address: &str) -> Result<TcpListener> {
 /// Ends the process without waiting for the store, which may never answer. Nothing is left to save.
 pub fn exit() -> ! {
     tracing::info!("exiting");
-    crate::runtime::exit(0)
+    rankfs_admin::runtime::exit(0)
 }

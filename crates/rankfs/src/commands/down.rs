@@ -3,8 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-
-use crate::cluster::{Launch, LocalCluster};
+use rankfs_testbed::{Launch, LocalCluster};
 
 pub async fn run(dir: &Path) -> Result<()> {
     LocalCluster::open(dir, Launch::lasting()?)?.stop().await

@@ -9,15 +9,15 @@ use std::{
 
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount};
+use rankfs_admin::{
+    import::{Archive, FIND_FORMAT, Imported, Source, import},
+    output::say,
+};
 use rankfs_net::ClusterConfig;
 use rankfs_proto::RankId;
 use rankfs_rank::import::MAX_INODES;
 
 use super::session;
-use crate::{
-    admin::import::{Archive, FIND_FORMAT, Imported, Source, import},
-    output::say,
-};
 
 /// Without `--ignore-times` rsync takes the files for up to date, and without `--whole-file` it may try to read them.
 const HOW_TO_FILL: &str =

@@ -3,11 +3,10 @@
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use rankfs_admin::output::say;
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::MAP_OBJECT};
 use rankfs_store::{Login, RadosStore, Store, StoreConfig, StoreError};
-
-use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use rankfs_admin::output::say;
 use rankfs_database::{
     Failure,
     inspect::{Inspector, Record},
@@ -12,8 +13,6 @@ use rankfs_net::ClusterConfig;
 use rankfs_proto::{RankId, ids::MAX_RANKS};
 use rankfs_rank::{Edit, Ledger, rows::Key};
 use rankfs_store::SharedStore;
-
-use crate::output::say;
 
 #[derive(clap::Subcommand)]
 pub enum Args {

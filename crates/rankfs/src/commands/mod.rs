@@ -34,9 +34,8 @@ use std::{
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use rankfs_admin::runtime::block_on;
 use tracing_subscriber::EnvFilter;
-
-use crate::{bench, chaos, runtime::block_on};
 
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
@@ -98,9 +97,9 @@ enum Command {
     #[command(hide = true)]
     Manuals(manuals::Args),
     /// Measure speed and takeovers, on a cluster of its own unless --cluster names one
-    Bench(Box<bench::Args>),
+    Bench(Box<rankfs_bench::Args>),
     /// Check every promise under load and faults, on a cluster of its own unless --cluster names one
-    Chaos(chaos::Args),
+    Chaos(rankfs_chaos::Args),
     /// Run one monitor in the foreground
     Mon(mon::Args),
     /// Run one server in the foreground; on SIGTERM it hands its rank over and exits
@@ -141,8 +140,8 @@ impl Cli {
             Command::Init(args) => init::run(dir, args),
             Command::Credential(args) => block_on(credential::run(dir, args)),
             Command::Manuals(args) => manuals::run(args),
-            Command::Bench(args) => bench::run(*args, self.cluster.as_deref()),
-            Command::Chaos(args) => chaos::run(args, self.cluster.as_deref()),
+            Command::Bench(args) => rankfs_bench::run(*args, self.cluster.as_deref()),
+            Command::Chaos(args) => rankfs_chaos::run(args, self.cluster.as_deref()),
             Command::Mon(args) => mon::run(dir, args),
             Command::Server(args) => server::run(dir, args),
         }

@@ -3,15 +3,13 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
+use rankfs_admin::runtime::{StopRequests, block_on};
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
 use rankfs_proto::Role;
 
 use super::daemon::{self, DaemonArgs};
-use crate::{
-    runtime::{StopRequests, block_on},
-    status::web,
-};
+use crate::web;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,13 +10,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use rankfs_admin::{output::say, runtime::StopRequests};
 use rankfs_client::Client;
 use rankfs_mount::{Mount, Mounted, Options};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
 use super::daemon::DaemonArgs;
-use crate::{output::say, runtime::StopRequests};
 
 /// What the background process tells the one that started it. Anything else is an error.
 const MOUNTED: &str = "mounted";
@@ -181,5 +181,5 @@ async fn unmount_when_asked(mut stop: StopRequests, mount: Mounted) {
     }
     tracing::warn!("unmounting: this ends when the last file is closed, or on a second signal");
     stop.next().await;
-    crate::runtime::exit(1);
+    rankfs_admin::runtime::exit(1);
 }

@@ -3,6 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use rankfs_admin::{Admin, output::say};
 use rankfs_proto::{
     Epoch, RankId,
     control::{Action, ClusterStatus, Phase, RankInfo, Service},
@@ -10,7 +11,6 @@ use rankfs_proto::{
 };
 
 use super::{session, survey};
-use crate::{admin::Admin, output::say};
 
 const TAKEOVER_PATIENCE: Duration = Duration::from_secs(120);
 

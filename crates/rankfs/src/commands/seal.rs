@@ -8,11 +8,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{HumanCount, ProgressBar};
+use rankfs_admin::subtree::directory;
 use rankfs_client::{Paths, SealProgress, current_user};
 use rankfs_proto::Errno;
 
 use super::session;
-use crate::admin::subtree::directory;
 
 const REDRAW: Duration = Duration::from_millis(100);
 /// Between two lines of progress, where there is no terminal.

@@ -3,13 +3,13 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
+use rankfs_admin::runtime::{StopRequests, block_on};
 use rankfs_net::{ClusterConfig, Driver, Threads};
 use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
 use super::daemon::{self, DaemonArgs};
-use crate::runtime::{StopRequests, block_on};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 

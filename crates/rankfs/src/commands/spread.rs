@@ -3,9 +3,9 @@
 use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context, Result};
+use rankfs_admin::subtree;
 
 use super::session;
-use crate::admin::subtree;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,14 +3,15 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rankfs_admin::{
+    Admin,
+    output::say,
+    status::{health::Overview, report::Report},
+};
 use rankfs_net::ClusterConfig;
 
 use super::Format;
-use crate::{
-    admin::Admin,
-    output::say,
-    status::{health::Overview, report::Report, web},
-};
+use crate::web;
 
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     let status = Admin::open_to_watch(dir)?.status().await?;

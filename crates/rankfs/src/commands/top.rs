@@ -8,13 +8,12 @@ use std::{
 };
 
 use anyhow::Result;
-use rankfs_proto::control::{ClusterStatus, RankCounters, RankInfo};
-
-use crate::{
-    admin::Admin,
+use rankfs_admin::{
+    Admin,
     output::{or_dash, say, table},
     status::report,
 };
+use rankfs_proto::control::{ClusterStatus, RankCounters, RankInfo};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const SUBTREES_SHOWN: usize = 10;

@@ -3,15 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use rankfs_admin::{output::say, status::report::Report};
 use rankfs_net::ClusterConfig;
 use rankfs_proto::control::{Action, Service};
 use rankfs_store::StoreConfig;
-
-use crate::{
-    cluster::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice},
-    output::say,
-    status::report::Report,
-};
+use rankfs_testbed::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,10 +3,9 @@
 use std::{thread, time::Duration};
 
 use futures::FutureExt;
+use rankfs_admin::runtime::{block_on, exit};
 use rankfs_rank::quarantine::{self, Activity};
 use rankfs_store::SharedStore;
-
-use crate::runtime::{block_on, exit};
 
 /// The watchdog counts its own looks, not the time, so a pause of the whole process is held against no task.
 const LOOK_EVERY: Duration = Duration::from_millis(100);

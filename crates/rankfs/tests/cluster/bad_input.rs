@@ -3,7 +3,7 @@
 use std::{fs, io::Write, net::TcpStream};
 
 use futures::future::join_all;
-use rankfs::{admin::Admin, cluster::Place};
+use rankfs_admin::Admin;
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{
     Errno, Handle, Identity, Message, Role,
@@ -11,6 +11,7 @@ use rankfs_proto::{
     ops::Outcome,
     session::{ToClient, ToRank},
 };
+use rankfs_testbed::Place;
 
 use crate::harness::{Harness, Load, Raw, eventually, fails, make, succeeds};
 

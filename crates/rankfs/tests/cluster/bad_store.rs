@@ -2,10 +2,10 @@
 
 use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, process::Command};
 
-use rankfs::cluster::{Plan, StoreChoice};
 use rankfs_proto::control::ClientWaits;
-use rankfs_store::{
-    Guard, SharedStore, StoreConfig,
+use rankfs_store::{Guard, SharedStore, StoreConfig};
+use rankfs_testbed::{
+    Plan, StoreChoice,
     ceph::{DATA_POOL, METADATA_POOL},
 };
 use rustix::process::{Pid, Signal, kill_process};

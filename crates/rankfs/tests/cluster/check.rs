@@ -3,13 +3,13 @@
 
 use std::process::Command;
 
-use rankfs::cluster::Plan;
 use rankfs_database::Value;
 use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control, ops::Change};
 use rankfs_rank::{
     PeerMessage, TxnId,
     rows::{Key, StoredCounts, encode},
 };
+use rankfs_testbed::Plan;
 
 use crate::harness::{BINARY, Harness, PATIENCE, Raw, eventually, small_plan};
 
@@ -76,7 +76,7 @@ async fn planted_damage_is_reported(cluster: &mut Harness) {
 async fn assert_reports(cluster: &Harness, expected: &[&str]) {
     let options = rankfs_client::Options { credential: "admin".into(), ..Default::default() };
     let admin = rankfs_client::Client::connect(cluster.dir(), options).await.unwrap();
-    let damage = rankfs::admin::check::check(&admin).await.unwrap().damage;
+    let damage = rankfs_admin::check::check(&admin).await.unwrap().damage;
     admin.close().await.unwrap();
     for what in expected {
         assert!(damage.iter().any(|damage| damage.what.contains(what)), "wanted {what:?} in {damage:#?}");

@@ -9,10 +9,8 @@ use std::{
     time::Duration,
 };
 
-use rankfs::{
-    admin::import::{Archive, FIND_FORMAT},
-    cluster::Plan,
-};
+use rankfs_admin::import::{Archive, FIND_FORMAT};
+use rankfs_testbed::Plan;
 use walkdir::WalkDir;
 
 use crate::harness::{BINARY, Harness, eventually, small_plan};

@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, future::join_all, stream};
-use rankfs::cluster::Plan;
 use rankfs_client::Paths;
 use rankfs_proto::{
     block::{Block, BlockName},
     content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN},
     ops::Write,
 };
+use rankfs_testbed::Plan;
 
 use crate::harness::Harness;
 

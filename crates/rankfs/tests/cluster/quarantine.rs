@@ -2,7 +2,7 @@
 
 #![cfg(debug_assertions)]
 
-use rankfs::cluster::Plan;
+use rankfs_testbed::Plan;
 
 use crate::harness::{Harness, eventually, small_plan};
 

@@ -1,6 +1,6 @@
 //! The same scenarios on RADOS. They share one cluster, because Ceph is slow to start.
 
-use rankfs::cluster::{Plan, StoreChoice};
+use rankfs_testbed::{Plan, StoreChoice};
 
 use crate::{
     access, bad_input, bad_store, exactly_once, fencing,

@@ -10,6 +10,7 @@ mod exit;
 mod ffi;
 #[allow(unsafe_code, reason = "calls librados")]
 mod pool;
+mod users;
 
 use std::{collections::HashMap, ffi::CStr, fs, io, sync::LazyLock, time::Duration};
 
@@ -18,8 +19,10 @@ use futures::{TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde_json::json;
 
-pub use self::cluster::Login;
-pub(crate) use self::cluster::{Cluster, Service};
+pub use self::{
+    cluster::{Cluster, Login, Service},
+    users::DataUser,
+};
 use self::{
     connection::Connection,
     pool::{Snapshot, Step},

@@ -11,10 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rankfs_admin::output::OutputClosed;
 use rankfs_client::Paths;
 
 use super::session;
-use crate::output::OutputClosed;
 
 #[derive(clap::Args)]
 pub struct Args {

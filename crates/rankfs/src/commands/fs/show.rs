@@ -3,13 +3,12 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
+use rankfs_admin::{
+    output::{say, say_bytes},
+    subtree::locate,
+};
 use rankfs_client::Paths;
 use rankfs_proto::{Attr, Core, Errno, Kind, Name, Timestamp, ops::MAX_PAGE_ENTRIES};
-
-use crate::{
-    admin::subtree::locate,
-    output::{say, say_bytes},
-};
 
 pub async fn list(fs: &Paths, path: &[u8], long: bool, heading: bool) -> Result<()> {
     let (client, caller) = (fs.client(), fs.caller());

@@ -10,10 +10,8 @@ use bytes::Bytes;
 use rankfs_client::{Client, Options};
 use rankfs_net::{ClusterConfig, Credential};
 use rankfs_proto::{Errno, block::Place, control::MAP_OBJECT};
-use rankfs_store::{
-    StoreConfig,
-    ceph::{DATA_POOL, METADATA_POOL},
-};
+use rankfs_store::StoreConfig;
+use rankfs_testbed::ceph::{DATA_POOL, METADATA_POOL};
 
 use crate::harness::{Harness, connect, succeeds};
 

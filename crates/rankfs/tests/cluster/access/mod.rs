@@ -6,7 +6,7 @@ mod paths;
 
 use std::fs;
 
-use rankfs::admin::Admin;
+use rankfs_admin::Admin;
 use rankfs_client::{Error, Paths};
 use rankfs_proto::{
     Caller, Errno, Handle, Message, Name, Role,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rankfs::cluster::Plan;
 use rankfs_client::Paths;
 use rankfs_proto::{
     Attr, Caller, Errno, Handle, Kind, Name, RankId,
@@ -11,6 +10,7 @@ use rankfs_proto::{
     session::{ToClient, ToRank},
     token::{Access, OpenToken, Receipt},
 };
+use rankfs_testbed::Plan;
 
 use super::{changes_to, furnish, rename, scribble};
 use crate::harness::{Harness, Raw, connect, make, small_plan};

@@ -12,11 +12,11 @@ use std::{
     time::Duration,
 };
 
-use rankfs::cluster::{Launch, LocalCluster, Plan};
 use rankfs_client::{Client, Options, Paths};
 use rankfs_net::Tuning;
 use rankfs_proto::{Caller, RankId};
 use rankfs_store::SharedStore;
+use rankfs_testbed::{Launch, LocalCluster, Plan};
 use tempfile::TempDir;
 
 pub use self::{

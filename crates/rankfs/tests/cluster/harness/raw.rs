@@ -1,6 +1,5 @@
 //! A connection on which a test speaks the session protocol by hand, to do what the client never would.
 
-use rankfs::cluster::LocalCluster;
 use rankfs_net::{Credential, Driver, clock};
 use rankfs_proto::{
     Caller, Handle, Instant, Kind, Message, Name, Now, RankId, Role,
@@ -8,6 +7,7 @@ use rankfs_proto::{
     ops::{Answer, Change, NewNode, Outcome, Query},
     session::{Hello, Request, RequestId, SessionToken, ToClient, ToRank},
 };
+use rankfs_testbed::LocalCluster;
 use tokio::sync::mpsc;
 
 use super::within;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use rankfs::admin::subtree;
+use rankfs_admin::subtree;
 use rankfs_client::Paths;
 use rankfs_proto::{Errno, Handle, control::RankCounters, ops::RenameMode::NoReplace};
 use tokio::time::timeout;

@@ -1,6 +1,6 @@
 //! File locks. Their release by eviction is among the outages.
 
-use rankfs::admin::subtree;
+use rankfs_admin::subtree;
 use rankfs_client::file::{Access, File, Files};
 use rankfs_proto::{
     Errno,

@@ -13,13 +13,14 @@ use std::{
 };
 
 use futures::future::join_all;
-use rankfs::{admin::subtree, cluster::Plan};
+use rankfs_admin::subtree;
 use rankfs_client::{Client, Options, Paths, Result};
 use rankfs_proto::{
     Caller, Errno, Handle, RankId,
     control::{ClusterStatus, RankCounters},
     lock::{FileLock, LockFamily, LockMode},
 };
+use rankfs_testbed::Plan;
 use tokio::{runtime, sync::oneshot, task::JoinHandle, time};
 
 use crate::harness::{Harness, small_plan, within};

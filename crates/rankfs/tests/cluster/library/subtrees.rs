@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use rankfs::admin::subtree;
+use rankfs_admin::subtree;
 use rankfs_client::{
     Paths,
     file::{Access, Files},

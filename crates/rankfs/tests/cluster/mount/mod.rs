@@ -25,7 +25,7 @@ use std::{
 };
 
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
-use rankfs::cluster::Plan;
+use rankfs_testbed::Plan;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::harness::{BINARY, Harness, PATIENCE};

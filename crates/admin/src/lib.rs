@@ -1,0 +1,13 @@
+//! What an administrator does, through the monitors or the ranks. The commands only parse and print.
+
+pub mod ceph_key;
+pub mod check;
+pub mod import;
+pub mod kit;
+mod monitors;
+pub mod output;
+pub mod runtime;
+pub mod status;
+pub mod subtree;
+
+pub use monitors::Admin;

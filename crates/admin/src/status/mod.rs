@@ -1,0 +1,4 @@
+//! The cluster's status: as warnings and as text.
+
+pub mod health;
+pub mod report;

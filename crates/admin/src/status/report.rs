@@ -1,0 +1,101 @@
+//! The cluster's status, for a person.
+
+use std::fmt::{self, Display};
+
+use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
+
+use crate::{
+    output::{or_dash, table},
+    status::health::{self, Warning},
+};
+
+const TAKEOVERS_SHOWN: usize = 3;
+
+pub struct Report<'a>(pub &'a ClusterStatus);
+
+impl Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = self.0;
+        let mut sections = vec![ranks(status), standbys(status), monitors(status), takeovers(status)];
+        sections.push(health(status));
+        sections.retain(|section| !section.is_empty());
+        f.write_str(&sections.join("\n\n"))
+    }
+}
+
+fn ranks(status: &ClusterStatus) -> String {
+    let rows = status.living_ranks().map(|rank| {
+        let counters = rank.status.as_ref().map(|status| status.counters);
+        [
+            rank.rank.to_string(),
+            state(rank),
+            rank.epoch.to_string(),
+            or_dash(rank.server.as_ref()),
+            or_dash(rank.pid),
+            or_dash(rank.address.as_ref()),
+            or_dash(counters.map(|counters| counters.sessions)),
+            or_dash(counters.map(|counters| counters.inodes)),
+            rank.status.as_ref().map_or(String::new(), |status| phases(&status.phase_micros)),
+        ]
+    });
+    table(["RANK", "PHASE", "EPOCH", "SERVER", "PID", "ADDRESS", "CLIENTS", "INODES", "TAKEOVER (ms)"], rows)
+}
+
+pub fn state(rank: &RankInfo) -> String {
+    let phase = match rank.phase {
+        _ if rank.damage.is_some() => "damaged".to_owned(),
+        Some(phase) => phase.to_string(),
+        None => "down".to_owned(),
+    };
+    match rank.service {
+        Service::Draining { heir } => format!("{phase}, draining to {heir}"),
+        _ if rank.handing_over => format!("{phase}, handing over"),
+        _ => phase,
+    }
+}
+
+pub fn health(status: &ClusterStatus) -> String {
+    let describe = |warning: &Warning| format!("WARNING: {}\n         {}", warning.cause, warning.remedy);
+    let lines: Vec<_> = health::warnings(status).iter().map(describe).collect();
+    if lines.is_empty() { "healthy".to_owned() } else { lines.join("\n") }
+}
+
+fn standbys(status: &ClusterStatus) -> String {
+    let rows = status.standbys.iter().map(|standby| {
+        let state = if standby.warm { "warm" } else { &standby.progress };
+        [
+            standby.server.clone(),
+            or_dash(standby.following),
+            standby.pid.to_string(),
+            standby.address.clone(),
+            standby.trouble.as_deref().unwrap_or(state).to_owned(),
+        ]
+    });
+    table(["STANDBY", "FOLLOWS", "PID", "ADDRESS", "STATE"], rows)
+}
+
+fn monitors(status: &ClusterStatus) -> String {
+    let rows = status.monitors.iter().map(|monitor| {
+        let state = match (monitor.pid, monitor.leader) {
+            (None, _) => "down",
+            (_, true) => "leader",
+            (_, false) => "up",
+        };
+        let trouble = monitor.trouble.as_ref().map_or(String::new(), |trouble| format!(", but {trouble}"));
+        [monitor.name.clone(), or_dash(monitor.pid), monitor.address.clone(), format!("{state}{trouble}")]
+    });
+    table(["MONITOR", "PID", "ADDRESS", "STATE"], rows)
+}
+
+fn takeovers(status: &ClusterStatus) -> String {
+    let describe = |Takeover { rank, epoch, cause, from, to, .. }: &Takeover| {
+        Some(format!("rank {rank} moved from {} to {to} at epoch {epoch}: {cause}", from.as_ref()?))
+    };
+    let lines: Vec<_> = status.takeovers.iter().filter_map(describe).collect();
+    lines[lines.len().saturating_sub(TAKEOVERS_SHOWN)..].join("\n")
+}
+
+fn phases(micros: &[(Phase, u64)]) -> String {
+    let times = micros.iter().map(|&(phase, micros)| format!("{phase} {:.0}", micros as f64 / 1000.0));
+    times.collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,145 @@
+//! The worker processes that run one workload.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    os::unix::process::CommandExt,
+    process::{Child, ChildStdout, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::{
+    layout::Layout,
+    options::Part,
+    session::Access,
+    tally::Tally,
+    worker::orders::{Levels, Order, Plan, Report},
+    workload::Workload,
+};
+
+/// Under the 20,000 that a process may be allowed.
+const SOCKETS_PER_WORKER: usize = 16_000;
+const EXIT_PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Crew {
+    workers: Vec<Worker>,
+    /// In all parts together.
+    pub clients: usize,
+    pub levels: Levels,
+}
+
+impl Crew {
+    /// Starts about `workers` processes, and one more for the teams that are to die.
+    pub fn hire(
+        access: &Access,
+        layout: Layout,
+        workload: Workload,
+        part: Part,
+        workers: usize,
+    ) -> Result<Crew> {
+        let survivors = workload.teams() - workload.doomed_teams();
+        let teams: Vec<_> = (part.index..survivors).step_by(part.of).collect();
+        // A client that cannot reach rank 0 may try every other, and more than one monitor.
+        let sockets = teams.len() * workload.team_size() * (2 + usize::from(layout.ranks));
+        let count = workers.max(sockets.div_ceil(SOCKETS_PER_WORKER)).min(teams.len());
+        let shares =
+            (0..count).map(|first| (teams.iter().copied().skip(first).step_by(count).collect(), false));
+        let doomed = (workload.doomed_teams() > 0).then(|| ((survivors..workload.teams()).collect(), true));
+
+        let clients = workload.teams() * workload.team_size();
+        let mut crew = Crew { workers: Vec::new(), clients, levels: Levels::default() };
+        for (teams, doomed) in shares.chain(doomed) {
+            crew.workers
+                .push(Worker::spawn(&Plan { access: access.clone(), layout, workload, teams }, doomed)?);
+        }
+        crew.gather(&mut Tally::default())?;
+        Ok(crew)
+    }
+
+    /// Adds what the workers have seen since the last order to `tally`.
+    pub fn order(&mut self, order: Order, tally: &mut Tally) -> Result<()> {
+        self.workers.iter_mut().try_for_each(|worker| worker.send(&order))?;
+        self.gather(tally)
+    }
+
+    fn gather(&mut self, tally: &mut Tally) -> Result<()> {
+        self.levels = Levels::default();
+        for worker in &mut self.workers {
+            let report = worker.receive()?;
+            tally.add(&report.tally);
+            self.levels = self.levels.and(report.levels);
+        }
+        Ok(())
+    }
+
+    pub fn pids(&self) -> impl Iterator<Item = u32> {
+        self.workers.iter().map(|worker| worker.process.id())
+    }
+
+    pub fn kill_doomed(&mut self) {
+        self.workers.retain(|worker| !worker.doomed);
+    }
+
+    /// Lets the clients end their sessions. Dropping the crew just kills them.
+    pub fn dismiss(&mut self) {
+        self.workers.iter_mut().for_each(|worker| worker.process.stdin = None);
+        let began = Instant::now();
+        while !self.workers.is_empty() && began.elapsed() < EXIT_PATIENCE {
+            thread::sleep(Duration::from_millis(10));
+            self.workers.retain_mut(|worker| matches!(worker.process.try_wait(), Ok(None)));
+        }
+        self.workers.clear();
+    }
+}
+
+struct Worker {
+    process: Child,
+    reports: BufReader<ChildStdout>,
+    doomed: bool,
+}
+
+impl Worker {
+    fn spawn(plan: &Plan, doomed: bool) -> Result<Worker> {
+        // In a group of its own, so that Ctrl-C reaches only the conductor, which then cleans up.
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["bench", "worker"]).process_group(0);
+        let mut process =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("cannot start a worker")?;
+        let reports = BufReader::new(process.stdout.take().expect("it is piped"));
+        let mut worker = Worker { process, reports, doomed };
+        worker.send(plan)?;
+        Ok(worker)
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        let line = serde_json::to_string(message)? + "\n";
+        self.process
+            .stdin
+            .as_mut()
+            .expect("it is piped")
+            .write_all(line.as_bytes())
+            .context("a worker has died")
+    }
+
+    fn receive(&mut self) -> Result<Report> {
+        let mut line = String::new();
+        self.reports.read_line(&mut line)?;
+        serde_json::from_str(&line).ok().context("a worker has died")
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        // One that is stuck on a mount ends only when the mount does, which may be later.
+        for _ in 0..1000 {
+            if !matches!(self.process.try_wait(), Ok(None)) {
+                break;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}

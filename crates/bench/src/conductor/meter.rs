@@ -1,0 +1,60 @@
+//! What the processes cost: CPU time and memory from /proc, and requests by the servers' own count.
+
+use std::{collections::BTreeMap, mem};
+
+use crate::{report::Usage, testbed::Process};
+
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    cpu_s: f64,
+    pub memory_mib: f64,
+    pub peak_memory_mib: f64,
+}
+
+impl Reading {
+    pub fn of(pid: u32) -> Option<Reading> {
+        let process = procfs::process::Process::new(pid.try_into().ok()?).ok()?;
+        let (stat, status) = (process.stat().ok()?, process.status().ok()?);
+        Some(Reading {
+            cpu_s: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+            memory_mib: status.vmrss? as f64 / 1024.0,
+            peak_memory_mib: status.vmhwm? as f64 / 1024.0,
+        })
+    }
+}
+
+/// It must be read just before a process is killed, or that one's share is lost.
+#[derive(Default)]
+pub struct Meter {
+    last: BTreeMap<u32, Reading>,
+    /// By process, with None for all that are elsewhere.
+    last_requests: BTreeMap<Option<u32>, u64>,
+    usage: Usage,
+}
+
+impl Meter {
+    pub fn read(&mut self, processes: &[Process]) {
+        let mut requests = BTreeMap::new();
+        for process in processes {
+            *requests.entry(process.pid).or_default() += process.requests;
+            let Some((pid, now)) = process.pid.and_then(|pid| Some((pid, Reading::of(pid)?))) else {
+                continue;
+            };
+            let before = self.last.insert(pid, now).unwrap_or_default();
+            self.usage.note(process.kind, now.cpu_s - before.cpu_s, now.peak_memory_mib);
+        }
+        for (pid, now) in requests {
+            let before = self.last_requests.insert(pid, now).filter(|&before| before <= now);
+            self.usage.requests += now - before.unwrap_or(0);
+        }
+    }
+
+    pub fn last(&self, pid: u32) -> Reading {
+        self.last.get(&pid).copied().unwrap_or_default()
+    }
+
+    /// All that was used since this was last called.
+    pub fn take(&mut self) -> Usage {
+        mem::take(&mut self.usage)
+    }
+}

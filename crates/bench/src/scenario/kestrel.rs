@@ -1,0 +1,25 @@
+//! Kestrel Genomics' cluster at its usual rate, and then the death of its busiest server.
+
+use anyhow::Result;
+
+use super::pipeline;
+use crate::{
+    conductor::{Conductor, Outage},
+    workload::{Pipeline, Placement},
+};
+
+pub fn run(conductor: &mut Conductor) -> Result<()> {
+    let (options, rank) = (conductor.options, conductor.layout.busiest());
+    let pipeline = Pipeline::new(options.clients(12_000), conductor.layout, Placement::Skewed);
+    let jobs = pipeline::start(conductor, pipeline, 250_000)?;
+    // A client makes a step a second, so it takes a while to meet every rank that it will use.
+    conductor.wait(options.seconds(15.0).min(15.0))?;
+    conductor.measure("steady", options.seconds(60.0))?;
+    for _ in 0..options.faults(1) {
+        conductor.testbed.restart_missing()?;
+        let mut outage = Outage::begin(conductor, "killing", &[rank])?;
+        outage.kill(rank)?;
+        outage.end(conductor)?;
+    }
+    conductor.audit(jobs)
+}

@@ -1,0 +1,215 @@
+//! A rankfs cluster: one that is started for the run, or one that is running already.
+
+use std::{
+    env,
+    path::{self, Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_admin::{
+    Admin,
+    import::{Archive, Source, import},
+    subtree,
+};
+use rankfs_client::{Client, Options, Paths};
+use rankfs_net::{ClusterConfig, Tuning};
+use rankfs_proto::{
+    Caller, RankId,
+    control::{Action, ClusterStatus, Phase, RankInfo},
+};
+use rankfs_store::StoreConfig;
+use rankfs_testbed::{Launch, LocalCluster, Plan, StoreChoice};
+use tokio::runtime::Handle;
+
+use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
+use crate::{
+    layout::{Layout, Place},
+    session::Access,
+};
+
+/// Only for the holders that grow a long journal, which would otherwise search hundreds of runs for each row.
+const HELD_MEMTABLE_BYTES: usize = 128 << 20;
+
+pub struct Rankfs {
+    mounts: Mounts,
+    dir: PathBuf,
+    admin: Admin,
+    /// None if the cluster was not made on this machine by `rankfs up`.
+    local: Option<LocalCluster>,
+}
+
+impl Rankfs {
+    pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16) -> Result<Rankfs> {
+        let dir = scratch.join("cluster");
+        let held = Tuning {
+            hold_checkpoints: Some(true),
+            memtable_bytes: Some(HELD_MEMTABLE_BYTES),
+            ..Tuning::default()
+        };
+        let tuning = if shape.hold_checkpoints { held } else { Tuning::default() };
+        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
+        let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
+        Rankfs::new(dir, Some(local), scratch, mounts)
+    }
+
+    pub fn join(dir: &Path, scratch: &Path, shape: Shape, mounts: u16) -> Result<Rankfs> {
+        let local = LocalCluster::open(dir, Launch::lasting()?).ok();
+        let cluster = Rankfs::new(path::absolute(dir)?, local, scratch, mounts)?;
+        let (has, needs) = (cluster.status()?.ranks.len(), usize::from(shape.ranks));
+        ensure!(
+            has >= needs,
+            "the scenario uses {needs} ranks and the cluster has {has}: give --ranks {has}"
+        );
+        Ok(cluster)
+    }
+
+    fn new(dir: PathBuf, local: Option<LocalCluster>, scratch: &Path, mounts: u16) -> Result<Rankfs> {
+        let admin = Admin::open(&dir)?;
+        let mounts = Mounts::make(scratch, mounts, || mount_command(&dir, &[]))?;
+        Ok(Rankfs { mounts, dir, admin, local })
+    }
+
+    fn status(&self) -> Result<ClusterStatus> {
+        wait(self.admin.status())
+    }
+
+    fn as_admin<T>(&self, work: impl AsyncFnOnce(&Paths) -> Result<T>) -> Result<T> {
+        wait(async {
+            let options = Options { credential: "admin".to_owned(), ..Options::default() };
+            let client = Client::connect(&self.dir, options).await?;
+            let result = work(&client.paths(Caller::root())).await;
+            client.close().await?;
+            result
+        })
+    }
+
+    /// A process id in the status means nothing here unless the node is one of this machine's.
+    fn local_pid(&self, node: &str) -> Option<u32> {
+        self.local.as_ref()?.pid(node)
+    }
+
+    fn state(&self, rank: &RankInfo) -> RankState {
+        let phases = rank.status.iter().flat_map(|status| &status.phase_micros);
+
+        RankState {
+            epoch: rank.epoch,
+            active: rank.phase == Some(Phase::Active),
+            pid: rank.server.as_ref().and_then(|server| self.local_pid(server)),
+            phases: phases.map(|(phase, micros)| (phase.to_string(), *micros as f64 / 1e6)).collect(),
+            counters: rank.status.as_ref().map(|status| status.counters).unwrap_or_default(),
+        }
+    }
+}
+
+impl Testbed for Rankfs {
+    fn access(&self) -> Access {
+        self.mounts.access().unwrap_or(Access::Library { cluster: self.dir.clone() })
+    }
+
+    fn describe(&self) -> String {
+        let client = if self.mounts.access().is_some() { "mounts" } else { "library" };
+        let config = ClusterConfig::load(&self.dir).ok();
+        let on_rados = config.is_some_and(|config| matches!(config.store, StoreConfig::Rados { .. }));
+        format!("rankfs ({client}, {})", if on_rados { "RADOS" } else { "local store" })
+    }
+
+    fn pin(&mut self, layout: Layout) -> Result<()> {
+        (0..layout.ranks).try_for_each(|rank| self.move_to(&layout.subtree(rank), rank))
+    }
+
+    fn move_to(&mut self, dir: &Place, rank: RankId) -> Result<()> {
+        self.as_admin(async |paths| subtree::pin(paths, &dir.path, rank).await)
+    }
+
+    fn import(&mut self, top: &Place, archive: Archive, rank: RankId) -> Result<u64> {
+        let (store, source) =
+            (ClusterConfig::load(&self.dir)?.pools().open_metadata()?, Source::Generated(archive));
+        let imported =
+            self.as_admin(async |paths| import(paths, store, source, top.path.as_bytes(), Some(rank)).await);
+        Ok(imported.with_context(|| format!("cannot import {top}"))?.stored_bytes)
+    }
+
+    fn set_balancer(&mut self, on: bool) -> Result<()> {
+        wait(self.admin.act(Action::Balancer { on }))
+    }
+
+    fn seal_names(&mut self, dir: &str) -> Result<()> {
+        self.as_admin(async |paths| {
+            for above in Path::new(dir).ancestors().collect::<Vec<_>>().into_iter().rev() {
+                let above = subtree::directory(paths, above.as_os_str().as_encoded_bytes()).await?;
+                paths.client().seal_name(paths.caller(), above).await?;
+            }
+            Ok(())
+        })
+    }
+
+    fn mount_sealed(&mut self, tree: &Place, scratch: &Path) -> Result<Mounts> {
+        Mounts::make(scratch, 1, || mount_command(&self.dir, &["--sealed", &tree.path]))
+    }
+
+    fn ranks(&mut self) -> Result<Vec<RankState>> {
+        Ok(self.status()?.ranks.iter().map(|rank| self.state(rank)).collect())
+    }
+
+    fn processes(&mut self) -> Result<Vec<Process>> {
+        let status = self.status()?;
+        let holders = status.ranks.iter().map(|rank| {
+            let RankState { pid, counters, .. } = self.state(rank);
+            Process { kind: "holder", pid, requests: counters.queries_total + counters.changes_total }
+        });
+        let standbys = status.standbys.iter().map(|standby| ("standby", &standby.server));
+        let monitors = status.monitors.iter().map(|monitor| ("monitor", &monitor.name));
+        let others = standbys
+            .chain(monitors)
+            .filter_map(|(kind, node)| Some(Process::local(kind, self.local_pid(node)?)));
+        let ceph = self.local.as_ref().and_then(LocalCluster::ceph);
+        Ok(holders
+            .chain(others)
+            .chain(ceph.iter().flat_map(ceph_processes))
+            .chain(self.mounts.processes())
+            .collect())
+    }
+
+    fn evictions(&mut self) -> Result<u64> {
+        Ok(self.ranks()?.iter().map(|rank| rank.counters.evictions_total).sum())
+    }
+
+    fn restart_missing(&mut self) -> Result<()> {
+        self.local
+            .iter()
+            .try_for_each(|local| local.servers().iter().try_for_each(|name| local.start_node(name)))
+    }
+
+    fn standbys_ready(&mut self) -> Result<bool> {
+        let status = self.status()?;
+        let running =
+            self.local.iter().flat_map(LocalCluster::servers).filter(|name| self.local_pid(name).is_some());
+        let all_known = status.ranks.len() + status.standbys.len() >= running.count();
+        let warm = status.standbys.iter().filter(|standby| standby.warm).count();
+        Ok(all_known && warm >= status.standbys.len().min(status.ranks.len()))
+    }
+
+    fn hand_over(&mut self, rank: RankId) -> Result<()> {
+        let epoch = self.status()?.ranks[usize::from(rank)].epoch;
+        wait(self.admin.act(Action::HandOver { rank, epoch }))
+    }
+
+    fn start_cold_standbys(&mut self, count: u16) -> Result<()> {
+        let local = self.local.as_ref().context("the cluster is not on this machine")?;
+        let mut config = local.config()?;
+        config.tuning = Tuning::default();
+        config.save(&self.dir)?;
+        (0..count).try_for_each(|_| local.add_server().map(drop))
+    }
+}
+
+fn mount_command(cluster: &Path, options: &[&str]) -> Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    command.arg("--cluster").arg(cluster).arg("mount").args(options);
+    Ok(command)
+}
+
+fn wait<T>(work: impl Future<Output = T>) -> T {
+    Handle::current().block_on(work)
+}

@@ -1,0 +1,84 @@
+//! What was done to the cluster, and who held each rank.
+
+use std::collections::BTreeMap;
+
+use rankfs_proto::{Epoch, RankId, time::EVICT_AFTER};
+
+use crate::{
+    faults::Kind,
+    history::{Event, Fault, History, Log, NEVER, SECOND, Time},
+};
+
+/// For how long a fault may be felt after it has been healed.
+pub const AFTERMATH: Time = 10 * SECOND;
+/// A client that loses its link was last heard a renewal ago, and needs a moment to connect again.
+const SILENCE_MARGIN: Time = 4 * SECOND;
+
+pub struct Span<'a> {
+    pub from: Time,
+    pub to: Time,
+    pub fault: &'a Fault,
+}
+
+pub struct Sighting<'a> {
+    pub time: Time,
+    pub epoch: Epoch,
+    pub server: &'a str,
+}
+
+/// Both are oldest first.
+pub struct Timeline<'a> {
+    pub faults: Vec<Span<'a>>,
+    pub holders: BTreeMap<RankId, Vec<Sighting<'a>>>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn of(history: &'a History) -> Timeline<'a> {
+        let (mut faults, mut holders) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (log, time, event) in history.events() {
+            match event {
+                Event::Began(id, fault) => {
+                    faults.insert((&log.name, id), Span { from: time, to: NEVER, fault });
+                }
+                Event::Healed(id) => {
+                    faults.entry((&log.name, id)).and_modify(|span| span.to = time);
+                }
+                Event::Serving { rank, epoch, server } => {
+                    holders.entry(*rank).or_default().push(Sighting { time, epoch: *epoch, server });
+                }
+                _ => {}
+            }
+        }
+        let mut faults: Vec<_> = faults.into_values().collect();
+        faults.sort_by_key(|span| span.from);
+        Timeline { faults, holders }
+    }
+
+    /// The faults that may be felt at some time in `from..=to`.
+    pub fn felt(&self, from: Time, to: Time) -> impl Iterator<Item = &Span<'a>> {
+        self.faults.iter().filter(move |span| span.from <= to && span.to.saturating_add(AFTERMATH) >= from)
+    }
+
+    pub fn is_harmed(&self, server: &str, from: Time, to: Time) -> bool {
+        self.felt(from, to).any(|span| span.fault.servers.iter().any(|victim| victim == server))
+    }
+
+    /// Whether faults had kept this process silent long enough for an eviction by `to`, or evicted it, while it could
+    /// still have been unaware of that at `from`.
+    pub fn may_be_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
+        let Some(seat) = log.seat() else { return false };
+        let born = log.events[0].0;
+        let (mut start, mut end) = (0, 0);
+        let mut silences =
+            self.faults.iter().filter(|span| span.to > born && span.fault.silenced.contains(&seat));
+        silences.any(|span| {
+            if span.from.saturating_sub(SILENCE_MARGIN) > end {
+                start = span.from.saturating_sub(SILENCE_MARGIN);
+            }
+            end = end.max(span.to.saturating_add(SILENCE_MARGIN));
+            let by_hand = span.fault.kind == Kind::EvictByHand;
+            let due = if by_hand { span.from } else { start + EVICT_AFTER.as_micros() as Time };
+            due <= end.min(to) && from <= end.saturating_add(AFTERMATH)
+        })
+    }
+}

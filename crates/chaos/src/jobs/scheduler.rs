@@ -1,0 +1,169 @@
+//! One client's jobs: a lane for each kind runs one after another, until the standard input ends.
+//!
+//! On a mount each job is a process. Through the C library it is a thread, since a process would be a client of
+//! its own.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::{
+    JobKind,
+    bindings::CClient,
+    door::Door,
+    program::{self, own_path},
+    queue::Queue,
+};
+use crate::{
+    history::{Event, History, Recorder, now},
+    layout::{Layout, Seat},
+};
+
+const POLL_EVERY: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    history: PathBuf,
+    seed: u64,
+    seat: Seat,
+    mount: Option<PathBuf>,
+}
+
+pub fn run(cluster: &Path, args: Args) -> Result<()> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let layout = History::layout(&args.history)?;
+    let name = format!("jobs{}-{:x}", args.seat, args.seed as u16);
+    let recorder = Recorder::create(&args.history, &name)?;
+    recorder.record(Event::Seated(args.seat));
+    let input = thread::spawn(|| _ = io::copy(&mut io::stdin(), &mut io::sink()));
+    let door = match &args.mount {
+        Some(mount) => Door::Mount(mount.clone()),
+        None => loop {
+            // A fault may keep the monitors away for longer than the library waits.
+            match CClient::connect(cluster) {
+                Ok(client) => break Door::Library(client),
+                Err(error) if input.is_finished() => return Err(error),
+                Err(_) => thread::sleep(POLL_EVERY),
+            }
+        },
+    };
+    let scheduler = Scheduler { args, layout, recorder, door, input };
+    let mut seeds = StdRng::seed_from_u64(scheduler.args.seed);
+    thread::scope(|threads| {
+        let lanes: Vec<_> = (scheduler.lanes().into_iter())
+            .map(|lane| (lane, StdRng::from_rng(&mut seeds), &scheduler))
+            .map(|(lane, random, scheduler)| threads.spawn(move || scheduler.run_lane(lane, random)))
+            .collect();
+        lanes.into_iter().try_for_each(|lane| lane.join().expect("no lane panics"))
+    })?;
+    let Scheduler { door, recorder, .. } = scheduler;
+    drop(door);
+    recorder.record(Event::JobsEnded);
+    Ok(())
+}
+
+struct Scheduler {
+    args: Args,
+    layout: Layout,
+    recorder: Recorder,
+    door: Door,
+    input: JoinHandle<()>,
+}
+
+impl Scheduler {
+    /// Each with its number among those of its kind.
+    fn lanes(&self) -> Vec<(JobKind, u16)> {
+        use JobKind::*;
+        let lanes = |kind| match kind {
+            Mapping | Fork | Killed | Bystander if self.args.mount.is_none() => 0,
+            Bystander => self.layout.ranks,
+            Append | Lock | Read => 2,
+            _ => 1,
+        };
+        self.layout.jobs.iter().flat_map(|&kind| (0..lanes(kind)).map(move |number| (kind, number))).collect()
+    }
+
+    fn run_lane(&self, (kind, number): (JobKind, u16), mut random: StdRng) -> Result<()> {
+        let queue = Queue::of(&self.args.history, kind)?;
+        while !self.input.is_finished() {
+            let mut job = program::Args {
+                history: self.args.history.clone(),
+                client: self.recorder.name().into(),
+                kind,
+                seed: random.random(),
+                mount: self.args.mount.clone().unwrap_or_default(),
+                paths: Vec::new(),
+                inherited: Vec::new(),
+            };
+            match kind {
+                JobKind::Killed => {
+                    job.paths =
+                        (0..random.random_range(1..8)).map(|n| own_path(&self.layout, &job, n)).collect();
+                    self.run_and_kill(&job, &mut random)?;
+                }
+                JobKind::Rerun | JobKind::Read => {
+                    if let Some(paths) = queue.take() {
+                        self.run_job(&program::Args { paths, ..job })?;
+                    }
+                }
+                JobKind::Bystander => {
+                    let paths = vec![self.layout.bystander_directory(self.args.seat, number)];
+                    self.run_job(&program::Args { paths, ..job })?;
+                }
+                _ => self.run_job(&job)?,
+            }
+            self.rest(self.longest_rest(kind).mul_f64(random.random()));
+        }
+        Ok(())
+    }
+
+    fn run_job(&self, job: &program::Args) -> Result<()> {
+        if self.args.mount.is_none() {
+            return program::run(&self.door, job);
+        }
+        let began = now();
+        let status = job.command()?.status()?;
+        if !status.success() {
+            self.recorder.record(Event::JobFailed { began, what: format!("{}: {status}", job.log_name()) });
+        }
+        Ok(())
+    }
+
+    fn run_and_kill(&self, job: &program::Args, random: &mut StdRng) -> Result<()> {
+        let mut process = job.command()?.spawn()?;
+        thread::sleep(Duration::from_millis(random.random_range(100..2000)));
+        process.kill()?;
+        process.wait()?;
+        self.recorder.record(Event::JobKilled(job.log_name()));
+        if random.random_ratio(3, 4) {
+            Queue::of(&self.args.history, JobKind::Rerun)?.put(&job.paths)?;
+        }
+        Ok(())
+    }
+
+    /// The large jobs rest longest, so that a run of minutes fits on a small disk.
+    fn longest_rest(&self, kind: JobKind) -> Duration {
+        Duration::from_millis(match kind {
+            JobKind::Stream | JobKind::Outputs => 400 * self.layout.job_scale,
+            JobKind::Mapping => 3000,
+            JobKind::Ranges | JobKind::Fork | JobKind::Killed | JobKind::Lock | JobKind::Watch => 600,
+            JobKind::Append => 200,
+            JobKind::Rerun | JobKind::Read | JobKind::Bystander => 20,
+        })
+    }
+
+    fn rest(&self, time: Duration) {
+        let end = Instant::now() + time;
+        while !self.input.is_finished() && Instant::now() < end {
+            thread::sleep(POLL_EVERY);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The clients' processes. A seat has one that makes calls and, if it goes through a mount, the mount's own.
+//! Some also have a scheduler of jobs.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    fs,
+    path::PathBuf,
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rankfs_testbed::{Signal, send_signal};
+use rustix::process::{Pid, kill_process_group};
+use tokio::{
+    process::{Child, Command},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    check::Promise,
+    history::{Event, Recorder},
+    layout::Seat,
+};
+
+/// For the last calls to be answered, once all is healed: an eviction, then a takeover.
+const FINISH_PATIENCE: Duration = Duration::from_secs(45 + 60);
+pub const PROBE: &str = "probe";
+
+pub fn client_name(seat: Seat) -> String {
+    format!("c{seat}")
+}
+
+pub struct Setting {
+    pub cluster: PathBuf,
+    pub history: PathBuf,
+    /// Where the logs and the mount points go.
+    pub scratch: PathBuf,
+    /// The seats below this go through mounts.
+    pub mounts: Seat,
+    /// The seats below this run jobs too.
+    pub seats_with_jobs: Seat,
+    /// By name, the words to put before a client's command.
+    pub prefixes: BTreeMap<String, Vec<String>>,
+}
+
+pub struct Crew {
+    setting: Setting,
+    seeds: Mutex<StdRng>,
+    /// The probe has no seat.
+    members: Mutex<BTreeMap<Option<Seat>, Member>>,
+}
+
+struct Member {
+    name: String,
+    caller: Child,
+    scheduler: Option<Scheduler>,
+    mount: Option<Mount>,
+}
+
+/// It leads a process group, which its jobs are in.
+struct Scheduler(Child);
+
+impl Drop for Scheduler {
+    fn drop(&mut self) {
+        let leader = self.0.id().and_then(|pid| Pid::from_raw(pid as i32));
+        _ = leader.map(|leader| kill_process_group(leader, Signal::KILL));
+    }
+}
+
+struct Mount {
+    daemon: Child,
+    path: PathBuf,
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        _ = self.daemon.start_kill();
+        _ = rankfs_mount::unmount(&self.path);
+    }
+}
+
+impl Crew {
+    pub async fn start(setting: Setting, seats: Seat, seed: u64) -> Result<Crew> {
+        fs::create_dir_all(setting.scratch.join("logs"))?;
+        let crew =
+            Crew { setting, seeds: Mutex::new(StdRng::seed_from_u64(seed)), members: Mutex::default() };
+        for seat in (0..seats).map(Some).chain([None]) {
+            crew.seat(seat).await?;
+        }
+        Ok(crew)
+    }
+
+    /// Starts a client.
+    pub async fn seat(&self, seat: Option<Seat>) -> Result<()> {
+        let name = seat.map_or(PROBE.into(), client_name);
+        let seed: u64 = self.seeds.lock().random();
+        let mounted = seat.is_some_and(|seat| seat < self.setting.mounts);
+        let mount = if mounted { Some(self.mount(&name, seed).await?) } else { None };
+        let command = |part| {
+            let mut command = self.command(&name)?;
+            command.args(["chaos", part]).arg(&self.setting.history).arg(seed.to_string());
+            command.args(seat.map(|seat| seat.to_string())).args(mount.as_ref().map(|mount| &mount.path));
+            anyhow::Ok(command)
+        };
+        let caller = command("client")?.spawn()?;
+        let has_jobs = seat.is_some_and(|seat| seat < self.setting.seats_with_jobs);
+        let scheduler =
+            if has_jobs { Some(Scheduler(command("scheduler")?.process_group(0).spawn()?)) } else { None };
+        self.members.lock().insert(seat, Member { name, caller, scheduler, mount });
+        Ok(())
+    }
+
+    /// The seat's processes that talk to the ranks.
+    pub fn pids(&self, seat: Seat) -> Vec<u32> {
+        self.members.lock().get(&Some(seat)).map(Member::clients).unwrap_or_default()
+    }
+
+    pub fn signal(&self, seat: Seat, signal: Signal) {
+        self.pids(seat).into_iter().for_each(|pid| _ = send_signal(pid, signal));
+    }
+
+    /// The callers go first, as when a machine dies, so that they record no errors from a dead mount.
+    pub async fn kill(&self, seat: Seat) {
+        let Some(Member { mut caller, scheduler, mount, .. }) = self.members.lock().remove(&Some(seat))
+        else {
+            return;
+        };
+        _ = caller.start_kill();
+        drop(scheduler);
+        drop(mount);
+        _ = caller.wait().await;
+    }
+
+    /// Lets each client finish the calls that it has made, and close.
+    pub async fn finish(&self, recorder: &Recorder) {
+        let members = std::mem::take(&mut *self.members.lock());
+        let breaches = join_all(members.into_values().map(Member::finish)).await;
+        breaches.into_iter().flatten().for_each(|breach| recorder.record(breach));
+    }
+
+    async fn mount(&self, name: &str, seed: u64) -> Result<Mount> {
+        let path = self.setting.scratch.canonicalize()?.join(format!("{name}.{seed:x}"));
+        fs::create_dir(&path)?;
+        let daemon =
+            self.command(name)?.args(["mount", "--foreground", "--exit-with-stdin"]).arg(&path).spawn()?;
+        let mut mount = Mount { daemon, path };
+        while !rankfs_mount::mounted()?.iter().any(|mounted| mounted.path == mount.path) {
+            ensure!(mount.daemon.try_wait()?.is_none(), "{name} could not mount: see its log");
+            sleep(Duration::from_millis(20)).await;
+        }
+        Ok(mount)
+    }
+
+    fn command(&self, name: &str) -> Result<Command> {
+        let program = std::env::current_exe()?;
+        let prefix = self.setting.prefixes.get(name).into_iter().flatten().map(OsStr::new);
+        let mut words = prefix.chain([program.as_os_str()]);
+        let log = self.setting.scratch.join(format!("logs/{name}.log"));
+        let mut command = Command::new(words.next().context("no program")?);
+        command
+            .args(words)
+            .arg("--cluster")
+            .arg(&self.setting.cluster)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null());
+        command.stderr(fs::File::options().create(true).append(true).open(log)?).kill_on_drop(true);
+        Ok(command)
+    }
+}
+
+impl Member {
+    /// The processes that talk to the ranks.
+    fn clients(&self) -> Vec<u32> {
+        match &self.mount {
+            Some(mount) => mount.daemon.id().into_iter().collect(),
+            None => {
+                self.caller.id().into_iter().chain(self.scheduler.as_ref().and_then(|s| s.0.id())).collect()
+            }
+        }
+    }
+
+    async fn finish(mut self) -> Option<Event> {
+        let name = self.name;
+        // Waiting closes a process's standard input, which tells it to stop.
+        let callers = self.scheduler.iter_mut().map(|scheduler| &mut scheduler.0).chain([&mut self.caller]);
+        match timeout(FINISH_PATIENCE, try_join_all(callers.map(Child::wait))).await {
+            Ok(Ok(endings)) if endings.iter().all(ExitStatus::success) => {}
+            Ok(ending) => {
+                return Some(Event::Broken(Promise::NoCrashes, format!("{name} ended with {ending:?}")));
+            }
+            Err(_) => {
+                return Some(Event::Broken(Promise::Takeover, format!("{name} still waits for an answer")));
+            }
+        }
+        let mount = self.mount.as_mut()?;
+        let _lifeline = mount.daemon.stdin.take();
+        _ = rankfs_mount::unmount(&mount.path);
+        _ = timeout(FINISH_PATIENCE, mount.daemon.wait()).await;
+        None
+    }
+}

@@ -1,0 +1,217 @@
+//! A run from start to end: a cluster, the load and the faults, the audit, the verdict.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{self, Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use clap::{ValueEnum, value_parser};
+use rankfs_admin::Admin;
+use rankfs_testbed::{StoreArgs, StoreChoice};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    faults::{self, Kind, Schedule, Stage},
+    history::{History, Recorder},
+    jobs::{self, JobKind},
+    layout::{Layout, Seat},
+    load::{self, Crew, Setting},
+    report,
+    testbed::{Testbed, sandbox},
+};
+
+#[derive(clap::Args)]
+pub struct LoadArgs {
+    /// Decides the calls and the faults, though not how they interleave [default: a new one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// For how long new faults and calls begin
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    seconds: u64,
+    /// How many clients use the library
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = value_parser!(u8).range(1..=16))]
+    clients: Seat,
+    /// How many more use mounts
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(0..=16))]
+    mounts: Seat,
+    /// Put every client's own names in one directory, rather than in one each
+    #[arg(long)]
+    together: bool,
+    /// Run only these jobs on file contents, on each mount and in two clients of the C library [default: all]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    jobs: Vec<JobKind>,
+    /// Run no such jobs
+    #[arg(long, conflicts_with = "jobs")]
+    no_jobs: bool,
+    /// The size of the large jobs. At 100 they write up to 256 MiB, and have up to 8,000 files open
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = value_parser!(u64).range(1..=200))]
+    job_scale: u64,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    load: LoadArgs,
+    #[command(flatten)]
+    store: StoreArgs,
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=16))]
+    ranks: u16,
+    /// Inflict only these [default: all but lose-changes]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// How many faults may be in force at once
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    overlap: usize,
+    /// A new folder for the history, logs and data [default: a temporary one, kept only on failure]
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+}
+
+pub async fn whole(args: &Args, cluster: Option<&Path>, report: &report::Args) -> Result<()> {
+    if let Some(folder) = sandbox::folder() {
+        // The process outside judges.
+        return on_own_cluster(args, &folder).await;
+    }
+    let mut scratch = tempfile::Builder::new().prefix("rankfs-chaos-").tempdir()?;
+    let folder = path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;
+    let history = folder.join("history");
+    ensure!(!history.exists(), "{} holds an earlier run: choose a new folder", folder.display());
+    let ran = match cluster {
+        Some(cluster) => on_given_cluster(args, cluster, &history).await,
+        None if !matches!(args.store.choice()?, Some(StoreChoice::Given(_)))
+            && sandbox::is_possible().await =>
+        {
+            sandbox::run_inside(&folder).await
+        }
+        None => on_own_cluster(args, &folder).await,
+    };
+    let verdict = ran.and_then(|()| report::judge(&history, report));
+    if verdict.is_err() {
+        scratch.disable_cleanup(args.keep.is_none());
+        eprintln!("The run's files are in {}", folder.display());
+    }
+    verdict
+}
+
+async fn on_given_cluster(args: &Args, cluster: &Path, history: &Path) -> Result<()> {
+    eprintln!("Skipping every fault, since the cluster is not the run's own");
+    load_only(&args.load, cluster, history).await?;
+    load::audit(cluster, history).await
+}
+
+pub async fn load_only(args: &LoadArgs, cluster: &Path, history: &Path) -> Result<()> {
+    let ranks = Admin::open(cluster)?.status().await?.ranks.len();
+    ensure!(ranks > 0, "the cluster has no ranks yet: see `rankfs status`");
+    let (load, history) = (Load::new(args, ranks as u16), path::absolute(history)?);
+    let (crew, recorder) = load.start(cluster, &history, &history, BTreeMap::new()).await?;
+    sleep(load.time).await;
+    crew.finish(&recorder).await;
+    Ok(())
+}
+
+async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
+    let (load, history) = (Load::new(&args.load, args.ranks), folder.join("history"));
+    let wanted = if args.faults.is_empty() { &Kind::usual() } else { &args.faults };
+    let store = args.store.choice()?.unwrap_or_default();
+    let testbed = Testbed::start(folder, &load.layout, store, wanted.contains(&Kind::JumpClock)).await?;
+    let kinds = possible(wanted, &testbed);
+    let (crew, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
+
+    let stage = Stage::new(&testbed, &crew, &load.layout, &recorder, load::connect(folder, "admin").await?);
+    let schedule = Schedule { kinds, lanes: args.overlap, seed: !load.seed, end: Instant::now() + load.time };
+    let work = async {
+        faults::inflict(&stage, &schedule).await?;
+        eprintln!("All is healed: waiting for the last answers");
+        crew.finish(&recorder).await;
+        stage.await_retirements().await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = work => result?,
+        never = stage.watch() => match never {},
+    }
+    stage.close().await;
+
+    eprintln!("Killing every node, so that the audit sees only what the store has");
+    testbed.cluster.kill_all().await;
+    testbed.cluster.start_missing().await?;
+    load::audit(folder, &history).await?;
+    testbed.record_panics(&recorder);
+    Ok(())
+}
+
+fn possible(wanted: &[Kind], testbed: &Testbed) -> Vec<Kind> {
+    let mut by_lack: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    wanted.iter().for_each(|kind| by_lack.entry(kind.lacks(testbed)).or_default().push(*kind));
+    let possible = by_lack.remove(&None).unwrap_or_default();
+    for (lack, kinds) in by_lack {
+        let kinds: Vec<_> = kinds.iter().map(Kind::to_string).collect();
+        eprintln!("Skipping {}: that needs {}", kinds.join(", "), lack.unwrap_or_default());
+    }
+    possible
+}
+
+/// How many clients run jobs through the C library.
+fn c_clients() -> Seat {
+    if jobs::library_is_installed() {
+        return 2;
+    }
+    eprintln!("Skipping jobs through the C library: that needs librankfs.so");
+    0
+}
+
+struct Load {
+    seed: u64,
+    time: Duration,
+    mounts: Seat,
+    seats_with_jobs: Seat,
+    layout: Layout,
+}
+
+impl Load {
+    fn new(args: &LoadArgs, ranks: u16) -> Load {
+        let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        eprintln!("Seed {seed}");
+        let mut mounts = args.mounts;
+        if mounts > 0 && !(rustix::process::geteuid().is_root() && fs::exists("/dev/fuse").unwrap_or(false)) {
+            eprintln!("Skipping mounts: that needs root and /dev/fuse");
+            mounts = 0;
+        }
+        let (jobs, seats_with_jobs) = match &args.jobs[..] {
+            _ if args.no_jobs => (&[][..], 0),
+            chosen => {
+                let jobs = if chosen.is_empty() { JobKind::value_variants() } else { chosen };
+                (jobs, mounts + c_clients())
+            }
+        };
+        let layout = Layout {
+            root: format!("chaos-{seed}"),
+            ranks,
+            seats: args.clients + mounts,
+            together: args.together,
+            jobs: jobs.to_vec(),
+            job_scale: args.job_scale,
+        };
+        Load { seed, time: Duration::from_secs(args.seconds), mounts, seats_with_jobs, layout }
+    }
+
+    async fn start(
+        &self,
+        cluster: &Path,
+        history: &Path,
+        scratch: &Path,
+        prefixes: BTreeMap<String, Vec<String>>,
+    ) -> Result<(Crew, Recorder)> {
+        History::begin(history, &self.layout)?;
+        load::prepare(cluster, &self.layout).await?;
+        let recorder = Recorder::create(history, "conductor")?;
+        let (cluster, history, scratch) = (cluster.into(), history.into(), scratch.into());
+        let Load { mounts, seats_with_jobs, .. } = *self;
+        let setting = Setting { cluster, history, scratch, mounts, seats_with_jobs, prefixes };
+        Ok((Crew::start(setting, self.layout.seats, self.seed).await?, recorder))
+    }
+}

@@ -1,0 +1,107 @@
+//! The status as Prometheus reads it. Every monitor reports the whole cluster. No label holds a file's
+//! name, so users can neither forge a line nor multiply the series.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use rankfs_admin::status::health;
+use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo};
+
+type Labels = Vec<(&'static str, String)>;
+/// A name, its help, and where its value is.
+type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
+
+const TOTALS: [Field; 8] = [
+    ("queries", "Requests that read", |counters| counters.queries_total),
+    ("changes", "Requests that change", |counters| counters.changes_total),
+    ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
+    ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
+    ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
+    ("evictions", "Sessions evicted", |counters| counters.evictions_total),
+    ("throttled", "Times that a change waited for the store to catch up", |counters| {
+        counters.throttled_total
+    }),
+    ("directories_exported", "Directories moved to other ranks", |counters| {
+        counters.directories_exported_total
+    }),
+];
+
+const LEVELS: [Field; 9] = [
+    ("inodes", "Inodes on the rank", |counters| counters.inodes),
+    ("sessions", "Clients with a session", |counters| counters.sessions),
+    ("absent_sessions", "Sessions not back since the takeover", |counters| counters.absent_sessions),
+    ("capabilities", "What clients may have cached", |counters| counters.capabilities),
+    ("prepared_transactions", "Cross-rank operations in doubt", |counters| counters.prepared_transactions),
+    ("blocked_requests", "Requests that wait", |counters| counters.blocked_requests),
+    ("journal_bytes", "What a cold takeover would replay", |counters| counters.journal_bytes),
+    ("table_bytes", "The tables in the store", |counters| counters.table_bytes),
+    ("cache_bytes", "Table blocks in memory", |counters| counters.cache_bytes),
+];
+
+pub fn render(status: &ClusterStatus) -> String {
+    let mut registry = Registry::with_prefix("rankfs");
+    of_ranks(registry.sub_registry_with_prefix("rank"), status);
+    of_cluster(&mut registry, status);
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string");
+    text
+}
+
+fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
+    let label = |info: &RankInfo| vec![("rank", info.rank.to_string())];
+    let by_phase = |info, phase: Phase| [label(info), vec![("phase", phase.to_string())]].concat();
+    let reports = || status.living_ranks().filter_map(|info| Some((info, info.status.as_ref()?)));
+    for (name, help, value) in TOTALS {
+        let family = Family::<Labels, Counter>::default();
+        reports().for_each(|(info, report)| {
+            _ = family.get_or_create(&label(info)).inc_by(value(&report.counters))
+        });
+        registry.register(name, help, family);
+    }
+    for (name, help, value) in LEVELS {
+        gauge(
+            registry,
+            name,
+            help,
+            reports().map(|(info, report)| (label(info), value(&report.counters) as f64)),
+        );
+    }
+    let epochs = status.living_ranks().map(|info| (label(info), info.epoch as f64));
+    gauge(registry, "epoch", "Rises with each takeover", epochs);
+    let phases = status.living_ranks().flat_map(|info| {
+        Phase::ALL.map(|phase| (by_phase(info, phase), f64::from(info.phase == Some(phase))))
+    });
+    gauge(registry, "phase", "1 for the phase that the rank is in, and for none while it is down", phases);
+    let times = reports().flat_map(|(info, report)| {
+        report.phase_micros.iter().map(move |&(phase, micros)| (by_phase(info, phase), micros as f64 / 1e6))
+    });
+    gauge(registry, "takeover_seconds", "How long each phase of the latest takeover took", times);
+}
+
+fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
+    let standbys = [true, false].map(|warm| {
+        let count = status.standbys.iter().filter(|standby| standby.warm == warm).count();
+        (vec![("warm", warm.to_string())], count as f64)
+    });
+    gauge(registry, "standbys", "Servers that wait for a rank", standbys);
+    let monitors =
+        || status.monitors.iter().map(|monitor| (vec![("monitor", monitor.name.clone())], monitor));
+    let up = monitors().map(|(labels, monitor)| (labels, f64::from(monitor.pid.is_some())));
+    gauge(registry, "monitor_up", "1 if this monitor hears that one", up);
+    let leader = monitors().map(|(labels, monitor)| (labels, f64::from(monitor.leader)));
+    gauge(registry, "monitor_leader", "1 for the monitor that leads", leader);
+    let warnings =
+        health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
+    gauge(registry, "warnings", "How many of each kind `rankfs status` shows", warnings);
+}
+
+/// Values with the same labels add up.
+fn gauge(registry: &mut Registry, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+    values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+    registry.register(name, help, family);
+}

@@ -1,0 +1,85 @@
+//! Starting, signalling and stopping the nodes.
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+
+use super::{LocalCluster, MONITORS, Signal, free_address, server_name, start_ceph};
+
+impl LocalCluster {
+    /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
+    /// the nodes.
+    pub async fn start_missing(&self) -> Result<()> {
+        if let Some(ceph) = self.ceph() {
+            start_ceph(ceph).await?;
+        }
+        self.nodes().iter().try_for_each(|name| self.start_node(name))
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start_node(&self, name: &str) -> Result<()> {
+        let node = self.node(name);
+        if node.pid().is_some() {
+            return Ok(());
+        }
+        if MONITORS.contains(&name) {
+            return node.start(&self.launch, &["mon", "--name", name]);
+        }
+        let index = self.servers().iter().position(|server| server == name);
+        let address =
+            self.layout.lock().servers[index.with_context(|| format!("no node is named {name}"))?].clone();
+        node.start(&self.launch, &["server", "--name", name, "--listen", &address])
+    }
+
+    /// Starts one more standby, and returns its name.
+    pub fn add_server(&self) -> Result<String> {
+        let mut layout = self.layout.lock();
+        let name = server_name(layout.servers.len());
+        layout.servers.push(free_address(&self.launch, &name)?);
+        layout.save(&self.dir)?;
+        drop(layout);
+        self.start_node(&name)?;
+        Ok(name)
+    }
+
+    /// Does nothing if the node is down.
+    pub fn signal(&self, name: &str, signal: Signal) {
+        self.node(name).signal(signal);
+    }
+
+    /// `kill -9`. Returns once the process is gone.
+    pub async fn kill(&self, name: &str) {
+        self.signal(name, Signal::KILL);
+        self.node(name).exited().await;
+    }
+
+    /// Asks the node to exit, and returns once it has. A holder hands its rank over first.
+    pub async fn terminate(&self, name: &str) {
+        self.signal(name, Signal::TERM);
+        self.node(name).exited().await;
+    }
+
+    pub fn pause(&self, name: &str) {
+        self.signal(name, Signal::STOP);
+    }
+
+    pub fn resume(&self, name: &str) {
+        self.signal(name, Signal::CONT);
+    }
+
+    pub async fn restart(&self, name: &str) -> Result<()> {
+        self.kill(name).await;
+        self.start_node(name)
+    }
+
+    /// Kills every monitor and server at once.
+    pub async fn kill_all(&self) {
+        join_all(self.nodes().iter().map(|name| self.kill(name))).await;
+    }
+
+    /// Unmounts, and stops everything. The nodes are simply killed, since they keep nothing that the store lacks.
+    pub async fn stop(&self) -> Result<()> {
+        self.unmount_all().await?;
+        self.kill_all().await;
+        self.ceph().map_or(Ok(()), |ceph| ceph.stop())
+    }
+}

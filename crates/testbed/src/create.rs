@@ -1,0 +1,90 @@
+//! Laying out a new cluster's folder.
+
+use std::{
+    fs,
+    path::{self, Path},
+};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_admin::ceph_key::CephKey;
+use rankfs_net::{Authority, ClusterConfig, CredentialError};
+use rankfs_proto::{Identity, Role};
+use rankfs_store::{StoreConfig, replace_file};
+
+use super::{
+    Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, free_address, own_ceph, server_name,
+    start_ceph,
+};
+
+impl LocalCluster {
+    /// Makes a new cluster's store, credentials and configuration, and starts no node.
+    pub async fn create(dir: &Path, plan: Plan, launch: Launch) -> Result<LocalCluster> {
+        let dir = &path::absolute(dir)?;
+        ensure!(!ClusterConfig::path(dir).exists(), "{} already holds a cluster", dir.display());
+        for folder in ["logs", "run"] {
+            fs::create_dir_all(dir.join(folder))
+                .with_context(|| format!("cannot write in {}", dir.display()))?;
+        }
+        issue_credentials(dir)?;
+
+        let address = |name: &str| free_address(&launch, name);
+        let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
+        Layout {
+            own_ceph: matches!(plan.store, StoreChoice::OwnCeph),
+            mounts: Default::default(),
+            servers: servers.collect::<Result<_>>()?,
+        }
+        .save(dir)?;
+
+        // Written last, so that a failure before it leaves a folder that can be tried again.
+        let config = ClusterConfig {
+            version: ClusterConfig::VERSION,
+            id: ClusterConfig::new_id(),
+            monitors: MONITORS.into_iter().map(address).collect::<Result<_>>()?,
+            web: Some(address(MONITORS[0])?),
+            initial_ranks: plan.ranks,
+            store: create_store(dir, plan.store).await?,
+            tuning: plan.tuning,
+        };
+        let folder = dir.clone();
+        tokio::task::spawn_blocking(move || -> Result<()> {
+            create_default_clients_key(&config.store)?;
+            Ok(config.create(&folder)?)
+        })
+        .await??;
+        LocalCluster::open(dir, launch)
+    }
+}
+
+fn issue_credentials(dir: &Path) -> Result<()> {
+    let authority = Authority::open_or_create(dir)?;
+    for role in Role::ALL {
+        match authority.issue(&Identity::unrestricted(role, role.name())) {
+            Ok(_) | Err(CredentialError::Exists(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn create_default_clients_key(store: &StoreConfig) -> Result<()> {
+    let client = Identity::unrestricted(Role::Client, StoreConfig::DEFAULT_CLIENT);
+    if let (StoreConfig::Rados { data_keyring: Some(keyring), .. }, Some(key)) =
+        (store, CephKey::of(&client, store))
+    {
+        replace_file(keyring, &key.create()?)?;
+    }
+    Ok(())
+}
+
+async fn create_store(dir: &Path, choice: StoreChoice) -> Result<StoreConfig> {
+    Ok(match choice {
+        StoreChoice::Folder => StoreConfig::Local { dir: dir.join("store") },
+        StoreChoice::OwnCeph => {
+            let ceph = own_ceph(dir);
+            start_ceph(ceph.clone()).await?;
+            ceph.store_config()
+        }
+        StoreChoice::Given(store) => store,
+    })
+}
