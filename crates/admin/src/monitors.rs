@@ -25,7 +25,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Admin {
     monitors: Vec<String>,
-    driver: Driver<Asker>,
+    driver: Driver<MonitorClient>,
 }
 
 impl Admin {
@@ -44,7 +44,7 @@ impl Admin {
         let monitors = ClusterConfig::load(dir)?.monitors;
         Ok(Admin {
             monitors,
-            driver: Driver::start(Asker::default(), Credential::load(dir, credential)?, None),
+            driver: Driver::start(MonitorClient::default(), Credential::load(dir, credential)?, None),
         })
     }
 
@@ -138,7 +138,7 @@ impl Admin {
 
 /// Keeps a connection to each monitor, and matches answers to questions.
 #[derive(Default)]
-struct Asker {
+struct MonitorClient {
     conns: BTreeMap<String, Conn>,
     /// By id.
     questions: BTreeMap<u64, Question>,
@@ -151,7 +151,7 @@ struct Question {
     answer: oneshot::Sender<AdminResponse>,
 }
 
-impl Asker {
+impl MonitorClient {
     fn ask(
         &mut self,
         now: Now,
@@ -182,7 +182,7 @@ impl Asker {
     }
 }
 
-impl Machine for Asker {
+impl Machine for MonitorClient {
     type Done = ();
 
     fn handle(&mut self, _: Now, event: Event<()>, _: &mut Vec<Effect<()>>) {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! scenario    what happens when: one module each
-//! conductor   runs a scenario: hires workers, injects faults, keeps the record ── testbed (the servers)
+//! conductor   runs a scenario: starts workers, injects faults, keeps the record ── testbed (the servers)
 //! jobs        real programs, which a scenario runs through mounts
 //! worker      a process of many clients
 //! workload    what one client does and expects

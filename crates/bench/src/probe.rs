@@ -28,7 +28,7 @@ use super::{
 const NEVER: Micros = Micros::MAX;
 
 /// What the clients of one process share with its main loop.
-pub struct Board {
+pub struct SharedCounters {
     layout: Layout,
     /// With the library, a call that never had to wait was answered from the cache.
     sees_hits: bool,
@@ -39,9 +39,9 @@ pub struct Board {
     calling_since: Vec<AtomicU64>,
 }
 
-impl Board {
-    pub fn new(layout: Layout, sees_hits: bool, clients: usize) -> Board {
-        Board {
+impl SharedCounters {
+    pub fn new(layout: Layout, sees_hits: bool, clients: usize) -> SharedCounters {
+        SharedCounters {
             layout,
             sees_hits,
             tally: Mutex::default(),
@@ -66,7 +66,7 @@ struct Start {
 pub struct Probe {
     pub session: Arc<Session>,
     pub rng: SmallRng,
-    board: Arc<Board>,
+    board: Arc<SharedCounters>,
     slot: usize,
     rate: Option<f64>,
     next_due: Micros,
@@ -77,7 +77,7 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn new(session: Arc<Session>, board: Arc<Board>, slot: usize, client: usize) -> Probe {
+    pub fn new(session: Arc<Session>, board: Arc<SharedCounters>, slot: usize, client: usize) -> Probe {
         let rng = SmallRng::seed_from_u64(board.layout.seed.rotate_left(32) ^ client as u64);
         let (last_change, last_change_needs) = Default::default();
         Probe {

@@ -8,49 +8,49 @@ use std::{
 };
 
 use futures::FutureExt;
-use rankfs_net::{PerProcess, Threads, Vigil};
+use rankfs_net::{PerProcess, Spinner, Threads};
 use tokio::runtime::Handle;
 
 const CORES_PER_READER: usize = 4;
 const MAX_READERS: usize = 8;
 /// Enough for a rank nearby to answer.
-const VIGIL: Duration = Duration::from_micros(150);
+const LONGEST_SPIN: Duration = Duration::from_micros(150);
 
 static READERS: PerProcess<Threads> = PerProcess::new(|| {
     Threads::start(available_parallelism().map_or(1, |cores| cores.get() / CORES_PER_READER).min(MAX_READERS))
 });
 /// For timers and for transfers of contents.
-static CHORES: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().clone());
+static BACKGROUND: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().clone());
 
 thread_local! {
-    static REPLIES: Vigil = const { Vigil::new(VIGIL) };
+    static REPLIES: Spinner = const { Spinner::new(LONGEST_SPIN) };
 }
 
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
     // Exit handlers and static destructors run when the thread's own variables are gone.
     if Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
-        let call = Lent(call);
+        let call = SendCall(call);
         return thread::scope(|scope| scope.spawn(|| call.run()).join()).expect("a call does not panic");
     }
     run_here(call)
 }
 
-struct Lent<F>(F);
+struct SendCall<F>(F);
 
 // SAFETY: a call is tied to its thread only by the caller's pointers, and the caller waits for it.
-unsafe impl<F> Send for Lent<F> {}
+unsafe impl<F> Send for SendCall<F> {}
 
-impl<F: Future> Lent<F> {
+impl<F: Future> SendCall<F> {
     fn run(self) -> F::Output {
         run_here(self.0)
     }
 }
 
 fn run_here<T>(call: impl Future<Output = T>) -> T {
-    let chores = CHORES.get();
-    let (_context, mut call) = (chores.enter(), pin!(call));
+    let background = BACKGROUND.get();
+    let (_context, mut call) = (background.enter(), pin!(call));
     let mut look = || (&mut call).now_or_never();
-    look().or_else(|| REPLIES.with(|replies| replies.watch(look))).unwrap_or_else(|| chores.block_on(call))
+    look().or_else(|| REPLIES.with(|replies| replies.spin(look))).unwrap_or_else(|| background.block_on(call))
 }
 
 /// A client's sockets are read by the thread that connected it.

@@ -18,7 +18,7 @@ use super::{
     history::{History, Recorder},
     jobs::{self, JobKind},
     layout::{Layout, Seat},
-    load::{self, Crew, Setting},
+    load::{self, Clients, Setting},
     report,
     testbed::{Testbed, sandbox},
 };
@@ -107,9 +107,9 @@ pub async fn load_only(args: &LoadArgs, cluster: &Path, history: &Path) -> Resul
     let ranks = Admin::open(cluster)?.status().await?.ranks.len();
     ensure!(ranks > 0, "the cluster has no ranks yet: see `rankfs status`");
     let (load, history) = (Load::new(args, ranks as u16), path::absolute(history)?);
-    let (crew, recorder) = load.start(cluster, &history, &history, BTreeMap::new()).await?;
+    let (clients, recorder) = load.start(cluster, &history, &history, BTreeMap::new()).await?;
     sleep(load.time).await;
-    crew.finish(&recorder).await;
+    clients.finish(&recorder).await;
     Ok(())
 }
 
@@ -119,14 +119,16 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     let store = args.store.choice()?.unwrap_or_default();
     let testbed = Testbed::start(folder, &load.layout, store, wanted.contains(&Kind::JumpClock)).await?;
     let kinds = possible(wanted, &testbed);
-    let (crew, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
+    let (clients, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
 
-    let stage = Stage::new(&testbed, &crew, &load.layout, &recorder, load::connect(folder, "admin").await?);
-    let schedule = Schedule { kinds, lanes: args.overlap, seed: !load.seed, end: Instant::now() + load.time };
+    let stage =
+        Stage::new(&testbed, &clients, &load.layout, &recorder, load::connect(folder, "admin").await?);
+    let schedule =
+        Schedule { kinds, injectors: args.overlap, seed: !load.seed, end: Instant::now() + load.time };
     let work = async {
         faults::inflict(&stage, &schedule).await?;
         eprintln!("All is healed: waiting for the last answers");
-        crew.finish(&recorder).await;
+        clients.finish(&recorder).await;
         stage.await_retirements().await;
         anyhow::Ok(())
     };
@@ -205,13 +207,13 @@ impl Load {
         history: &Path,
         scratch: &Path,
         prefixes: BTreeMap<String, Vec<String>>,
-    ) -> Result<(Crew, Recorder)> {
+    ) -> Result<(Clients, Recorder)> {
         History::begin(history, &self.layout)?;
         load::prepare(cluster, &self.layout).await?;
         let recorder = Recorder::create(history, "conductor")?;
         let (cluster, history, scratch) = (cluster.into(), history.into(), scratch.into());
         let Load { mounts, seats_with_jobs, .. } = *self;
         let setting = Setting { cluster, history, scratch, mounts, seats_with_jobs, prefixes };
-        Ok((Crew::start(setting, self.layout.seats, self.seed).await?, recorder))
+        Ok((Clients::start(setting, self.layout.seats, self.seed).await?, recorder))
     }
 }

@@ -50,15 +50,15 @@ impl Monitor {
                 if news {
                     self.next_round = now;
                 }
-                if let Some(record) = self.keeper.record() {
+                if let Some(record) = self.map_store.record() {
                     self.watch.answer(now, conn, record, out);
                 }
             }
-            (Role::Server, Control::Orders(newer)) => self.keeper.hear_of(now, Record::from_orders(newer)),
+            (Role::Server, Control::Orders(newer)) => self.map_store.hear_of(now, Record::from_orders(newer)),
             (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
             (Role::Monitor, Control::Gossip(bytes)) => {
                 let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
-                record.into_iter().for_each(|record| self.keeper.adopt(record));
+                record.into_iter().for_each(|record| self.map_store.adopt(record));
                 self.next_round = now;
             }
             (Role::Monitor, Control::AdminResponse { id, response }) => {

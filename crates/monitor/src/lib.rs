@@ -2,14 +2,14 @@
 //!
 //! Each monitor [`watch`]es the servers' beacons, and gossips what it sees to the others, which form
 //! a [`quorum`] behind one leader. The leader merges their views into a [`survey`], [`plan`]s the next
-//! [`record`], and has the [`keeper`] swap it into the store. Every monitor passes the result on to
+//! [`record`], and has the [`map_store`] swap it into the store. Every monitor passes the result on to
 //! servers and [`subscribers`].
 //!
 //! None of this needs to be right for the file system to be safe: the swap keeps two leaders from
 //! issuing one epoch twice, and the store fences a deposed holder. A mistake here costs a takeover.
 
 mod connections;
-mod keeper;
+mod map_store;
 mod plan;
 mod quorum;
 mod record;
@@ -30,9 +30,9 @@ use rankfs_proto::{
 };
 use rankfs_store::SharedStore;
 
-pub use self::keeper::Done;
+pub use self::map_store::Done;
 use self::{
-    keeper::Keeper,
+    map_store::MapStore,
     quorum::{Quorum, View},
     record::Record,
     requests::Requests,
@@ -71,7 +71,7 @@ pub struct Monitor {
     accepted: BTreeMap<Conn, Identity>,
     watch: Watch,
     quorum: Quorum,
-    keeper: Keeper,
+    map_store: MapStore,
     subscribers: Subscribers,
     requests: Requests,
     waits: Waits,
@@ -88,7 +88,7 @@ impl Monitor {
             accepted: BTreeMap::new(),
             watch: Watch::default(),
             quorum: Quorum::new(&config),
-            keeper: Keeper::new(metadata, Record::first(config.initial_ranks, config.initial_key)),
+            map_store: MapStore::new(metadata, Record::first(config.initial_ranks, config.initial_key)),
             subscribers: Subscribers::default(),
             requests: Requests::default(),
             waits: Waits::default(),
@@ -99,7 +99,7 @@ impl Monitor {
     }
 
     pub fn map(&self) -> Option<&Arc<RankMap>> {
-        self.keeper.record().map(|record| &record.map)
+        self.map_store.record().map(|record| &record.map)
     }
 
     pub fn is_leader(&self) -> bool {
@@ -108,7 +108,7 @@ impl Monitor {
 
     /// Tells servers and subscribers of a new record, however this monitor came by it.
     fn publish(&mut self, now: Instant, out: &mut Out) {
-        let Some(record) = self.keeper.record().cloned() else { return };
+        let Some(record) = self.map_store.record().cloned() else { return };
         if self.published.replace(record.version) == Some(record.version) {
             return;
         }
@@ -122,7 +122,7 @@ impl Monitor {
         View {
             pid: self.config.pid,
             subscribers: self.subscribers.len() as u64,
-            trouble: self.keeper.trouble(now),
+            trouble: self.map_store.trouble(now),
             waiting: self.waits.summary(),
             sightings: self.watch.sightings(now),
         }
@@ -136,16 +136,21 @@ impl Monitor {
         }
         self.waits.expire(now.instant);
         let view = self.view(now.instant);
-        self.quorum.poll(now.instant, &view, self.keeper.record(), out);
-        self.requests.poll(now.instant, self.quorum.route_to_leader(now.instant), self.keeper.latency(), out);
+        self.quorum.poll(now.instant, &view, self.map_store.record(), out);
+        self.requests.poll(
+            now.instant,
+            self.quorum.route_to_leader(now.instant),
+            self.map_store.latency(),
+            out,
+        );
         if self.quorum.leads() {
             self.lead(now, &view, out);
         }
-        self.keeper.poll(now.instant, out);
+        self.map_store.poll(now.instant, out);
     }
 
     fn lead(&mut self, now: Now, view: &View, out: &mut Out) {
-        let Some(record) = self.keeper.writable(now.instant) else { return };
+        let Some(record) = self.map_store.writable(now.instant) else { return };
         let survey = Survey::new(self.quorum.views(now.instant, view), self.quorum.majority());
         // Either this monitor lags, or the store has gone back. A read will mend both.
         if survey.all_living().any(|beacon| beacon.orders_version > record.version) {
@@ -157,10 +162,10 @@ impl Monitor {
         let next = draft.finish();
         let (changed, deposes) = (next != **record, next.deposes_since(record));
         // A swap cannot be recalled. Sent into a stall, it would land long after the holder had come back.
-        if deposes && !self.keeper.check_store(now.instant) {
+        if deposes && !self.map_store.check_store(now.instant) {
             self.requests.settle(false);
         } else if asked || changed {
-            self.keeper.write(now.instant, next, out);
+            self.map_store.write(now.instant, next, out);
         }
     }
 }
@@ -174,7 +179,7 @@ impl Machine for Monitor {
             Event::Message { conn, message } => self.receive(now.instant, conn, message, out),
             Event::Closed { conn } => self.forget(now.instant, conn),
             Event::Done(done) => {
-                if let Some(written) = self.keeper.finish(now.instant, done) {
+                if let Some(written) = self.map_store.finish(now.instant, done) {
                     self.requests.settle(written);
                 }
                 self.next_round = now.instant;
@@ -188,7 +193,7 @@ impl Machine for Monitor {
             self.next_round = self.watch.next_verdict(now.instant).min(now.instant + TICK);
         }
         // A monitor with no source of new maps falls silent, so that its subscribers try another.
-        let informed = self.quorum.in_majority() || self.keeper.trouble(now.instant).is_none();
+        let informed = self.quorum.in_majority() || self.map_store.trouble(now.instant).is_none();
         let more = self.subscribers.poll(now.instant, informed, out);
         if more { now.instant } else { self.next_round }
     }

@@ -27,14 +27,14 @@ pub struct Record {
     /// It never changes, and only servers are told it.
     pub key: ClusterKey,
     /// Indexed like the map's ranks.
-    pub notes: Vec<RankNote>,
+    pub notes: Vec<RankDetails>,
     pub follows: BTreeMap<ServerId, RankId>,
     pub takeovers: VecDeque<Takeover>,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RankNote {
+pub struct RankDetails {
     pub handover: Option<Handover>,
     /// The last holder found damage, and this one is the second opinion.
     pub suspect: bool,
@@ -59,14 +59,20 @@ impl Record {
 
     /// As much of a record as a server's orders show. The monitors can decide the rest afresh.
     pub fn from_orders(Orders { version, map, key, .. }: Orders) -> Record {
-        Record { version, notes: vec![RankNote::default(); map.ranks.len()], map, key, ..Record::default() }
+        Record {
+            version,
+            notes: vec![RankDetails::default(); map.ranks.len()],
+            map,
+            key,
+            ..Record::default()
+        }
     }
 
     pub fn add_ranks(&mut self, count: usize) {
         let total = self.notes.len() + count;
         let vacant = RankSlot { epoch: 0, holder: None, service: Service::Serving };
         Arc::make_mut(&mut self.map).ranks.resize(total, vacant);
-        self.notes.resize(total, RankNote::default());
+        self.notes.resize(total, RankDetails::default());
     }
 
     pub fn holders(&self) -> impl Iterator<Item = &ServerId> {

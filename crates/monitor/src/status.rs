@@ -15,7 +15,7 @@ impl Monitor {
         let waiting = self.quorum.views(now, &view).filter_map(|view| view.waiting.clone());
         let waiting = waiting.max_by_key(|waits| (waits.clients, waits.longest.seconds));
         let status = ClusterStatus { monitors: monitors.collect(), waiting, ..ClusterStatus::default() };
-        let Some(record) = self.keeper.record() else { return status };
+        let Some(record) = self.map_store.record() else { return status };
         let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
         ClusterStatus {

@@ -11,11 +11,11 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use rankfs_net::Vigil;
+use rankfs_net::Spinner;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Enough for a program to wake, and to make its next call.
-const VIGIL: Duration = Duration::from_micros(150);
+const LONGEST_SPIN: Duration = Duration::from_micros(150);
 /// Another reader is called when more than this many requests in a row have found the next one waiting.
 const BACKLOG: u32 = 3;
 /// Only by reading does a thread learn that the mount has ended.
@@ -25,7 +25,7 @@ pub struct Readers {
     device: OwnedFd,
     on_duty: AtomicUsize,
     backlog: AtomicU32,
-    vigil: Vigil,
+    spinner: Spinner,
     bench: Mutex<()>,
     called: Condvar,
 }
@@ -36,7 +36,7 @@ impl Readers {
             device: device.as_fd().try_clone_to_owned()?,
             on_duty: count.into(),
             backlog: 0.into(),
-            vigil: Vigil::new(VIGIL),
+            spinner: Spinner::new(LONGEST_SPIN),
             bench: Mutex::new(()),
             called: Condvar::new(),
         })
@@ -56,7 +56,7 @@ impl Readers {
             self.called.wait_for(&mut self.bench.lock(), LONGEST_REST);
             self.on_duty.fetch_add(1, Relaxed);
         } else {
-            self.vigil.watch(|| self.has_request().then_some(()));
+            self.spinner.spin(|| self.has_request().then_some(()));
         }
     }
 

@@ -5,15 +5,15 @@ pub mod clock;
 mod config;
 mod credential;
 mod driver;
+mod spin;
 mod transport;
-mod vigil;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError};
-pub use driver::{Driver, Threads, keep_vigil};
+pub use driver::{Driver, Threads, spin_before_sleeping};
 pub use rankfs_store::PerProcess;
+pub use spin::Spinner;
 pub use transport::{
     Refusal, frame,
     socket::{listen, raise_descriptor_limit},
 };
-pub use vigil::Vigil;

@@ -22,14 +22,14 @@ const NO_ROOM: &str =
     "cannot write temporary files: point TMPDIR at a folder with 500 bytes free for each entry";
 
 pub struct Sorted {
-    by_path: Pile,
+    by_path: ExternalSort,
     count: u64,
 }
 
 impl Sorted {
     pub fn new(source: impl Iterator<Item = Result<Found>>) -> Result<Sorted> {
         let style = ProgressStyle::with_template("reading  {human_pos} entries")?;
-        let mut sorted = Sorted { by_path: Pile::new(), count: 0 };
+        let mut sorted = Sorted { by_path: ExternalSort::new(), count: 0 };
         for found in ProgressBar::no_length().with_style(style).wrap_iter(source) {
             let mut found = found?;
             vet(&mut found)
@@ -70,8 +70,13 @@ impl Tree for Sorted {
     }
 
     fn rows(self: Box<Self>, site: &Site, sink: Sink) -> Result<u64> {
-        let mut numbering =
-            Numbering { site, rows: Pile::new(), links: Pile::new(), open: Vec::new(), next: 0 };
+        let mut numbering = Numbering {
+            site,
+            rows: ExternalSort::new(),
+            links: ExternalSort::new(),
+            open: Vec::new(),
+            next: 0,
+        };
         let progress = progress("sorting", self.count);
         self.by_path.drain(|_, same: Vec<Found>| {
             progress.inc(1);
@@ -88,9 +93,9 @@ impl Tree for Sorted {
 
 struct Numbering<'a> {
     site: &'a Site,
-    rows: Pile,
+    rows: ExternalSort,
     /// The names of files that may have several.
-    links: Pile,
+    links: ExternalSort,
     /// The directories from the top down to the last one visited.
     open: Vec<Member>,
     next: u64,
@@ -158,21 +163,21 @@ impl Numbering<'_> {
         self.rows.put(&key, &value)
     }
 
-    fn finish(mut self) -> Result<(Pile, u64)> {
+    fn finish(mut self) -> Result<(ExternalSort, u64)> {
         self.close_down_to(0)?;
-        std::mem::replace(&mut self.links, Pile::new()).drain(|_, names| self.file(names))?;
+        std::mem::replace(&mut self.links, ExternalSort::new()).drain(|_, names| self.file(names))?;
         Ok((self.rows, self.next))
     }
 }
 
 /// Takes records in any order, and gives them back by key.
-struct Pile(grenad::Sorter<Together>);
+struct ExternalSort(grenad::Sorter<Together>);
 
-impl Pile {
-    fn new() -> Pile {
+impl ExternalSort {
+    fn new() -> ExternalSort {
         let mut builder = grenad::Sorter::builder(Together);
         builder.dump_threshold(SORT_MEMORY).max_nb_chunks(500);
-        Pile(builder.build())
+        ExternalSort(builder.build())
     }
 
     fn put(&mut self, key: &[u8], record: &impl Serialize) -> Result<()> {

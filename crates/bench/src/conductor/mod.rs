@@ -1,12 +1,12 @@
-//! Runs a scenario: it starts the servers, hires workers, tells them what to do and keeps the record.
+//! Runs a scenario: it starts the servers and the workers, tells them what to do and keeps the record.
 
-mod crew;
+mod fixture;
 mod meter;
 mod outage;
 mod parts;
+mod pool;
 mod progress;
 mod setup;
-mod steward;
 mod windows;
 
 use std::{
@@ -23,10 +23,10 @@ use anyhow::{Result, ensure};
 use rankfs_proto::RankId;
 
 use self::{
-    crew::Crew,
+    fixture::Fixture,
     meter::{Meter, Reading},
+    pool::WorkerPool,
     progress::Progress,
-    steward::Steward,
 };
 pub use self::{outage::Outage, setup::conduct};
 use super::{
@@ -48,7 +48,7 @@ const PATIENCE_S: f64 = 420.0;
 
 /// The clients of one workload.
 #[derive(Clone, Copy)]
-pub struct CrewId(usize);
+pub struct PoolId(usize);
 
 pub struct Conductor<'a> {
     pub options: &'a Options,
@@ -56,8 +56,8 @@ pub struct Conductor<'a> {
     pub testbed: &'a mut dyn Testbed,
     pub record: Record,
     part: Part,
-    crews: Vec<Crew>,
-    steward: Steward,
+    pools: Vec<WorkerPool>,
+    fixture: Fixture,
     progress: Progress,
     meter: Meter,
     interrupted: Arc<AtomicBool>,
@@ -73,55 +73,61 @@ pub struct Conductor<'a> {
 
 impl Conductor<'_> {
     /// Connects the workload's clients, and has them make the files that they start from.
-    pub fn hire(&mut self, workload: Workload) -> Result<CrewId> {
+    pub fn start_workers(&mut self, workload: Workload) -> Result<PoolId> {
         self.announce(format!("connecting {} clients", workload.teams() * workload.team_size()));
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = self.options.workers.map_or(cores.div_ceil(2), usize::from);
-        self.crews.push(Crew::hire(&self.testbed.access(), self.layout, workload, self.part, workers)?);
-        let connected = self.crews.iter().map(|crew| crew.clients).sum();
+        self.pools.push(WorkerPool::start(
+            &self.testbed.access(),
+            self.layout,
+            workload,
+            self.part,
+            workers,
+        )?);
+        let connected = self.pools.iter().map(|pool| pool.clients).sum();
         self.record.clients = self.record.clients.max(connected);
-        let crew = CrewId(self.crews.len() - 1);
+        let pool = PoolId(self.pools.len() - 1);
         self.announce("making their files");
-        self.run(crew, Stage::PrepareShared)?;
-        self.run(crew, Stage::Prepare)?;
-        Ok(crew)
+        self.run(pool, Stage::PrepareShared)?;
+        self.run(pool, Stage::Prepare)?;
+        Ok(pool)
     }
 
-    /// Stops the crew, checks what it has left, and ends its sessions.
-    pub fn audit(&mut self, crew: CrewId) -> Result<()> {
-        self.order(crew, Order::Stop)?;
-        self.join_unmeasured(crew)?;
+    /// Stops the pool, checks what it has left, and ends its sessions.
+    pub fn audit(&mut self, pool: PoolId) -> Result<()> {
+        self.order(pool, Order::Stop)?;
+        self.join_unmeasured(pool)?;
         self.announce("auditing");
-        self.begin(crew, Stage::Audit, None)?;
-        self.join_unmeasured(crew)?;
-        self.crews[crew.0].dismiss();
-        self.crews[crew.0].clients = 0;
+        self.begin(pool, Stage::Audit, None)?;
+        self.join_unmeasured(pool)?;
+        self.pools[pool.0].dismiss();
+        self.pools[pool.0].clients = 0;
         Ok(())
     }
 
     /// Runs a stage that ends by itself.
-    pub fn run(&mut self, crew: CrewId, stage: Stage) -> Result<()> {
-        self.begin(crew, stage, None)?;
-        self.join(crew)
+    pub fn run(&mut self, pool: PoolId, stage: Stage) -> Result<()> {
+        self.begin(pool, stage, None)?;
+        self.join(pool)
     }
 
-    /// `rate` is for the whole crew. None is a closed loop.
-    pub fn begin(&mut self, crew: CrewId, stage: Stage, rate: Option<f64>) -> Result<()> {
+    /// `rate` is for the whole pool. None is a closed loop.
+    pub fn begin(&mut self, pool: PoolId, stage: Stage, rate: Option<f64>) -> Result<()> {
         self.meet()?;
         self.order(
-            crew,
-            Order::Begin { stage, rate: rate.map(|rate| rate / self.crews[crew.0].clients as f64) },
+            pool,
+            Order::Begin { stage, rate: rate.map(|rate| rate / self.pools[pool.0].clients as f64) },
         )
     }
 
     /// Ends a stage that would go on.
-    pub fn finish(&mut self, crew: CrewId) -> Result<()> {
-        self.order(crew, Order::Stop)?;
-        self.join(crew)
+    pub fn finish(&mut self, pool: PoolId) -> Result<()> {
+        self.order(pool, Order::Stop)?;
+        self.join(pool)
     }
 
-    fn join(&mut self, crew: CrewId) -> Result<()> {
-        while self.crews[crew.0].levels.running > 0 {
+    fn join(&mut self, pool: PoolId) -> Result<()> {
+        while self.pools[pool.0].levels.running > 0 {
             self.tick()?;
         }
         Ok(())
@@ -129,13 +135,13 @@ impl Conductor<'_> {
 
     /// Once the load has stopped, CephFS flushes its journal only every 5 s, and each of the links that are
     /// queued for a reference file waits for one flush. That would take minutes.
-    fn join_unmeasured(&mut self, crew: CrewId) -> Result<()> {
+    fn join_unmeasured(&mut self, pool: PoolId) -> Result<()> {
         let is_ceph = matches!(self.options.target, Target::Cephfs | Target::CephFuse);
-        while is_ceph && self.crews[crew.0].levels.running > 0 {
-            (0..self.layout.ranks).try_for_each(|rank| self.steward.flush_journal(&self.anchor(rank)))?;
+        while is_ceph && self.pools[pool.0].levels.running > 0 {
+            (0..self.layout.ranks).try_for_each(|rank| self.fixture.flush_journal(&self.anchor(rank)))?;
             self.tick()?;
         }
-        self.join(crew)
+        self.join(pool)
     }
 
     pub fn wait(&mut self, seconds: f64) -> Result<()> {
@@ -179,7 +185,7 @@ impl Conductor<'_> {
     }
 
     pub fn levels(&self) -> Levels {
-        self.crews.iter().fold(Levels::default(), |levels, crew| levels.and(crew.levels))
+        self.pools.iter().fold(Levels::default(), |levels, pool| levels.and(pool.levels))
     }
 
     /// Lets a moment pass.
@@ -196,18 +202,18 @@ impl Conductor<'_> {
         Ok(())
     }
 
-    fn order(&mut self, crew: CrewId, order: Order) -> Result<()> {
-        let mut news = Tally::default();
-        self.crews[crew.0].order(order, &mut news)?;
-        self.progress.count(&news);
-        self.record.problems.add(&mem::take(&mut news.problems));
-        self.read_p99s.extend(news.reads.quantile_ms(0.99).map(|p99| (clock::now(), p99)));
-        self.window.add(&news);
+    fn order(&mut self, pool: PoolId, order: Order) -> Result<()> {
+        let mut update = Tally::default();
+        self.pools[pool.0].order(order, &mut update)?;
+        self.progress.count(&update);
+        self.record.problems.add(&mem::take(&mut update.problems));
+        self.read_p99s.extend(update.reads.quantile_ms(0.99).map(|p99| (clock::now(), p99)));
+        self.window.add(&update);
         Ok(())
     }
 
     fn order_all(&mut self, order: Order) -> Result<()> {
         self.last_report = clock::now();
-        (0..self.crews.len()).try_for_each(|crew| self.order(CrewId(crew), order))
+        (0..self.pools.len()).try_for_each(|pool| self.order(PoolId(pool), order))
     }
 }

@@ -8,7 +8,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use super::{Conductor, crew::Crew, meter::Reading};
+use super::{Conductor, meter::Reading, pool::WorkerPool};
 use crate::{
     clock::{self, Micros},
     layout::Needs,
@@ -86,7 +86,7 @@ impl Outage {
     }
 
     pub fn kill_doomed_clients(&self, conductor: &mut Conductor) {
-        conductor.crews.iter_mut().for_each(Crew::kill_doomed);
+        conductor.pools.iter_mut().for_each(WorkerPool::kill_doomed);
     }
 
     pub fn seconds(&self) -> f64 {

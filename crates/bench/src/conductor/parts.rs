@@ -27,7 +27,7 @@ impl Conductor<'_> {
             self.arrive()?;
             for part in 0..self.part.of {
                 let mark = self.mark_of(part);
-                self.wait_until(&format!("part {part} has caught up"), |this| this.steward.exists(&mark))?;
+                self.wait_until(&format!("part {part} has caught up"), |this| this.fixture.exists(&mark))?;
             }
         }
         Ok(())
@@ -36,7 +36,7 @@ impl Conductor<'_> {
     /// Tells the other parts that this one has come this far, and does not wait for them.
     pub(super) fn arrive(&mut self) -> Result<()> {
         self.meetings += 1;
-        self.steward.mkdir(&self.mark_of(self.part.index))
+        self.fixture.mkdir(&self.mark_of(self.part.index))
     }
 
     pub(super) fn meeting_place(&self) -> Place {

@@ -38,11 +38,15 @@ impl Progress {
         self.spinner.suspend(|| eprintln!("[{:6.1} s] {line}", self.began.elapsed().as_secs_f64()));
     }
 
-    pub fn count(&mut self, news: &Tally) {
-        self.operations += news.operations();
-        self.wrong_answers += news.problems.wrong_answers;
-        if self.wrong_answers == news.problems.wrong_answers {
-            news.problems.examples.iter().for_each(|example| self.print(&format!("wrong answer: {example}")));
+    pub fn count(&mut self, update: &Tally) {
+        self.operations += update.operations();
+        self.wrong_answers += update.problems.wrong_answers;
+        if self.wrong_answers == update.problems.wrong_answers {
+            update
+                .problems
+                .examples
+                .iter()
+                .for_each(|example| self.print(&format!("wrong answer: {example}")));
         }
     }
 

@@ -11,7 +11,7 @@ use procfs::Current;
 use rankfs_proto::RankId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::{Conductor, crew::Crew, progress::Progress, steward::Steward};
+use super::{Conductor, fixture::Fixture, pool::WorkerPool, progress::Progress};
 use crate::{
     clock,
     layout::{Layout, Place},
@@ -43,7 +43,7 @@ pub fn conduct(
     let layout = layout_for(options, shape);
     let record = Record { load_before, ..blank_record(name, &*testbed, layout)? };
     let mut conductor = Conductor {
-        steward: Steward::connect(runtime.handle().clone(), &testbed.access())?,
+        fixture: Fixture::connect(runtime.handle().clone(), &testbed.access())?,
         testbed: &mut *testbed,
         options,
         layout,
@@ -51,7 +51,7 @@ pub fn conduct(
         part,
         progress,
         interrupted,
-        crews: Vec::new(),
+        pools: Vec::new(),
         meter: Default::default(),
         window: Default::default(),
         window_began: clock::now(),
@@ -115,7 +115,7 @@ impl Conductor<'_> {
     ) -> Result<()> {
         if self.leads() {
             let root = self.layout.root();
-            ensure!(!self.steward.exists(&root)?, "{root} exists already: remove it, or use another seed");
+            ensure!(!self.fixture.exists(&root)?, "{root} exists already: remove it, or use another seed");
         }
         let outcome = self.perform(scenario);
         self.announce("cleaning up");
@@ -128,7 +128,7 @@ impl Conductor<'_> {
             self.lay_out()?;
         }
         let meetings = self.meeting_place();
-        self.wait_until("part 0 has made the tree", |this| this.steward.exists(&meetings))?;
+        self.wait_until("part 0 has made the tree", |this| this.fixture.exists(&meetings))?;
         self.import_archives()?;
         let (holders, evictions) = (self.holders_so_far()?, self.testbed.evictions()?);
 
@@ -149,13 +149,13 @@ impl Conductor<'_> {
     }
 
     fn lay_out(&mut self) -> Result<()> {
-        self.steward.mkdir(&self.layout.root())?;
+        self.fixture.mkdir(&self.layout.root())?;
         for rank in 0..self.layout.ranks {
-            self.steward.mkdir(&self.layout.subtree(rank))?;
-            self.steward.mkdir(&self.anchor(rank))?;
+            self.fixture.mkdir(&self.layout.subtree(rank))?;
+            self.fixture.mkdir(&self.anchor(rank))?;
         }
         self.testbed.pin(self.layout)?;
-        self.steward.mkdir(&self.meeting_place())
+        self.fixture.mkdir(&self.meeting_place())
     }
 
     /// CephFS does not move an empty directory.
@@ -167,7 +167,7 @@ impl Conductor<'_> {
     fn import_archives(&mut self) -> Result<()> {
         for rank in (0..self.layout.ranks).skip(self.part.index).step_by(self.part.of) {
             if let Some((top, archive)) = self.layout.archive(rank)
-                && !self.steward.exists(&top)?
+                && !self.fixture.exists(&top)?
             {
                 self.announce(format!("importing {top}"));
                 let (began, bytes) = (clock::now(), self.testbed.import(&top, archive, rank)?);
@@ -179,7 +179,7 @@ impl Conductor<'_> {
     }
 
     pub fn mkdir(&self, dir: &Place) -> Result<()> {
-        self.steward.mkdir(dir)
+        self.fixture.mkdir(dir)
     }
 
     fn holders_so_far(&mut self) -> Result<u64> {
@@ -187,14 +187,14 @@ impl Conductor<'_> {
     }
 
     fn leave_as_found(&mut self) -> Result<()> {
-        self.crews.iter_mut().for_each(Crew::dismiss);
+        self.pools.iter_mut().for_each(WorkerPool::dismiss);
         if !self.record.takeovers.is_empty() {
             self.testbed.restart_missing()?;
         }
         if self.leads() && !self.options.keep {
-            self.steward.remove_tree(&self.layout.root())?;
+            self.fixture.remove_tree(&self.layout.root())?;
         }
-        self.steward.close();
+        self.fixture.close();
         Ok(())
     }
 }

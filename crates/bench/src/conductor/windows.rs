@@ -5,7 +5,7 @@ use std::mem;
 
 use anyhow::Result;
 
-use super::{Conductor, CrewId, crew::Crew};
+use super::{Conductor, PoolId, pool::WorkerPool};
 use crate::{
     clock::{self, Micros},
     report::Window,
@@ -23,18 +23,18 @@ impl Conductor<'_> {
     pub fn measure_stage(
         &mut self,
         name: &str,
-        crew: CrewId,
+        pool: PoolId,
         stage: Stage,
         seconds: Option<f64>,
     ) -> Result<()> {
         self.meet()?;
         self.open_window(name)?;
-        self.order(crew, Order::Begin { stage, rate: None })?;
+        self.order(pool, Order::Begin { stage, rate: None })?;
         if let Some(seconds) = seconds {
             self.wait(seconds)?;
-            self.order(crew, Order::Stop)?;
+            self.order(pool, Order::Stop)?;
         }
-        self.join(crew)?;
+        self.join(pool)?;
         let end = self.window.last_finish;
         self.keep_window(name, Some(end)).map(drop)
     }
@@ -96,7 +96,8 @@ impl Conductor<'_> {
     fn read_meter(&mut self) -> Result<()> {
         // Only one part counts the servers, so that parts add up.
         let mut processes = if self.leads() { self.testbed.processes()? } else { Vec::new() };
-        processes.extend(self.crews.iter().flat_map(Crew::pids).map(|pid| Process::local("generator", pid)));
+        processes
+            .extend(self.pools.iter().flat_map(WorkerPool::pids).map(|pid| Process::local("generator", pid)));
         self.meter.read(&processes);
         Ok(())
     }

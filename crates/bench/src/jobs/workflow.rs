@@ -66,7 +66,7 @@ impl<T> Queue<T> {
 }
 
 /// What the other threads tell the driver's.
-enum News {
+enum Update {
     Submitted(Task),
     Exited(Task, Instant),
     SampleDone,
@@ -89,14 +89,15 @@ impl Workflow {
     /// Returns how many seconds after each task's end the driver saw it.
     pub fn run(&self) -> Result<Vec<f64>> {
         let ((to_nodes, scheduled), (to_publishers, due)) = (Queue::new(), Queue::new());
-        let (tell, news) = mpsc::channel();
+        let (tell, update) = mpsc::channel();
         thread::scope(|scope| {
             for slot in 0..self.slots {
                 let (node, tell, scheduled) =
                     (1 + slot % (self.nodes.count() - 1).max(1), tell.clone(), &scheduled);
                 scope.spawn(move || {
                     while let Some(task) = scheduled.take() {
-                        _ = tell.send(self.execute(node, task).map(|()| News::Exited(task, Instant::now())));
+                        _ = tell
+                            .send(self.execute(node, task).map(|()| Update::Exited(task, Instant::now())));
                     }
                 });
             }
@@ -108,7 +109,7 @@ impl Workflow {
                     }
                 });
             }
-            self.drive(news, to_nodes, to_publishers)
+            self.drive(update, to_nodes, to_publishers)
         })
     }
 
@@ -134,7 +135,7 @@ impl Workflow {
 
     fn drive(
         &self,
-        news: mpsc::Receiver<Result<News>>,
+        update: mpsc::Receiver<Result<Update>>,
         to_nodes: mpsc::Sender<Task>,
         to_publishers: mpsc::Sender<Task>,
     ) -> Result<Vec<f64>> {
@@ -145,13 +146,13 @@ impl Workflow {
         let mut times = vec![(None, None); self.samples.len() * STEPS.len()];
         let (mut running, mut unfinished, mut next_poll) = (Vec::new(), self.samples.len(), Instant::now());
         while unfinished > 0 || times.iter().any(|(exited, _)| exited.is_none()) {
-            match news.recv_timeout(next_poll.saturating_duration_since(Instant::now())).ok().transpose()? {
-                Some(News::Submitted(task)) => {
+            match update.recv_timeout(next_poll.saturating_duration_since(Instant::now())).ok().transpose()? {
+                Some(Update::Submitted(task)) => {
                     running.push(task);
                     to_nodes.send(task)?;
                 }
-                Some(News::Exited(task, at)) => times[index(task)].0 = Some(at),
-                Some(News::SampleDone) => {
+                Some(Update::Exited(task, at)) => times[index(task)].0 = Some(at),
+                Some(Update::SampleDone) => {
                     unfinished -= 1;
                     first_steps.next().map_or(Ok(()), |task| to_publishers.send(task))?;
                 }
@@ -174,12 +175,12 @@ impl Workflow {
     }
 
     /// Publishes what the step before this one made, and prepares this one, if there are such steps.
-    fn advance_to(&self, task: Task) -> Result<News> {
+    fn advance_to(&self, task: Task) -> Result<Update> {
         if let Some(step) = task.step.checked_sub(1) {
             self.publish(Task { step, ..task })?;
         }
         if task.step == STEPS.len() {
-            return Ok(News::SampleDone);
+            return Ok(Update::SampleDone);
         }
         let dir = self.on_driver(&self.dir(task));
         fs::create_dir_all(&dir)?;
@@ -191,7 +192,7 @@ impl Workflow {
         );
         fs::write(dir.join(".command.py"), include_str!("task.py"))?;
         fs::write(dir.join(".command.run"), script + "main\n")?;
-        Ok(News::Submitted(task))
+        Ok(Update::Submitted(task))
     }
 
     fn execute(&self, node: usize, task: Task) -> Result<()> {

@@ -15,10 +15,10 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, layout) = (conductor.options, conductor.layout);
     ensure!(layout.files > 0, "this scenario reads imported files: give --files a number above 0");
     let readers = Readers { clients: options.clients(256), hoard: layout.files.min(CACHED_FILES) };
-    let crew = conductor.hire(Workload::Readers(readers))?;
+    let pool = conductor.start_workers(Workload::Readers(readers))?;
 
     let before = conductor.memory_of(layout.busiest())?;
-    conductor.measure_stage("first_reads", crew, Stage::Hoard, None)?;
+    conductor.measure_stage("first_reads", pool, Stage::Hoard, None)?;
     let after = conductor.memory_of(layout.busiest())?;
     for (name, before, after) in [("cache", before.0, after.0), ("process", before.1, after.1)] {
         conductor.note(&format!("{name}_bytes_per_cached_file"), (after - before) / readers.hoard as f64);
@@ -28,10 +28,10 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
         [("skewed", Popularity::Skewed), ("scattered", Popularity::Scattered), ("cold", Popularity::Even)]
     {
         conductor.announce("warming up");
-        conductor.begin(crew, Stage::Browse(popularity), options.rate(0))?;
+        conductor.begin(pool, Stage::Browse(popularity), options.rate(0))?;
         conductor.wait(options.seconds(30.0))?;
         conductor.measure(name, options.seconds(30.0))?;
-        conductor.finish(crew)?;
+        conductor.finish(pool)?;
     }
-    conductor.audit(crew)
+    conductor.audit(pool)
 }

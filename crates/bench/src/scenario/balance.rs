@@ -5,7 +5,7 @@ use rankfs_proto::RankId;
 
 use super::pipeline;
 use crate::{
-    conductor::{Conductor, CrewId},
+    conductor::{Conductor, PoolId},
     layout::{Layout, MAX_RANKS},
     workload::{Pipeline, Placement},
 };
@@ -51,7 +51,7 @@ fn by_hand(ranks: RankId) -> Vec<RankId> {
 }
 
 /// Runs jobs in `projects`, with the balancer off. Those that `pins` leaves out stay on rank 0.
-fn start(conductor: &mut Conductor, projects: Layout, pins: &[RankId]) -> Result<CrewId> {
+fn start(conductor: &mut Conductor, projects: Layout, pins: &[RankId]) -> Result<PoolId> {
     conductor.lead(|conductor| {
         conductor.testbed.set_balancer(false)?;
         (0..projects.ranks).try_for_each(|project| conductor.mkdir(&projects.subtree(project)))?;

@@ -19,24 +19,24 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     ensure!(layout.ranks >= 2, "the directory needs a second rank to move to");
     let mut bystanders = Vec::new();
     for rank in [layout.busiest(), 0] {
-        let crew = conductor.hire(Workload::Churn(Churn { clients: BYSTANDERS, rank }))?;
-        conductor.begin(crew, Stage::Load, Some(BYSTANDERS_RATE))?;
-        bystanders.push(crew);
+        let pool = conductor.start_workers(Workload::Churn(Churn { clients: BYSTANDERS, rank }))?;
+        conductor.begin(pool, Stage::Load, Some(BYSTANDERS_RATE))?;
+        bystanders.push(pool);
     }
     let heap = Heap { clients: options.clients(2048), entries: options.scaled(ENTRIES) };
-    let crew = conductor.hire(Workload::Heap(heap))?;
+    let pool = conductor.start_workers(Workload::Heap(heap))?;
 
-    conductor.measure_stage("fill", crew, Stage::Create, None)?;
-    conductor.measure_stage("list", crew, Stage::Stat, None)?;
+    conductor.measure_stage("fill", pool, Stage::Create, None)?;
+    conductor.measure_stage("list", pool, Stage::Stat, None)?;
     conductor.measure_during("migrate", |conductor| conductor.testbed.move_to(&Heap::dir(layout), 0))?;
-    conductor.measure_stage("list_moved", crew, Stage::Stat, None)?;
-    conductor.measure_stage("empty", crew, Stage::Unlink, None)?;
-    conductor.measure_stage("list_emptied", crew, Stage::Audit, None)?;
+    conductor.measure_stage("list_moved", pool, Stage::Stat, None)?;
+    conductor.measure_stage("empty", pool, Stage::Unlink, None)?;
+    conductor.measure_stage("list_emptied", pool, Stage::Audit, None)?;
 
     let is_bystander = |needs| needs == Needs::rank(0) || needs == Needs::rank(layout.busiest());
     for window in &conductor.record.windows {
         let longest = window.tally.longest_where(is_bystander).map_or(0.0, clock::seconds);
         conductor.record.facts.insert(format!("others_longest_wait_ms_in_{}", window.name), 1e3 * longest);
     }
-    bystanders.into_iter().try_for_each(|crew| conductor.audit(crew))
+    bystanders.into_iter().try_for_each(|pool| conductor.audit(pool))
 }

@@ -7,7 +7,7 @@ use rankfs_proto::RankId;
 use super::pipeline;
 use crate::{
     clock,
-    conductor::{Conductor, CrewId, Outage},
+    conductor::{Conductor, Outage, PoolId},
     workload::{Shuttle, Stage, Workload},
 };
 
@@ -34,11 +34,11 @@ fn victims(conductor: &Conductor) -> [RankId; 2] {
     [0, 1].map(|place| conductor.layout.by_traffic(place))
 }
 
-pub fn start_renames(conductor: &mut Conductor) -> Result<CrewId> {
+pub fn start_renames(conductor: &mut Conductor) -> Result<PoolId> {
     ensure!(conductor.layout.ranks >= 2, "a double failure needs at least two ranks");
     let shuttle =
         Shuttle { clients: conductor.options.scaled(RENAMERS) as usize, between: victims(conductor) };
-    let renamers = conductor.hire(Workload::Shuttle(shuttle))?;
+    let renamers = conductor.start_workers(Workload::Shuttle(shuttle))?;
     conductor.begin(renamers, Stage::Load, None)?;
     Ok(renamers)
 }

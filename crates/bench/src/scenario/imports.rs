@@ -9,13 +9,13 @@ use crate::{
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (clients, sealed) = (conductor.options.clients(3000).max(2), conductor.options.seals());
-    let crew = conductor.hire(Workload::Imports(Imports { clients, sealed }))?;
+    let pool = conductor.start_workers(Workload::Imports(Imports { clients, sealed }))?;
     conductor.measure_stage(
         if sealed { "first_start" } else { "first_start_with_upgrade" },
-        crew,
+        pool,
         Stage::Load,
         None,
     )?;
-    conductor.measure_stage("second_start", crew, Stage::Stat, None)?;
-    conductor.audit(crew)
+    conductor.measure_stage("second_start", pool, Stage::Stat, None)?;
+    conductor.audit(pool)
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::pipeline;
 use crate::{
-    conductor::{Conductor, CrewId, Outage},
+    conductor::{Conductor, Outage, PoolId},
     workload::{Churn, Stage, Workload},
 };
 
@@ -27,11 +27,11 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 }
 
 /// Returns the writers, which are idle now, so that what they wrote can be audited after the replay.
-pub fn grow_journal(conductor: &mut Conductor) -> Result<CrewId> {
+pub fn grow_journal(conductor: &mut Conductor) -> Result<PoolId> {
     let wanted = conductor.options.scaled(JOURNAL_BYTES);
     let churn =
         Churn { clients: conductor.options.scaled(WRITERS) as usize, rank: conductor.layout.busiest() };
-    let writers = conductor.hire(Workload::Churn(churn))?;
+    let writers = conductor.start_workers(Workload::Churn(churn))?;
     conductor.announce("filling the busiest rank");
     conductor.begin(writers, Stage::Fill, None)?;
     while journal_bytes(conductor)? < wanted && conductor.record.problems.wrong_answers == 0 {

@@ -26,12 +26,12 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
                 ("unlink", Stage::Unlink, None),
             ],
         };
-        let crew =
-            conductor.hire(Workload::Mdtest(Mdtest { pairs: options.clients(16).div_ceil(2), sharing }))?;
+        let pool = conductor
+            .start_workers(Workload::Mdtest(Mdtest { pairs: options.clients(16).div_ceil(2), sharing }))?;
         for (name, stage, limit) in stages {
-            conductor.measure_stage(&format!("{}_{name}", sharing.name()), crew, stage, limit)?;
+            conductor.measure_stage(&format!("{}_{name}", sharing.name()), pool, stage, limit)?;
         }
-        conductor.audit(crew)?;
+        conductor.audit(pool)?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::{
-    conductor::{Conductor, CrewId},
+    conductor::{Conductor, PoolId},
     workload::{Pipeline, Placement, Stage, Workload},
 };
 
@@ -17,15 +17,15 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
 }
 
 /// Skewed over the ranks, in a closed loop.
-pub fn start_usual(conductor: &mut Conductor) -> Result<CrewId> {
+pub fn start_usual(conductor: &mut Conductor) -> Result<PoolId> {
     let placement = if conductor.options.even { Placement::Even } else { Placement::Skewed };
     let pipeline = Pipeline::new(conductor.options.clients(CLIENTS), conductor.layout, placement);
     start(conductor, pipeline, 0)
 }
 
 /// Returns with the jobs running and warm. A usual rate of 0 is a closed loop.
-pub fn start(conductor: &mut Conductor, pipeline: Pipeline, usual_rate: u32) -> Result<CrewId> {
-    let jobs = conductor.hire(Workload::Pipeline(pipeline))?;
+pub fn start(conductor: &mut Conductor, pipeline: Pipeline, usual_rate: u32) -> Result<PoolId> {
+    let jobs = conductor.start_workers(Workload::Pipeline(pipeline))?;
     conductor.record.dead_clients = pipeline.doomed_teams * Pipeline::TEAM;
     if pipeline.hoard > 0 {
         conductor.announce(format!("gathering {} capabilities each", pipeline.hoard));

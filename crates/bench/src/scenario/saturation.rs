@@ -16,17 +16,17 @@ use crate::{
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let options = conductor.options;
     let churn = Churn { clients: options.clients(2000), rank: conductor.layout.busiest() };
-    let crew = conductor.hire(Workload::Churn(churn))?;
-    conductor.measure_stage("safe_changes", crew, Stage::Load, Some(options.seconds(600.0)))?;
-    conductor.measure_stage("reads", crew, Stage::Stat, Some(options.seconds(60.0)))?;
+    let pool = conductor.start_workers(Workload::Churn(churn))?;
+    conductor.measure_stage("safe_changes", pool, Stage::Load, Some(options.seconds(600.0)))?;
+    conductor.measure_stage("reads", pool, Stage::Stat, Some(options.seconds(60.0)))?;
 
     let rivals = options.scaled(conductor.record.cores as u64);
     conductor.note("competing_threads", rivals as f64);
     let seconds = options.overload.unwrap_or(options.seconds(1800.0));
     amid_busy_threads(rivals, || {
-        conductor.measure_stage("safe_changes_contended", crew, Stage::Load, Some(seconds))
+        conductor.measure_stage("safe_changes_contended", pool, Stage::Load, Some(seconds))
     })?;
-    conductor.audit(crew)
+    conductor.audit(pool)
 }
 
 fn amid_busy_threads(count: u64, work: impl FnOnce() -> Result<()>) -> Result<()> {

@@ -30,10 +30,10 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, rank) = (conductor.options, conductor.layout.busiest());
     ensure!(conductor.layout.ranks >= 2, "a rank needs a peer to lose");
     let peer = conductor.layout.by_traffic(1);
-    let writers =
-        conductor.hire(Workload::Churn(Churn { clients: options.scaled(WRITERS) as usize, rank }))?;
+    let writers = conductor
+        .start_workers(Workload::Churn(Churn { clients: options.scaled(WRITERS) as usize, rank }))?;
     let shuttle = Shuttle { clients: options.scaled(RENAMERS) as usize, between: [peer, rank] };
-    let renamers = conductor.hire(Workload::Shuttle(shuttle))?;
+    let renamers = conductor.start_workers(Workload::Shuttle(shuttle))?;
     conductor.begin(writers, Stage::Fill, None)?;
     conductor.begin(renamers, Stage::Load, None)?;
     conductor.measure("steady", options.seconds(5.0))?;

@@ -20,5 +20,5 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     double_failure::flicker_until_recovered(conductor, &mut outage)?;
     storm::await_capabilities(conductor, &outage)?;
     outage.end(conductor)?;
-    [renamers, jobs, writers].into_iter().try_for_each(|crew| conductor.audit(crew))
+    [renamers, jobs, writers].into_iter().try_for_each(|pool| conductor.audit(pool))
 }

@@ -21,7 +21,7 @@ use tokio::{
 use self::orders::{Levels, Order, Plan, Report};
 use super::{
     clock,
-    probe::{Board, Probe},
+    probe::{Probe, SharedCounters},
     session::{Counters, Opener, Session, posix::Posix},
     workload::{Script, Stage},
 };
@@ -39,7 +39,7 @@ pub fn run() -> Result<()> {
 }
 
 async fn serve() -> Result<()> {
-    rankfs_net::keep_vigil();
+    rankfs_net::spin_before_sleeping();
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     let plan = lines.next_line().await?.context("a worker takes its plan from `rankfs bench`")?;
     let mut worker = Worker::connect(serde_json::from_str(&plan)?).await?;
@@ -65,7 +65,7 @@ struct Client {
 
 struct Worker {
     plan: Plan,
-    board: Arc<Board>,
+    board: Arc<SharedCounters>,
     sessions: Vec<Arc<Session>>,
     idle: Vec<Client>,
     /// A client that got a wrong answer does not come back, since it no longer knows what to expect.
@@ -84,7 +84,7 @@ impl Worker {
             .map_ok(Arc::new)
             .try_collect()
             .await?;
-        let board = Arc::new(Board::new(plan.layout, plan.access.is_library(), scripts.len()));
+        let board = Arc::new(SharedCounters::new(plan.layout, plan.access.is_library(), scripts.len()));
         let clients =
             scripts.into_iter().zip(&sessions).enumerate().map(|(slot, ((number, script), session))| {
                 Client { number, script, probe: Probe::new(session.clone(), board.clone(), slot, number) }

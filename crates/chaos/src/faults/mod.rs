@@ -1,4 +1,4 @@
-//! Doing harm. Several lanes each inflict one fault after another, so faults overlap with each other and
+//! Inflicting faults. Several injectors each inflict one fault after another, so faults overlap with each other and
 //! with the recoveries that they cause, while directories keep moving between ranks.
 //!
 //! A fault claims its victims, records itself, does its harm, and heals it. It returns `Ok(false)` if it
@@ -27,7 +27,7 @@ use self::{nodes::Role, partitions::Style};
 
 pub struct Schedule {
     pub kinds: Vec<Kind>,
-    pub lanes: usize,
+    pub injectors: usize,
     pub seed: u64,
     /// No fault begins after this.
     pub end: Instant,
@@ -36,21 +36,21 @@ pub struct Schedule {
 /// Returns once the last fault is healed.
 pub async fn inflict(stage: &Stage<'_>, schedule: &Schedule) -> Result<()> {
     let mut seeds = StdRng::seed_from_u64(schedule.seed);
-    let mut lane = || Lane { stage, random: StdRng::from_rng(&mut seeds) };
-    let lanes: Vec<_> = (0..schedule.lanes).map(|_| lane().run(schedule)).collect();
-    let lanes = async { try_join_all(lanes).await.map(drop) };
+    let mut injector = || Injector { stage, random: StdRng::from_rng(&mut seeds) };
+    let injectors: Vec<_> = (0..schedule.injectors).map(|_| injector().run(schedule)).collect();
+    let injectors = async { try_join_all(injectors).await.map(drop) };
     select! {
-        (result, ()) = async { tokio::join!(lanes, sleep_until(schedule.end)) } => result,
-        never = lane().keep_migrating() => never,
+        (result, ()) = async { tokio::join!(injectors, sleep_until(schedule.end)) } => result,
+        never = injector().keep_migrating() => never,
     }
 }
 
-struct Lane<'a> {
+struct Injector<'a> {
     stage: &'a Stage<'a>,
     random: StdRng,
 }
 
-impl Lane<'_> {
+impl Injector<'_> {
     async fn run(mut self, schedule: &Schedule) -> Result<()> {
         self.wait(1.0, 3.0).await;
         while Instant::now() < schedule.end {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
-use super::{Kind, Lane};
+use super::{Injector, Kind};
 use crate::history::Fault;
 
 /// How long to wait for a successor to be named, or for a holder to hand over.
@@ -20,7 +20,7 @@ pub enum Role {
     Monitor,
 }
 
-impl Lane<'_> {
+impl Injector<'_> {
     /// The nodes in this role that no fault has claimed.
     pub(super) fn free(&self, role: Role) -> Vec<String> {
         let status = self.stage.status();

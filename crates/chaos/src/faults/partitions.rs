@@ -9,7 +9,7 @@ use rankfs_proto::time::{CACHE_LEASE, HOLDER_LEASE};
 use rankfs_testbed::ceph::OSDS;
 use tokio::time::sleep;
 
-use super::{Kind, Lane, nodes::Role};
+use super::{Injector, Kind, nodes::Role};
 use crate::{
     history::Fault,
     load::client_name,
@@ -26,7 +26,7 @@ pub enum Style {
     Flapping,
 }
 
-impl Lane<'_> {
+impl Injector<'_> {
     pub(super) async fn partition(&mut self, kind: Kind, style: Style) -> Result<bool> {
         let cluster = &self.stage.testbed.cluster;
         let (monitors, servers, clients) = (cluster.monitors(), cluster.servers(), self.clients());
@@ -118,11 +118,11 @@ impl Lane<'_> {
         let paths = both_ways(&holders, &[STORE.to_owned()]);
         network.set_cut(&paths, true)?;
         sleep(HOLDER_LEASE).await;
-        join_all(stage.seats().into_iter().map(|seat| stage.crew.kill(seat))).await;
+        join_all(stage.seats().into_iter().map(|seat| stage.clients.kill(seat))).await;
         join_all(holders.iter().map(|name| cluster.kill(name))).await;
         network.set_cut(&paths, false)?;
         holders.iter().try_for_each(|name| cluster.start_node(name))?;
-        try_join_all(stage.seats().into_iter().map(|seat| stage.crew.seat(Some(seat)))).await?;
+        try_join_all(stage.seats().into_iter().map(|seat| stage.clients.seat(Some(seat)))).await?;
         drop(harm);
         // Until the dead clients' read grants have lapsed, there would be few changes to lose.
         sleep(CACHE_LEASE + Duration::from_secs(3)).await;

@@ -7,7 +7,7 @@ use rand::Rng;
 use rankfs_proto::{RankId, control::Action};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Kind, Lane};
+use super::{Injector, Kind};
 use crate::history::Fault;
 
 const DIRECTORIES: usize = 3;
@@ -15,9 +15,9 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(3);
 const MONITOR_PATIENCE: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-impl Lane<'_> {
+impl Injector<'_> {
     /// It excuses nothing, and other faults may hit the new rank like any other. It leaves the drain under
-    /// way, since that can take minutes in which this lane would do no harm.
+    /// way, since that can take minutes in which this injector would do no harm.
     pub(super) async fn add_and_drain(&mut self) -> Result<bool> {
         let (stage, status, usual) = (self.stage, self.stage.status(), self.stage.layout.ranks);
         if status.living_ranks().count() != usize::from(usual) {

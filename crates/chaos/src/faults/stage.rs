@@ -1,4 +1,4 @@
-//! What the lanes share.
+//! What the injectors share.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
@@ -16,7 +16,7 @@ use crate::{
     check::Promise,
     history::{Event, Fault, Recorder, now},
     layout::{Layout, Seat},
-    load::{Crew, client_name},
+    load::{Clients, client_name},
     testbed::Testbed,
 };
 
@@ -24,7 +24,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Stage<'a> {
     pub testbed: &'a Testbed,
-    pub crew: &'a Crew,
+    pub clients: &'a Clients,
     pub layout: &'a Layout,
     recorder: &'a Recorder,
     admin: Paths,
@@ -33,13 +33,13 @@ pub struct Stage<'a> {
 }
 
 /// A fault in force. Dropping it records that it is healed, and frees its victims.
-pub struct Harm<'a> {
+pub struct ActiveFault<'a> {
     stage: &'a Stage<'a>,
     id: u32,
     victims: Vec<String>,
 }
 
-impl Drop for Harm<'_> {
+impl Drop for ActiveFault<'_> {
     fn drop(&mut self) {
         self.stage.recorder.record(Event::Healed(self.id));
         self.stage.claimed.lock().retain(|name| !self.victims.contains(name));
@@ -49,12 +49,20 @@ impl Drop for Harm<'_> {
 impl<'a> Stage<'a> {
     pub fn new(
         testbed: &'a Testbed,
-        crew: &'a Crew,
+        clients: &'a Clients,
         layout: &'a Layout,
         recorder: &'a Recorder,
         admin: Paths,
     ) -> Self {
-        Stage { testbed, crew, layout, recorder, admin, status: Mutex::default(), claimed: Mutex::default() }
+        Stage {
+            testbed,
+            clients,
+            layout,
+            recorder,
+            admin,
+            status: Mutex::default(),
+            claimed: Mutex::default(),
+        }
     }
 
     /// Keeps the status fresh, and records who serves and when all is said to be well.
@@ -138,20 +146,20 @@ impl<'a> Stage<'a> {
     }
 
     /// A fault that stops its victims. None if another fault has one of them.
-    pub fn harm(&'a self, kind: Kind, victims: &[String]) -> Option<Harm<'a>> {
+    pub fn harm(&'a self, kind: Kind, victims: &[String]) -> Option<ActiveFault<'a>> {
         let servers =
             self.testbed.cluster.servers().into_iter().filter(|name| victims.contains(name)).collect();
         let silenced = self.seats_among(victims);
         self.begin(Fault { kind, what: victims.join(", "), servers, silenced }, victims)
     }
 
-    pub fn begin(&'a self, fault: Fault, victims: &[String]) -> Option<Harm<'a>> {
+    pub fn begin(&'a self, fault: Fault, victims: &[String]) -> Option<ActiveFault<'a>> {
         if !victims.iter().all(|name| self.is_free(name)) {
             return None;
         }
         self.claimed.lock().extend(victims.iter().cloned());
         eprintln!("{}: {}", fault.kind, fault.what);
-        Some(Harm {
+        Some(ActiveFault {
             stage: self,
             id: self.recorder.begin(|id| Event::Began(id, fault)),
             victims: victims.to_vec(),

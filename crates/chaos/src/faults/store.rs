@@ -11,7 +11,7 @@ use rankfs_testbed::{
 };
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Kind, Lane};
+use super::{Injector, Kind};
 use crate::history::Fault;
 
 const STORE_PAUSE: Duration = Duration::from_secs(30);
@@ -19,7 +19,7 @@ const SLOW_FOR: Duration = Duration::from_secs(25);
 /// Enough for an OSD to answer what has piled up.
 const TURN: Duration = Duration::from_millis(200);
 
-impl Lane<'_> {
+impl Injector<'_> {
     pub(super) async fn hinder_store(&mut self, kind: Kind) -> Result<bool> {
         let osd = self.random.random_range(0..OSDS);
         let pool = self.pick(&[METADATA_POOL, METADATA_POOL, DATA_POOL]).expect("there are pools");

@@ -6,7 +6,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    door::{Descriptor, Door, LockKind},
+    interface::{Descriptor, Interface, LockKind},
     stamp::{self, Decoder},
 };
 use crate::history::{Event, Recorder};
@@ -99,10 +99,15 @@ pub struct File<'a> {
 
 impl<'a> File<'a> {
     /// The file is made if it is missing, even for a reader, who then finds it empty.
-    pub fn open(door: &'a Door, recorder: &'a Recorder, path: &str, flags: OFlags) -> Option<File<'a>> {
+    pub fn open(
+        interface: &'a Interface,
+        recorder: &'a Recorder,
+        path: &str,
+        flags: OFlags,
+    ) -> Option<File<'a>> {
         let (opening, mut descriptor) = (Opening::new(recorder), None);
         opening.record(FileCall::Open(path.into()), || {
-            door.open(path, flags | OFlags::CREATE).map(|opened| descriptor = Some(opened))
+            interface.open(path, flags | OFlags::CREATE).map(|opened| descriptor = Some(opened))
         });
         Some(File { opening, descriptor: descriptor? })
     }

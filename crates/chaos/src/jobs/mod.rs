@@ -2,13 +2,13 @@
 //!
 //! Beside each client's other calls runs a [`scheduler`], which starts one [`program`] after another in several
 //! lanes, kills some, and passes their outputs on to other clients through a [`queue`]. A program records each call
-//! on a [`file`] on its way to a [`door`]. Every eight bytes that it writes carry a [`stamp`], so a reader can
+//! on a [`file`] on its way to an [`interface`]. Every eight bytes that it writes carry a [`stamp`], so a reader can
 //! tell which write it has been shown.
 
 mod audit;
 mod bindings;
-mod door;
 mod file;
+mod interface;
 pub mod program;
 mod queue;
 pub mod scheduler;

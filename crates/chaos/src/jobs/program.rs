@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     bindings::Mapping,
-    door::{Descriptor, Door, LockKind},
     file::{File, FileCall, Opening},
+    interface::{Descriptor, Interface, LockKind},
     queue::Queue,
     stamp::WORD,
 };
@@ -102,15 +102,20 @@ impl Args {
 
 /// A job's own process.
 pub fn main(args: Args) -> Result<()> {
-    run(&Door::Mount(args.mount.clone()), &args)
+    run(&Interface::Mount(args.mount.clone()), &args)
 }
 
-pub fn run(door: &Door, args: &Args) -> Result<()> {
+pub fn run(interface: &Interface, args: &Args) -> Result<()> {
     let (layout, recorder) =
         (History::layout(&args.history)?, Recorder::create(&args.history, &args.log_name())?);
     recorder.record(Event::JobBegan { client: args.client.clone(), job: args.log_name() });
-    let mut job =
-        Job { door, args, layout: &layout, recorder: &recorder, random: StdRng::seed_from_u64(args.seed) };
+    let mut job = Job {
+        interface,
+        args,
+        layout: &layout,
+        recorder: &recorder,
+        random: StdRng::seed_from_u64(args.seed),
+    };
     if let [id, at] = args.inherited[..] {
         let descriptor = Descriptor::Kernel(io::stdout().as_fd().try_clone_to_owned()?.into());
         File { opening: Opening { id, recorder: &recorder }, descriptor }.write(Some(at), Job::FORK_STEP);
@@ -140,7 +145,7 @@ pub fn run(door: &Door, args: &Args) -> Result<()> {
 type Outputs = Option<Vec<String>>;
 
 struct Job<'a> {
-    door: &'a Door,
+    interface: &'a Interface,
     args: &'a Args,
     layout: &'a Layout,
     recorder: &'a Recorder,
@@ -271,11 +276,11 @@ impl<'a> Job<'a> {
     }
 
     fn lock(&mut self) -> Outputs {
-        let kind = match self.door {
-            Door::Mount(_) | Door::Directory(_) => {
+        let kind = match self.interface {
+            Interface::Mount(_) | Interface::Directory(_) => {
                 *[LockKind::Flock, LockKind::Process, LockKind::Opening].choose(&mut self.random)?
             }
-            Door::Library(_) => LockKind::Flock,
+            Interface::Library(_) => LockKind::Flock,
         };
         thread::scope(|threads| {
             for _ in 0..if kind == LockKind::Process { 1 } else { 3 } {
@@ -331,9 +336,9 @@ impl<'a> Job<'a> {
 
     fn stand_by(&mut self) -> Result<Outputs> {
         let directory = self.args.paths.first().context("a bystander needs a directory")?;
-        let door = Door::Directory(fs::File::open(self.args.mount.join(directory))?);
+        let interface = Interface::Directory(fs::File::open(self.args.mount.join(directory))?);
         set_thread_uid(Uid::from_raw(BYSTANDER))?;
-        let mut job = Job { door: &door, random: StdRng::from_rng(&mut self.random), ..*self };
+        let mut job = Job { interface: &interface, random: StdRng::from_rng(&mut self.random), ..*self };
         for number in 0..50 {
             let path = format!("{directory}/{:x}.{number}", self.args.seed);
             let Some(file) = job.open(&path, OFlags::WRONLY) else { continue };
@@ -348,7 +353,7 @@ impl<'a> Job<'a> {
 
     fn remove(&self, path: &str) {
         self.recorder.record(Event::Removing(path.into()));
-        _ = self.door.remove(path);
+        _ = self.interface.remove(path);
     }
 
     fn read_whole(&mut self, path: &str) {
@@ -358,7 +363,7 @@ impl<'a> Job<'a> {
     }
 
     fn open(&self, path: &str, flags: OFlags) -> Option<File<'a>> {
-        File::open(self.door, self.recorder, path, flags)
+        File::open(self.interface, self.recorder, path, flags)
     }
 
     fn finish(&mut self, file: File<'_>) {
@@ -370,7 +375,7 @@ impl<'a> Job<'a> {
 
     /// It closes its copy of every descriptor that the job has.
     fn run_a_child(&self) {
-        if matches!(self.door, Door::Mount(_)) {
+        if matches!(self.interface, Interface::Mount(_)) {
             _ = Command::new("true").status();
         }
     }

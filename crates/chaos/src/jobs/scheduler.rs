@@ -17,7 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::{
     JobKind,
     bindings::CClient,
-    door::Door,
+    interface::Interface,
     program::{self, own_path},
     queue::Queue,
 };
@@ -44,18 +44,18 @@ pub fn run(cluster: &Path, args: Args) -> Result<()> {
     let recorder = Recorder::create(&args.history, &name)?;
     recorder.record(Event::Seated(args.seat));
     let input = thread::spawn(|| _ = io::copy(&mut io::stdin(), &mut io::sink()));
-    let door = match &args.mount {
-        Some(mount) => Door::Mount(mount.clone()),
+    let interface = match &args.mount {
+        Some(mount) => Interface::Mount(mount.clone()),
         None => loop {
             // A fault may keep the monitors away for longer than the library waits.
             match CClient::connect(cluster) {
-                Ok(client) => break Door::Library(client),
+                Ok(client) => break Interface::Library(client),
                 Err(error) if input.is_finished() => return Err(error),
                 Err(_) => thread::sleep(POLL_EVERY),
             }
         },
     };
-    let scheduler = Scheduler { args, layout, recorder, door, input };
+    let scheduler = Scheduler { args, layout, recorder, interface, input };
     let mut seeds = StdRng::seed_from_u64(scheduler.args.seed);
     thread::scope(|threads| {
         let lanes: Vec<_> = (scheduler.lanes().into_iter())
@@ -64,8 +64,8 @@ pub fn run(cluster: &Path, args: Args) -> Result<()> {
             .collect();
         lanes.into_iter().try_for_each(|lane| lane.join().expect("no lane panics"))
     })?;
-    let Scheduler { door, recorder, .. } = scheduler;
-    drop(door);
+    let Scheduler { interface, recorder, .. } = scheduler;
+    drop(interface);
     recorder.record(Event::JobsEnded);
     Ok(())
 }
@@ -74,7 +74,7 @@ struct Scheduler {
     args: Args,
     layout: Layout,
     recorder: Recorder,
-    door: Door,
+    interface: Interface,
     input: JoinHandle<()>,
 }
 
@@ -127,7 +127,7 @@ impl Scheduler {
 
     fn run_job(&self, job: &program::Args) -> Result<()> {
         if self.args.mount.is_none() {
-            return program::run(&self.door, job);
+            return program::run(&self.interface, job);
         }
         let began = now();
         let status = job.command()?.status()?;

@@ -1,10 +1,10 @@
 //! The clients. They use only the public library and system calls.
 //!
-//! The [`crew`] starts a process for each. There a [`worker`] chooses calls, and a [`session`] records
+//! [`clients`] starts a process for each. There a [`worker`] chooses calls, and a [`session`] records
 //! them on their way to the [`library`] or to a mount ([`posix`]).
 
+mod clients;
 mod contents;
-mod crew;
 mod library;
 mod namespace;
 mod posix;
@@ -12,7 +12,7 @@ mod session;
 pub mod worker;
 
 pub use self::{
-    crew::{Crew, PROBE, Setting, client_name},
+    clients::{Clients, PROBE, Setting, client_name},
     namespace::{audit, prepare},
     session::connect,
 };

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::{
     library::Library,
-    session::{Door, Session, connect},
+    session::{Interface, Session, connect},
 };
 use crate::{
     check::Promise,
@@ -60,8 +60,8 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
 pub async fn audit(cluster: &Path, history: &Path) -> Result<()> {
     let layout = History::layout(history)?;
     let paths = connect(cluster, "admin").await?;
-    let door = Door::Library(Library::new(paths.clone(), layout.clone()));
-    let session = Session::new(door, layout, Recorder::create(history, "audit")?);
+    let interface = Interface::Library(Library::new(paths.clone(), layout.clone()));
+    let session = Session::new(interface, layout, Recorder::create(history, "audit")?);
     session.recorder.record(
         match timeout(AUDIT_PATIENCE, read_everything(&session, &paths, history)).await {
             Ok(Ok(())) => Event::Audited,

@@ -27,13 +27,13 @@ pub async fn connect(cluster: &Path, credential: &str) -> Result<Paths> {
     Ok(Client::connect(cluster, options).await?.paths(Caller::root()))
 }
 
-pub enum Door {
+pub enum Interface {
     Library(Library),
     Mount(Arc<Posix>),
 }
 
 pub struct Session {
-    pub door: Door,
+    pub interface: Interface,
     pub layout: Layout,
     pub recorder: Arc<Recorder>,
     /// A client's threads share its unflushed writes, and close-to-open consistency promises nothing of those.
@@ -43,9 +43,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(door: Door, layout: Layout, recorder: Recorder) -> Session {
+    pub fn new(interface: Interface, layout: Layout, recorder: Recorder) -> Session {
         let recorder = Arc::new(recorder);
-        if let Door::Library(library) = &door {
+        if let Interface::Library(library) = &interface {
             let (mut ends, recorder) = (library.paths.client().session_ends(), recorder.clone());
             tokio::spawn(async move {
                 while let Ok(end) = ends.recv().await {
@@ -55,15 +55,15 @@ impl Session {
                 }
             });
         }
-        Session { door, layout, recorder, one_open_file: Mutex::new(()), unsettled: RefCell::default() }
+        Session { interface, layout, recorder, one_open_file: Mutex::new(()), unsettled: RefCell::default() }
     }
 
     /// After an early reply, it returns the task that waits for the change's fate.
     pub async fn call(&self, cell: Cell, op: Op) -> Option<JoinHandle<()>> {
         let _turn = if cell.usage() == Use::Contents { Some(self.one_open_file.lock().await) } else { None };
-        match &self.door {
-            Door::Library(library) => self.record(cell, op, library.perform(cell, op)).await,
-            Door::Mount(posix) => {
+        match &self.interface {
+            Interface::Library(library) => self.record(cell, op, library.perform(cell, op)).await,
+            Interface::Mount(posix) => {
                 self.record(cell, op, async { (blocking(posix, move |p| p.perform(cell, op)).await, None) })
                     .await
             }
@@ -72,12 +72,12 @@ impl Session {
 
     /// Gives whatever has the name `from` the name `to` as well.
     pub async fn link(&self, cell: Cell, from: Slot, to: Slot) -> Option<JoinHandle<()>> {
-        match &self.door {
-            Door::Library(library) => {
+        match &self.interface {
+            Interface::Library(library) => {
                 let file = library.handle(cell, from).await?;
                 self.record(cell, Op::Link(file.ino.0, to), library.link(cell, file, to)).await
             }
-            Door::Mount(posix) => {
+            Interface::Mount(posix) => {
                 let (file, inode) = blocking(posix, move |p| p.handle(cell, from)).await?;
                 let link = async { (blocking(posix, move |p| p.link(cell, &file, to)).await, None) };
                 self.record(cell, Op::Link(inode, to), link).await
@@ -87,7 +87,7 @@ impl Session {
 
     /// Reads a resized file through a mount, by locking a descriptor of this age.
     pub async fn read_under_lock(&self, slot: Slot, age: Duration) {
-        let Door::Mount(posix) = &self.door else { return };
+        let Interface::Mount(posix) = &self.interface else { return };
         let Some(file) = blocking(posix, move |p| p.open(Cell::Resized, slot)).await else { return };
         sleep(age).await;
         let read = async { (blocking(posix, move |_| length_under_lock(&file)).await, None) };
@@ -96,15 +96,17 @@ impl Session {
 
     /// It is not recorded, since it changes no value.
     pub async fn disturb(&self, slot: Slot, seat: Seat, way: Disturbance) {
-        let Door::Mount(posix) = &self.door else { return };
+        let Interface::Mount(posix) = &self.interface else { return };
         _ = blocking(posix, move |p| p.disturb(slot, seat, way)).await;
     }
 
     pub async fn sync(&self, seat: Seat) {
         let (began, covered) = (now(), self.unsettled.take());
-        let error = match &self.door {
-            Door::Library(library) => library.files.sync().await.err().map(|error| error.to_string()),
-            Door::Mount(posix) => blocking(posix, move |p| p.sync(seat)).await.err().map(|e| e.to_string()),
+        let error = match &self.interface {
+            Interface::Library(library) => library.files.sync().await.err().map(|error| error.to_string()),
+            Interface::Mount(posix) => {
+                blocking(posix, move |p| p.sync(seat)).await.err().map(|e| e.to_string())
+            }
         };
         if error.is_none() && covered.iter().any(|reply| reply.settled().is_none()) {
             self.recorder
@@ -120,14 +122,14 @@ impl Session {
             sleep(time).await;
             self.recorder.record(Event::Locked { slot, since });
         };
-        match &self.door {
-            Door::Library(library) => {
+        match &self.interface {
+            Interface::Library(library) => {
                 let Some(file) = library.try_lock(slot).await else { return };
                 hold().await;
                 // If this fails the lock stays ours, which only keeps others out.
                 _ = file.unlock_opening().await;
             }
-            Door::Mount(posix) => {
+            Interface::Mount(posix) => {
                 let Some(file) = blocking(posix, move |p| p.try_lock(slot)).await else { return };
                 hold().await;
                 blocking(posix, move |_| drop(file)).await;
@@ -137,7 +139,7 @@ impl Session {
 
     /// Whatever this could report, the last sync has.
     pub async fn close(&self) {
-        if let Door::Library(library) = &self.door {
+        if let Interface::Library(library) = &self.interface {
             _ = library.paths.client().close().await;
         }
     }

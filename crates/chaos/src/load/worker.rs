@@ -19,7 +19,7 @@ use super::{
     contents::LENGTHS,
     library::Library,
     posix::{Disturbance, Posix},
-    session::{Door, Session, connect},
+    session::{Interface, Session, connect},
 };
 use crate::{
     history::{Event, History, Op, Recorder},
@@ -96,11 +96,11 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
         .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
     };
-    let door = match mount {
-        Some(mount) => Door::Mount(Arc::new(Posix { mount, layout: layout.clone() })),
-        None => Door::Library(Library::new(connect(cluster, "client").await?, layout.clone())),
+    let interface = match mount {
+        Some(mount) => Interface::Mount(Arc::new(Posix { mount, layout: layout.clone() })),
+        None => Interface::Library(Library::new(connect(cluster, "client").await?, layout.clone())),
     };
-    let session = Session::new(door, layout, recorder);
+    let session = Session::new(interface, layout, recorder);
     let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
     let mut seeds = StdRng::seed_from_u64(seed);
     let workers = jobs
@@ -122,9 +122,9 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
 
 /// Gives up on a read that waits, unless it is a system call.
 async fn briefly(session: &Session, read: impl Future) {
-    match session.door {
-        Door::Library(_) => _ = timeout(WATCH_PATIENCE, read).await,
-        Door::Mount(_) => _ = read.await,
+    match session.interface {
+        Interface::Library(_) => _ = timeout(WATCH_PATIENCE, read).await,
+        Interface::Mount(_) => _ = read.await,
     }
 }
 
@@ -217,7 +217,7 @@ impl Worker<'_> {
 
     /// It reads only when the map changes, since a reader makes the holder commit, which leaves less to replay.
     async fn inspect(&mut self, seat: Seat) {
-        let Door::Library(library) = &self.session.door else { return };
+        let Interface::Library(library) = &self.session.interface else { return };
         let version = library.paths.client().map().version;
         if mem::replace(&mut self.map_version, version) == version {
             return;
@@ -244,7 +244,7 @@ impl Worker<'_> {
     fn rename_mode(&mut self, cell: Cell) -> RenameMode {
         // Linux looks the two names up in turn, and if it finds one inode it reports success without asking
         // the file system. Against other clients' renames, that is not one step.
-        if matches!((&self.session.door, cell), (Door::Mount(_), Cell::Shared(_))) {
+        if matches!((&self.session.interface, cell), (Interface::Mount(_), Cell::Shared(_))) {
             return RenameMode::NoReplace;
         }
         let modes = [RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];

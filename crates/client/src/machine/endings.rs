@@ -81,7 +81,7 @@ impl ClientMachine {
             self.end_session(rank, Ending::Refused(REVOKED.to_owned()), None);
         }
         self.fail_resting(&refusal);
-        self.parting.give_up(&mut self.env);
+        self.goodbyes.give_up(&mut self.env);
         self.review_unmapped();
     }
 
@@ -104,7 +104,7 @@ impl ClientMachine {
                 self.try_to_leave(rank);
             }
         }
-        self.parting.tick(&self.routes.map, &mut self.env);
+        self.goodbyes.tick(&self.routes.map, &mut self.env);
     }
 
     pub(super) fn start_closing(&mut self, ticket: Ticket, patience: Duration) {
@@ -132,7 +132,7 @@ impl ClientMachine {
                 self.end_session(rank, Ending::Closed, None);
             }
         }
-        if out_of_time || (self.sessions.is_empty() && self.parting.is_empty() && self.resting.is_empty()) {
+        if out_of_time || (self.sessions.is_empty() && self.goodbyes.is_empty() && self.resting.is_empty()) {
             self.finish_closing();
         } else if let Life::Closing { deadline: kept, .. } = &mut self.life {
             *kept = deadline;
@@ -141,7 +141,7 @@ impl ClientMachine {
 
     fn finish_closing(&mut self) {
         self.fail_resting(&Error::Closed);
-        self.parting.give_up(&mut self.env);
+        self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
         self.finish_syncs();
         let lost = self.syncs.take_loss(None);
@@ -175,7 +175,7 @@ impl ClientMachine {
             Ending::Retired | Ending::Closed => !session.new && session.window.is_empty(),
         };
         if done_with_it {
-            self.parting.start(session.host, session.token, mem::take(&mut session.link), &mut self.env);
+            self.goodbyes.start(session.host, session.token, mem::take(&mut session.link), &mut self.env);
         } else {
             session.link.close(&mut self.env);
         }

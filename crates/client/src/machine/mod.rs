@@ -12,7 +12,7 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `waits` | tells the monitors of a call that has waited long |
-//! | `endings`, `parting`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
+//! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod cache;
 mod call;
@@ -20,11 +20,11 @@ mod changes;
 mod deferrals;
 mod endings;
 mod env;
+mod goodbyes;
 mod hits;
 mod link;
 mod locks;
 mod monitors;
-mod parting;
 mod reads;
 mod recent;
 mod routes;
@@ -58,9 +58,9 @@ use rustc_hash::FxHashMap;
 use self::{
     endings::{Life, REVOKED},
     env::{Env, Peer},
+    goodbyes::Goodbyes,
     locks::Locks,
     monitors::Monitors,
-    parting::Partings,
     reads::OpenRead,
     routes::Routes,
     sealed::SealedCache,
@@ -99,7 +99,7 @@ pub struct ClientMachine {
     /// How often each file is open for writing.
     writing: BTreeMap<Ino, usize>,
     sealed: SealedCache,
-    parting: Partings,
+    goodbyes: Goodbyes,
     life: Life,
     /// The credential has been revoked, which is for good.
     revoked: bool,
@@ -124,7 +124,7 @@ impl ClientMachine {
             locks: Locks::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
-            parting: Partings::default(),
+            goodbyes: Goodbyes::default(),
             life: Life::Open,
             revoked: false,
             unmapped: Vec::new(),
@@ -288,7 +288,7 @@ impl ClientMachine {
             return;
         }
         self.routes.map = map;
-        self.parting.tick(&self.routes.map, &mut self.env);
+        self.goodbyes.tick(&self.routes.map, &mut self.env);
         for rank in self.ranks() {
             let undecided = self.sessions.get(&rank).is_some_and(|session| !session.window.is_empty());
             if self.routes.map.resolve(rank) != rank && !undecided {
@@ -303,7 +303,7 @@ impl ClientMachine {
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
             if matches!(message, ToClient::Farewell) {
-                self.parting.on_farewell(conn, env);
+                self.goodbyes.on_farewell(conn, env);
             }
             return;
         };
@@ -347,7 +347,7 @@ impl ClientMachine {
             Peer::Monitor | Peer::Relay => self.monitors.on_closed(conn, &mut self.env),
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
-                None => self.parting.on_closed(conn, &mut self.env),
+                None => self.goodbyes.on_closed(conn, &mut self.env),
             },
         }
     }
@@ -355,7 +355,7 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
-        let mut worried = !self.unmapped.is_empty() || self.parting.is_overdue(&mut self.env);
+        let mut worried = !self.unmapped.is_empty() || self.goodbyes.is_overdue(&mut self.env);
         for session in self.sessions.values_mut() {
             session
                 .forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));

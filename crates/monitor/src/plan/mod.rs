@@ -15,7 +15,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    record::{RankNote, Record},
+    record::{RankDetails, Record},
     survey::Survey,
 };
 
@@ -61,7 +61,7 @@ impl<'a> Draft<'a> {
         if let (Service::Draining { heir }, true) = (self.slot(rank).service, drained) {
             mark!("monitor: a drained rank retired");
             *self.slot_mut(rank) = RankSlot { epoch, holder: None, service: Service::Retired { heir } };
-            *self.note_mut(rank) = RankNote::default();
+            *self.note_mut(rank) = RankDetails::default();
         }
     }
 
@@ -100,7 +100,7 @@ impl<'a> Draft<'a> {
         &self.record.map.ranks[usize::from(rank)]
     }
 
-    fn note(&self, rank: RankId) -> &RankNote {
+    fn note(&self, rank: RankId) -> &RankDetails {
         &self.record.notes[usize::from(rank)]
     }
 
@@ -112,7 +112,7 @@ impl<'a> Draft<'a> {
         &mut self.map_mut().ranks[usize::from(rank)]
     }
 
-    fn note_mut(&mut self, rank: RankId) -> &mut RankNote {
+    fn note_mut(&mut self, rank: RankId) -> &mut RankDetails {
         &mut self.record.notes[usize::from(rank)]
     }
 }

@@ -8,7 +8,7 @@ use rankfs_proto::{
 };
 
 use super::{Draft, is_fit, is_warm};
-use crate::record::RankNote;
+use crate::record::RankDetails;
 
 const HISTORY: usize = 64;
 
@@ -66,7 +66,7 @@ impl<'a> Draft<'a> {
     pub(super) fn replace(&mut self, rank: RankId, cause: Cause) -> bool {
         let Some(successor) = self.successor(rank, &cause) else { return false };
         *self.note_mut(rank) =
-            RankNote { suspect: matches!(cause, Cause::Damaged(_)), ..RankNote::default() };
+            RankDetails { suspect: matches!(cause, Cause::Damaged(_)), ..RankDetails::default() };
         self.record.follows.remove(successor);
         let slot = self.slot_mut(rank);
         slot.epoch += 1;
@@ -109,6 +109,6 @@ impl<'a> Draft<'a> {
     fn set_aside(&mut self, rank: RankId, damage: String) {
         mark!("monitor: a damaged rank was set aside");
         self.slot_mut(rank).holder = None;
-        *self.note_mut(rank) = RankNote { damage: Some(damage), ..RankNote::default() };
+        *self.note_mut(rank) = RankDetails { damage: Some(damage), ..RankDetails::default() };
     }
 }

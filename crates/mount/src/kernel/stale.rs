@@ -44,7 +44,7 @@ impl Kernel {
     /// What to show of a purged inode to a `stat` that came at `asked_at`: the attributes that were last seen,
     /// with no links. The kernel uses working directories, pipes and `O_PATH` descriptors without opening them here,
     /// so nothing keeps those inodes from being purged.
-    pub fn remains(&self, id: INodeNo, asked_at: Instant) -> Option<Attr> {
+    pub fn last_attributes(&self, id: INodeNo, asked_at: Instant) -> Option<Attr> {
         self.inodes.with(id, |known| {
             let may_be_by_path = asked_at < known.found_at + NEXT_REQUEST_WITHIN;
             if may_be_by_path && matches!(known.attr.core.kind, Kind::File | Kind::Symlink) {
@@ -56,14 +56,14 @@ impl Kernel {
 }
 
 #[test]
-fn a_purged_inode_has_remains_unless_the_kernel_may_find_another_by_its_path() {
+fn a_purged_inode_shows_its_last_attributes_unless_the_kernel_may_find_another_by_its_path() {
     use rankfs_proto::{Core, Handle, Ino, Name};
     let kernel = Kernel::new(Handle { ino: Ino::ROOT, rank: 0 }, "/".into());
     let links = |ino, kind, wait| {
         let (handle, counts) = (Handle { ino: Ino(ino), rank: 0 }, Counts { links: 1, ..Counts::default() });
         let attr = Attr { handle, core: Core::new(kind, 0o644), counts };
         let (id, _) = kernel.remember(super::Found::new(INodeNo::ROOT, Name::new("name"), attr));
-        kernel.remains(id, Instant::now() + wait).map(|attr| attr.counts.links)
+        kernel.last_attributes(id, Instant::now() + wait).map(|attr| attr.counts.links)
     };
     assert_eq!(links(7, Kind::Fifo, Duration::ZERO), Some(0));
     assert_eq!(links(8, Kind::File, Duration::ZERO), None);

@@ -23,43 +23,51 @@ pub(super) enum Walk {
     First,
     /// It may be walking again, after its removal was refused.
     Second,
-    /// It surely is, and has come to the name that it means to remove.
+    /// It is walking again, and has come to the name that it means to remove.
     AtTheName,
 }
 
 #[derive(Default)]
 pub(super) struct StandIns {
-    /// For each thread that may be walking again, the name that it means to remove, if it surely is.
-    due: Mutex<FxHashMap<u32, Option<(INodeNo, Name)>>>,
+    /// By thread, from the refusal of its removal until its next removal.
+    refused: Mutex<FxHashMap<u32, Refusal>>,
     refusals: AtomicUsize,
+}
+
+enum Refusal {
+    /// The thread is walking its path again, to remove this name.
+    Retrying(INodeNo, Name),
+    /// It has had an error since, so it may be in another call by now.
+    MayHaveEnded,
 }
 
 impl StandIns {
     pub fn expect(&self, pid: u32, (dir, name): Place) {
-        let mut due = self.due.lock();
+        let mut refused = self.refused.lock();
         if self.refusals.fetch_add(1, Relaxed).is_multiple_of(SWEEP_EVERY) {
-            due.retain(|&pid, _| process::exists(pid));
+            refused.retain(|&pid, _| process::exists(pid));
         }
-        due.insert(pid, Some((dir, Name::new(name))));
+        refused.insert(pid, Refusal::Retrying(dir, Name::new(name)));
     }
 
     pub fn walk(&self, pid: u32, place: Place) -> Walk {
-        match self.due.lock().get(&pid) {
+        match self.refused.lock().get(&pid) {
             None => Walk::First,
-            Some(Some((dir, name))) if (*dir, &**name) == place => Walk::AtTheName,
+            Some(Refusal::Retrying(dir, name)) if (*dir, &**name) == place => Walk::AtTheName,
             Some(_) => Walk::Second,
         }
     }
 
-    /// An error may end the thread's call, so it gets no stand-in. But the kernel goes on after some, such as
-    /// that of a name which it had cached, so its next removal cannot be refused either.
+    /// After an error we no longer know where the thread is. Its call may have ended, and then a stand-in would go to
+    /// some later call that needs the real file, so it gets none. Or the kernel may still be on its second walk, as it
+    /// is when a name that it had cached fails. It would not walk a third time, so we must not refuse it again either.
     pub fn note_error(&self, pid: u32) {
-        self.due.lock().entry(pid).and_modify(|due| *due = None);
+        self.refused.lock().entry(pid).and_modify(|refusal| *refusal = Refusal::MayHaveEnded);
     }
 
     /// The thread's removal has come. Says whether this may be its second walk.
     pub fn end(&self, pid: u32) -> bool {
-        self.due.lock().remove(&pid).is_some()
+        self.refused.lock().remove(&pid).is_some()
     }
 }
 

@@ -33,7 +33,7 @@ impl Call {
         match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
             Ok(attr) if for_opening => Ok(kernel.answer_size(id, attr)),
             Ok(attr) => Ok(kernel.answer_stat(id, self.pid, attr)),
-            Err(Errno::Stale) if !for_opening => kernel.remains(id, asked_at).ok_or(Errno::Stale),
+            Err(Errno::Stale) if !for_opening => kernel.last_attributes(id, asked_at).ok_or(Errno::Stale),
             Err(errno) => Err(errno),
         }
     }

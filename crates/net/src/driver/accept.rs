@@ -15,11 +15,11 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    connection::{self, Parting},
+    connection::{self, Exit},
     intake::Intakes,
-    lanes,
     link::Link,
     shared::{Arrival, Shared},
+    threads,
 };
 use crate::{
     Refusal, raise_descriptor_limit,
@@ -40,7 +40,7 @@ const MIN_HANDSHAKES: usize = 8;
 const CLOSE_PAUSE: Duration = Duration::from_millis(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
-struct Door<M: Machine> {
+struct Acceptor<M: Machine> {
     shared: Arc<Shared<M>>,
     /// By order of arrival. Dropping the sender ends the handshake.
     handshakes: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
@@ -54,7 +54,7 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
     // Leave descriptors for the store and for those who are already in.
     let limit = (raise_descriptor_limit() / 2).min(MAX_HANDSHAKES) as usize;
     let urgent_places = Semaphore::new(MAX_URGENT_HANDSHAKES);
-    let door = Arc::new(Door {
+    let acceptor = Arc::new(Acceptor {
         shared,
         handshakes: Mutex::default(),
         urgent_places,
@@ -65,22 +65,22 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
         match listener.accept().await {
             Ok((socket, from)) => {
                 let (keep, dropped) = oneshot::channel();
-                let mut handshakes = door.handshakes.lock();
+                let mut handshakes = acceptor.handshakes.lock();
                 if handshakes.len() >= limit {
                     handshakes.pop_first();
                 }
                 handshakes.insert(arrival, keep);
-                tokio::spawn(door.clone().let_in(arrival, socket, from, dropped));
+                tokio::spawn(acceptor.clone().let_in(arrival, socket, from, dropped));
             }
             Err(error) => {
-                door.warn(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
-                sleep(if door.make_room() { CLOSE_PAUSE } else { ACCEPT_PAUSE }).await;
+                acceptor.warn(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
+                sleep(if acceptor.make_room() { CLOSE_PAUSE } else { ACCEPT_PAUSE }).await;
             }
         }
     }
 }
 
-impl<M: Machine + Send + 'static> Door<M> {
+impl<M: Machine + Send + 'static> Acceptor<M> {
     /// Descriptors can run out before the limit on handshakes is reached. Returns whether it freed one.
     fn make_room(&self) -> bool {
         let mut handshakes = self.handshakes.lock();
@@ -119,7 +119,8 @@ impl<M: Machine + Send + 'static> Door<M> {
         let (conn, peer) = (Conn::Accepted(arrival), secured.peer.clone());
         let (link, wire) =
             (Link::new(self.shared.is_urgent(peer.role), self.intakes.of(&peer)), Wire::new(secured));
-        let home = if link.urgent { lanes::urgent() } else { self.shared.threads.first_with_room() }.clone();
+        let home =
+            if link.urgent { threads::urgent() } else { self.shared.threads.first_with_room() }.clone();
         home.clone().spawn(async move {
             link.open(wire);
             self.shared.submit(Arrival::Accepted(conn, link.clone(), peer), link.urgent);
@@ -130,8 +131,8 @@ impl<M: Machine + Send + 'static> Door<M> {
     fn serve_on(self: Arc<Self>, home: &Handle, conn: Conn, link: Arc<Link>, from: SocketAddr) {
         home.spawn(async move {
             match connection::serve(&self.shared, conn, &link).await {
-                Ok(Parting::Closed) => {}
-                Ok(Parting::MoveTo(home)) => self.serve_on(&home, conn, link, from),
+                Ok(Exit::Closed) => {}
+                Ok(Exit::MoveTo(home)) => self.serve_on(&home, conn, link, from),
                 Err(error) => {
                     self.report(from, &error);
                     self.shared.submit(Arrival::Lost(conn), link.urgent);

@@ -19,9 +19,9 @@ use tokio::{
 };
 
 use super::{
-    lanes,
     link::Link,
     shared::{Arrival, Messages, Shared},
+    threads,
 };
 use crate::{
     Refusal,
@@ -67,7 +67,7 @@ pub async fn dial<M: Machine + Send + 'static>(
 }
 
 /// Why a thread has stopped serving a connection that did not break.
-pub enum Parting {
+pub enum Exit {
     /// By the machine.
     Closed,
     /// Only an accepted connection moves.
@@ -78,20 +78,20 @@ pub async fn serve<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
     link: &Arc<Link>,
-) -> io::Result<Parting> {
+) -> io::Result<Exit> {
     let wire = link.settle();
     if matches!(conn, Conn::Accepted(_)) {
         wire.move_here()?;
     }
     select! {
         biased;
-        home = read(shared, conn, link, wire) => return Ok(Parting::MoveTo(home?)),
+        home = read(shared, conn, link, wire) => return Ok(Exit::MoveTo(home?)),
         closed = write(link, wire) => closed?,
     };
     if let Some(socket) = wire.take_socket() {
         Box::pin(socket::linger(&socket)).await;
     }
-    Ok(Parting::Closed)
+    Ok(Exit::Closed)
 }
 
 /// Returns only between two messages, with a thread that had better go on.
@@ -139,7 +139,7 @@ async fn read<M: Machine + Send + 'static>(
             Some(reservation) => Box::pin(timeout_at(reservation.deadline, wire.readable())).await??,
             None => wire.readable().await?,
         }
-        lanes::note_work();
+        threads::note_work();
         wire.receive(&mut plain)?;
         may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
     }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Machine};
 
 use super::shared::{Arrival, Shared};
-use crate::{Vigil, clock};
+use crate::{Spinner, clock};
 
 const WINDOW: Duration = Duration::from_millis(2);
 const DRY_AFTER: Duration = Duration::from_micros(100);
@@ -30,7 +30,7 @@ pub struct Engine<T> {
     waiting: AtomicUsize,
     inbox: Mutex<Inbox<T>>,
     thread: OnceLock<Thread>,
-    vigil: Vigil,
+    spinner: Spinner,
 }
 
 struct Inbox<T> {
@@ -64,7 +64,7 @@ impl<T> Engine<T> {
             waiting: AtomicUsize::new(0),
             inbox,
             thread: OnceLock::new(),
-            vigil: Vigil::new(DRY_AFTER),
+            spinner: Spinner::new(DRY_AFTER),
         }
     }
 
@@ -95,8 +95,8 @@ impl<T> Engine<T> {
     /// False if nothing came for a while, in which case it is now at rest.
     fn next_batch(&self, batch: &mut Vec<Arrival<T>>) -> bool {
         let waiting = || (self.waiting.load(Ordering::Acquire) > 0).then_some(());
-        // To offer its core could keep every client waiting for a whole time slice.
-        waiting().or_else(|| self.vigil.watch_pausing(std::hint::spin_loop, waiting));
+        // It does not yield between polls: that could keep every client waiting for a whole time slice.
+        waiting().or_else(|| self.spinner.spin_with(std::hint::spin_loop, waiting));
         let (inbox, mut messages) = (&mut *self.inbox.lock(), 0);
         // One of each at least, so that neither kind can starve the other.
         for queue in [&mut inbox.urgent, &mut inbox.ordinary] {

@@ -13,14 +13,14 @@ use rankfs_proto::Message;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
-use super::{intake::Intake, lanes::Lane};
+use super::{intake::Intake, threads::IoThread};
 use crate::transport::wire::Wire;
 
 /// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
 const MAX_QUEUED: usize = 1 << 18;
 
-/// The lane that reads a connection, if a lane does.
-pub type Home = Option<&'static Lane>;
+/// The thread that reads a connection, if it is one of our own.
+pub type Home = Option<&'static IoThread>;
 
 pub struct Link {
     /// It joins two daemons.
@@ -67,7 +67,7 @@ impl Link {
 
     /// For its task, on the thread that will read it from now on.
     pub fn settle(&self) -> &Wire {
-        self.queue.lock().home = Lane::current();
+        self.queue.lock().home = IoThread::current();
         self.wire.get().expect("it is open")
     }
 

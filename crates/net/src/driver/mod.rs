@@ -9,10 +9,10 @@ mod accept;
 mod connection;
 mod engine;
 mod intake;
-mod lanes;
 mod link;
 mod panics;
 mod shared;
+mod threads;
 mod timer;
 
 use std::{net::TcpListener, sync::Arc};
@@ -22,8 +22,8 @@ use rankfs_proto::{
     machine::{Effect, Machine},
 };
 
-pub use self::lanes::{Threads, keep_vigil};
 use self::shared::Shared;
+pub use self::threads::{Threads, spin_before_sleeping};
 use crate::{Credential, Refusal, clock};
 
 /// Dropping it stops the machine.

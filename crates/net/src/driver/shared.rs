@@ -29,9 +29,9 @@ use tokio_util::sync::CancellationToken;
 use super::{
     connection,
     engine::{Engine, Gauge},
-    lanes::{self, Post, Threads},
     link::{Home, Link},
     panics::{AbortOnPanic, abort},
+    threads::{self, FlushBatch, Threads},
 };
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
 
@@ -64,13 +64,13 @@ pub struct Core<M: Machine> {
 }
 
 /// What a turn leaves to be done once the lock is free.
-enum Chore<T> {
+enum Deferred<T> {
     Flush(Arc<Link>, Home),
     Dial { conn: Conn, link: Arc<Link>, address: String, role: Role },
     Run(Job<T>),
 }
 
-type Chores<T> = SmallVec<[Chore<T>; 2]>;
+type DeferredWork<T> = SmallVec<[Deferred<T>; 2]>;
 /// Most reads bring one.
 pub type Messages = SmallVec<[Message; 1]>;
 
@@ -166,61 +166,69 @@ impl<M: Machine + Send + 'static> Shared<M> {
         let Core { machine, effects, .. } = &mut *core;
         let deadline = machine.poll(now, effects);
         let alarm_moved = deadline.0 < self.alarm.fetch_min(deadline.0, SeqCst);
-        let chores = self.queue_effects(&mut core);
+        let deferred = self.queue_effects(&mut core);
         let busy = self.engine.as_ref().filter(|_| core.gauge.is_busy_after(now.instant));
         drop((abort_on_panic, core));
 
         busy.inspect(|engine| engine.wake());
-        self.do_chores(chores);
+        self.run_deferred(deferred);
         if alarm_moved {
             self.alarm_moved.notify_one();
         }
         result
     }
 
-    fn queue_effects(&self, core: &mut Core<M>) -> Chores<M::Done> {
-        let mut chores = Chores::new();
+    fn queue_effects(&self, core: &mut Core<M>) -> DeferredWork<M::Done> {
+        let mut deferred = DeferredWork::new();
         for effect in core.effects.drain(..) {
             match effect {
                 Effect::Send { conn, message } => {
                     if let Some(link) = core.links.get(&conn)
                         && let Some(home) = link.push(message)
                     {
-                        chores.push(Chore::Flush(link.clone(), home));
+                        deferred.push(Deferred::Flush(link.clone(), home));
                     }
                 }
                 Effect::Dial { conn, address, role } => {
                     let link = Link::new(self.is_urgent(role), None);
                     core.links.insert(conn, link.clone());
-                    chores.push(Chore::Dial { conn, link, address, role });
+                    deferred.push(Deferred::Dial { conn, link, address, role });
                 }
                 Effect::Close { conn } => core.links.remove(&conn).iter().for_each(|link| link.close()),
-                Effect::Run(job) => chores.push(Chore::Run(job)),
+                Effect::Run(job) => deferred.push(Deferred::Run(job)),
             }
         }
-        chores
+        deferred
     }
 
     /// Jobs start first, since a commit takes far longer than a write.
-    fn do_chores(self: &Arc<Self>, chores: Chores<M::Done>) {
+    fn run_deferred(self: &Arc<Self>, deferred: DeferredWork<M::Done>) {
         let engaged = self.engine.as_ref().is_some_and(Engine::is_running);
         let mut own: SmallVec<[_; FLUSH_LOT]> = SmallVec::new();
-        let mut post = Post::default();
-        for chore in chores {
-            match chore {
-                Chore::Flush(link, Some(home)) if engaged || own.len() >= FLUSH_LOT => post.add(home, link),
-                Chore::Flush(link, _) if link.urgent => link.flush(),
-                Chore::Flush(link, _) if link.is_crowded() => {
+        let mut batch = FlushBatch::default();
+        for work in deferred {
+            match work {
+                Deferred::Flush(link, Some(home)) if engaged || own.len() >= FLUSH_LOT => {
+                    batch.add(home, link)
+                }
+                Deferred::Flush(link, _) if link.urgent => link.flush(),
+                Deferred::Flush(link, _) if link.is_crowded() => {
                     self.threads.next().spawn(yield_now().map(move |()| link.flush()));
                 }
-                Chore::Flush(link, _) => own.push(link),
-                Chore::Dial { conn, link, address, role } => {
-                    self.lane(link.urgent).spawn(connection::dial(self.clone(), conn, link, address, role));
+                Deferred::Flush(link, _) => own.push(link),
+                Deferred::Dial { conn, link, address, role } => {
+                    self.runtime_for(link.urgent).spawn(connection::dial(
+                        self.clone(),
+                        conn,
+                        link,
+                        address,
+                        role,
+                    ));
                 }
-                Chore::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
+                Deferred::Run(job) => self.spawn_until_stopped(self.clone().run(job)),
             }
         }
-        post.send();
+        batch.send();
         own.iter().for_each(|link| link.flush());
     }
 
@@ -228,7 +236,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
     async fn run(self: Arc<Self>, job: Job<M::Done>) {
         let work = AssertUnwindSafe(job.future).catch_unwind().map(|done| done.unwrap_or_else(|_| abort()));
         let done = if job.heavy {
-            lanes::heavy().spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
+            threads::heavy().spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
         } else {
             Some(work.await)
         };
@@ -242,14 +250,14 @@ impl<M: Machine + Send + 'static> Shared<M> {
         is_daemon(peer) && is_daemon(self.credential.identity().role)
     }
 
-    pub fn lane(&self, urgent: bool) -> &Handle {
-        if urgent { lanes::urgent() } else { self.threads.next() }
+    pub fn runtime_for(&self, urgent: bool) -> &Handle {
+        if urgent { threads::urgent() } else { self.threads.next() }
     }
 
     /// For the driver's own tasks, which are urgent in a daemon.
     pub fn spawn_until_stopped(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let lane = self.lane(is_daemon(self.credential.identity().role));
-        lane.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+        let runtime = self.runtime_for(is_daemon(self.credential.identity().role));
+        runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }
 
     pub fn stop(&self) {

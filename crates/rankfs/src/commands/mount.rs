@@ -161,7 +161,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let runtime =
         Builder::new_current_thread().max_blocking_threads(MAX_WAITING_THREADS).enable_all().build()?;
     let served = runtime.block_on(async {
-        rankfs_net::keep_vigil();
+        rankfs_net::spin_before_sleeping();
         let stop = StopRequests::new()?;
         let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;
         tokio::spawn(unmount_when_asked(stop, mount.entry()));

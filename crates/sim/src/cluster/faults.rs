@@ -77,7 +77,7 @@ pub enum Fault {
 pub struct Faults {
     next: FaultId,
     active: BTreeMap<FaultId, Fault>,
-    harm: BTreeMap<NodeId, Harm>,
+    harm: BTreeMap<NodeId, ActiveFault>,
     last_lifted: Instant,
     /// An administrator asked for these clients' evictions.
     pub(super) expelled: Vec<(NodeId, RankId)>,
@@ -88,7 +88,7 @@ pub struct Faults {
 }
 
 #[derive(Default)]
-struct Harm {
+struct ActiveFault {
     faults: u32,
     since: Instant,
     before: Duration,
@@ -278,8 +278,9 @@ impl Cluster {
 
     pub(super) fn may_evict(&self, client: NodeId, rank: RankId) -> bool {
         let (now, harm) = (self.now(), self.faults.harm.get(&client));
-        let absent =
-            |harm: &Harm| harm.before + if harm.faults > 0 { now - harm.since } else { Duration::ZERO };
+        let absent = |harm: &ActiveFault| {
+            harm.before + if harm.faults > 0 { now - harm.since } else { Duration::ZERO }
+        };
         let expelled = |&(node, from): &(NodeId, RankId)| {
             node == client && self.map().resolve(from) == self.map().resolve(rank)
         };

@@ -14,15 +14,15 @@ use crate::{
 
 const REMOVING_AT_ONCE: usize = 16;
 
-pub struct Steward {
+pub struct Fixture {
     runtime: Handle,
     session: Session,
 }
 
-impl Steward {
-    pub fn connect(runtime: Handle, access: &Access) -> Result<Steward> {
+impl Fixture {
+    pub fn connect(runtime: Handle, access: &Access) -> Result<Fixture> {
         let session = runtime.block_on(Opener::new(access, None)?.open(0))?;
-        Ok(Steward { runtime, session })
+        Ok(Fixture { runtime, session })
     }
 
     fn call(&self, call: Call) -> io::Result<Reply> {

@@ -24,22 +24,22 @@ use crate::{
 const SOCKETS_PER_WORKER: usize = 16_000;
 const EXIT_PATIENCE: Duration = Duration::from_secs(15);
 
-pub struct Crew {
+pub struct WorkerPool {
     workers: Vec<Worker>,
     /// In all parts together.
     pub clients: usize,
     pub levels: Levels,
 }
 
-impl Crew {
+impl WorkerPool {
     /// Starts about `workers` processes, and one more for the teams that are to die.
-    pub fn hire(
+    pub fn start(
         access: &Access,
         layout: Layout,
         workload: Workload,
         part: Part,
         workers: usize,
-    ) -> Result<Crew> {
+    ) -> Result<WorkerPool> {
         let survivors = workload.teams() - workload.doomed_teams();
         let teams: Vec<_> = (part.index..survivors).step_by(part.of).collect();
         // A client that cannot reach rank 0 may try every other, and more than one monitor.
@@ -50,13 +50,13 @@ impl Crew {
         let doomed = (workload.doomed_teams() > 0).then(|| ((survivors..workload.teams()).collect(), true));
 
         let clients = workload.teams() * workload.team_size();
-        let mut crew = Crew { workers: Vec::new(), clients, levels: Levels::default() };
+        let mut pool = WorkerPool { workers: Vec::new(), clients, levels: Levels::default() };
         for (teams, doomed) in shares.chain(doomed) {
-            crew.workers
+            pool.workers
                 .push(Worker::spawn(&Plan { access: access.clone(), layout, workload, teams }, doomed)?);
         }
-        crew.gather(&mut Tally::default())?;
-        Ok(crew)
+        pool.gather(&mut Tally::default())?;
+        Ok(pool)
     }
 
     /// Adds what the workers have seen since the last order to `tally`.
@@ -83,7 +83,7 @@ impl Crew {
         self.workers.retain(|worker| !worker.doomed);
     }
 
-    /// Lets the clients end their sessions. Dropping the crew just kills them.
+    /// Lets the clients end their sessions. Dropping the pool just kills them.
     pub fn dismiss(&mut self) {
         self.workers.iter_mut().for_each(|worker| worker.process.stdin = None);
         let began = Instant::now();

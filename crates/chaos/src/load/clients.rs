@@ -48,7 +48,7 @@ pub struct Setting {
     pub prefixes: BTreeMap<String, Vec<String>>,
 }
 
-pub struct Crew {
+pub struct Clients {
     setting: Setting,
     seeds: Mutex<StdRng>,
     /// The probe has no seat.
@@ -84,15 +84,15 @@ impl Drop for Mount {
     }
 }
 
-impl Crew {
-    pub async fn start(setting: Setting, seats: Seat, seed: u64) -> Result<Crew> {
+impl Clients {
+    pub async fn start(setting: Setting, seats: Seat, seed: u64) -> Result<Clients> {
         fs::create_dir_all(setting.scratch.join("logs"))?;
-        let crew =
-            Crew { setting, seeds: Mutex::new(StdRng::seed_from_u64(seed)), members: Mutex::default() };
+        let clients =
+            Clients { setting, seeds: Mutex::new(StdRng::seed_from_u64(seed)), members: Mutex::default() };
         for seat in (0..seats).map(Some).chain([None]) {
-            crew.seat(seat).await?;
+            clients.seat(seat).await?;
         }
-        Ok(crew)
+        Ok(clients)
     }
 
     /// Starts a client.

@@ -43,7 +43,7 @@ struct Failures {
     error: StoreError,
 }
 
-pub struct Keeper {
+pub struct MapStore {
     store: SharedStore,
     first: Arc<Record>,
     record: Option<Arc<Record>>,
@@ -61,9 +61,9 @@ pub struct Keeper {
     just_answered: bool,
 }
 
-impl Keeper {
-    pub fn new(store: SharedStore, first: Record) -> Keeper {
-        Keeper {
+impl MapStore {
+    pub fn new(store: SharedStore, first: Record) -> MapStore {
+        MapStore {
             store,
             first: Arc::new(first),
             record: None,

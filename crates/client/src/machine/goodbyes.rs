@@ -13,45 +13,45 @@ use rankfs_proto::{
 use super::{env::Env, link::Link, session::OVERDUE};
 
 #[derive(Default)]
-pub(super) struct Partings(Vec<Parting>);
+pub(super) struct Goodbyes(Vec<Goodbye>);
 
-struct Parting {
+struct Goodbye {
     rank: RankId,
     token: SessionToken,
     link: Link,
     began: Instant,
 }
 
-impl Partings {
+impl Goodbyes {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Whether a newer map might help.
     pub fn is_overdue(&self, env: &mut Env) -> bool {
-        self.0.iter().any(|parting| env.is_due(parting.began + OVERDUE))
+        self.0.iter().any(|goodbye| env.is_due(goodbye.began + OVERDUE))
     }
 
     pub fn start(&mut self, rank: RankId, token: SessionToken, link: Link, env: &mut Env) {
         link.send(ToRank::Goodbye, env);
-        self.0.push(Parting { rank, token, link, began: env.now });
+        self.0.push(Goodbye { rank, token, link, began: env.now });
         env.wake_by(env.now);
     }
 
     pub fn on_farewell(&mut self, conn: Conn, env: &mut Env) {
-        self.end(env, |parting| parting.link.is(conn));
+        self.end(env, |goodbye| goodbye.link.is(conn));
     }
 
     pub fn on_closed(&mut self, conn: Conn, env: &mut Env) {
-        if let Some(parting) = self.0.iter_mut().find(|parting| parting.link.is(conn)) {
-            parting.link.on_closed(env);
+        if let Some(goodbye) = self.0.iter_mut().find(|goodbye| goodbye.link.is(conn)) {
+            goodbye.link.on_closed(env);
         }
     }
 
     /// Call when the map changes, too.
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
-        self.end(env, |parting| map.resolve(parting.rank) != parting.rank);
-        for Parting { rank, token, link, .. } in &mut self.0 {
+        self.end(env, |goodbye| map.resolve(goodbye.rank) != goodbye.rank);
+        for Goodbye { rank, token, link, .. } in &mut self.0 {
             // It has nothing to renew, but must give up a connection that has gone silent.
             link.tick(env);
             if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
@@ -66,11 +66,11 @@ impl Partings {
         self.end(env, |_| true);
     }
 
-    fn end(&mut self, env: &mut Env, is_over: impl Fn(&Parting) -> bool) {
-        self.0.retain_mut(|parting| {
-            let over = is_over(parting);
+    fn end(&mut self, env: &mut Env, is_over: impl Fn(&Goodbye) -> bool) {
+        self.0.retain_mut(|goodbye| {
+            let over = is_over(goodbye);
             if over {
-                parting.link.close(env);
+                goodbye.link.close(env);
             }
             !over
         });

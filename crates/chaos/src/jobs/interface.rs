@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, fcntl_lock, flock, 
 
 use super::bindings::CClient;
 
-pub enum Door {
+pub enum Interface {
     Mount(PathBuf),
     /// One directory of a mount, which holds every file that is named. No path is walked to reach it.
     Directory(fs::File),
@@ -36,24 +36,26 @@ pub enum LockKind {
     Opening,
 }
 
-impl Door {
+impl Interface {
     pub fn open(&self, path: &str, flags: OFlags) -> io::Result<Descriptor<'_>> {
         let in_kernel = |directory, path: &Path| {
             let file = openat(directory, path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o644))?;
             io::Result::Ok(Descriptor::Kernel(file.into()))
         };
         Ok(match self {
-            Door::Mount(mount) => in_kernel(CWD, &mount.join(path))?,
-            Door::Directory(directory) => in_kernel(directory.as_fd(), last_name(path))?,
-            Door::Library(client) => Descriptor::Library(client, client.open(path, flags.bits() as c_int)?),
+            Interface::Mount(mount) => in_kernel(CWD, &mount.join(path))?,
+            Interface::Directory(directory) => in_kernel(directory.as_fd(), last_name(path))?,
+            Interface::Library(client) => {
+                Descriptor::Library(client, client.open(path, flags.bits() as c_int)?)
+            }
         })
     }
 
     pub fn remove(&self, path: &str) -> io::Result<()> {
         match self {
-            Door::Mount(mount) => fs::remove_file(mount.join(path)),
-            Door::Directory(directory) => Ok(unlinkat(directory, last_name(path), AtFlags::empty())?),
-            Door::Library(client) => client.unlink(path),
+            Interface::Mount(mount) => fs::remove_file(mount.join(path)),
+            Interface::Directory(directory) => Ok(unlinkat(directory, last_name(path), AtFlags::empty())?),
+            Interface::Library(client) => client.unlink(path),
         }
     }
 }

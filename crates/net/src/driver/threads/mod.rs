@@ -1,7 +1,7 @@
 //! Where work runs. Clients' connections use a driver's [`Threads`]. Two more runtimes are shared by the
 //! whole process, and start on first use.
 
-mod lane;
+mod io_thread;
 mod load;
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 use rankfs_proto::machine::Conn;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::lane::{Lane, Post, keep_vigil, note_work};
+pub use self::io_thread::{FlushBatch, IoThread, note_work, spin_before_sleeping};
 use crate::PerProcess;
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
@@ -21,12 +21,12 @@ const HEAVY_NICENESS: i32 = 5;
 
 /// Runtimes for connections.
 pub struct Threads {
-    homes: Homes,
-    dealt: AtomicUsize,
+    runtimes: Runtimes,
+    turn: AtomicUsize,
 }
 
-enum Homes {
-    Lanes(Box<[&'static Lane]>),
+enum Runtimes {
+    Own(Box<[&'static IoThread]>),
     /// Somebody else's runtime, which spreads the work as it sees fit.
     Borrowed(Handle),
 }
@@ -35,58 +35,58 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let lanes = (0..count.max(1)).map(|_| start_thread("clients")).collect();
-        Threads { homes: Homes::Lanes(lanes), dealt: AtomicUsize::new(0) }
+        let threads = (0..count.max(1)).map(|_| start_thread("clients")).collect();
+        Threads { runtimes: Runtimes::Own(threads), turn: AtomicUsize::new(0) }
     }
 
     /// The runtime that the caller is in.
     pub fn current() -> Threads {
-        Threads { homes: Homes::Borrowed(Handle::current()), dealt: AtomicUsize::new(0) }
+        Threads { runtimes: Runtimes::Borrowed(Handle::current()), turn: AtomicUsize::new(0) }
     }
 
     pub fn are_several(&self) -> bool {
-        matches!(&self.homes, Homes::Lanes(lanes) if lanes.len() > 1)
+        matches!(&self.runtimes, Runtimes::Own(threads) if threads.len() > 1)
     }
 
     /// Each in turn.
     pub fn next(&self) -> &Handle {
-        self.pick(|lanes| self.dealt.fetch_add(1, Relaxed) % lanes.len())
+        self.pick(|threads| self.turn.fetch_add(1, Relaxed) % threads.len())
     }
 
     /// Where a new connection starts. Few busy threads serve sooner than many that sleep between requests.
     pub(crate) fn first_with_room(&self) -> &Handle {
-        self.pick(|lanes| load::first_with_room(&loads(lanes)))
+        self.pick(|threads| load::first_with_room(&loads(threads)))
     }
 
     /// Where a connection that the calling thread has just served had better go on.
     pub(crate) fn better_home(&self, conn: Conn) -> Option<&Handle> {
-        let Homes::Lanes(lanes) = &self.homes else { return None };
-        let own = Lane::offer_to_move(conn)?;
-        let index = lanes.iter().position(|lane| std::ptr::eq(*lane, own.lane))?;
-        let better = load::better_than(index, &loads(lanes), own.is_shared);
+        let Runtimes::Own(threads) = &self.runtimes else { return None };
+        let own = IoThread::offer_to_move(conn)?;
+        let index = threads.iter().position(|thread| std::ptr::eq(*thread, own.thread))?;
+        let better = load::better_than(index, &loads(threads), own.is_shared);
         if better.is_none() {
-            Lane::stop_moving();
+            IoThread::stop_moving();
         }
-        Some(&lanes[better?].runtime)
+        Some(&threads[better?].runtime)
     }
 
-    fn pick(&self, index_among: impl FnOnce(&[&Lane]) -> usize) -> &Handle {
-        match &self.homes {
-            Homes::Lanes(lanes) => &lanes[index_among(lanes)].runtime,
-            Homes::Borrowed(runtime) => runtime,
+    fn pick(&self, index_among: impl FnOnce(&[&IoThread]) -> usize) -> &Handle {
+        match &self.runtimes {
+            Runtimes::Own(threads) => &threads[index_among(threads)].runtime,
+            Runtimes::Borrowed(runtime) => runtime,
         }
     }
 }
 
-fn loads(lanes: &[&Lane]) -> Vec<load::Percent> {
-    lanes.iter().map(|lane| lane.load()).collect()
+fn loads(threads: &[&IoThread]) -> Vec<load::Percent> {
+    threads.iter().map(|thread| thread.load()).collect()
 }
 
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static LANE: PerProcess<&Lane> = PerProcess::new(|| start_thread("urgent"));
-    &LANE.get().runtime
+    static THREAD: PerProcess<&IoThread> = PerProcess::new(|| start_thread("urgent"));
+    &THREAD.get().runtime
 }
 
 pub fn heavy() -> &'static Handle {
@@ -101,14 +101,14 @@ pub fn heavy() -> &'static Handle {
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
 /// 256, which under overload makes some connections wait ten times as long as the rest.
-fn start_thread(name: &str) -> &'static Lane {
+fn start_thread(name: &str) -> &'static IoThread {
     // What other threads send, such as a job to start, gets every other turn.
     let runtime = build(Builder::new_current_thread().global_queue_interval(2), name);
-    let lane = Lane::new(runtime.handle().clone());
-    let attend = lane.attend();
-    let thread = std::thread::Builder::new().name(name.to_owned());
-    thread.spawn(move || runtime.block_on(runtime.spawn(attend))).expect("a thread can be started");
-    lane
+    let thread = IoThread::new(runtime.handle().clone());
+    let main_loop = thread.run();
+    let builder = std::thread::Builder::new().name(name.to_owned());
+    builder.spawn(move || runtime.block_on(runtime.spawn(main_loop))).expect("a thread can be started");
+    thread
 }
 
 fn build(builder: &mut Builder, name: &str) -> Runtime {

@@ -1,0 +1,214 @@
+//! One thread that serves connections.
+//!
+//! When it runs out of work it spins for a moment before it sleeps (see [`Spinner`]). While it is awake, other threads can leave it connections
+//! to write to without a system call.
+
+use std::{
+    cell::RefCell,
+    mem, ptr,
+    sync::{
+        Arc,
+        atomic::{
+            AtomicBool, AtomicU32, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::{Instant, machine::Conn};
+use smallvec::{SmallVec, smallvec};
+use tokio::{runtime::Handle, sync::Notify, task::yield_now};
+
+use super::load::{Meter, Percent, WINDOW};
+use crate::{
+    clock,
+    driver::link::Link,
+    spin::{Spin, Spinner},
+};
+
+const LONGEST_SPIN: Duration = Duration::from_micros(60);
+
+pub struct IoThread {
+    pub runtime: Handle,
+    /// Connections that have something to send.
+    to_flush: Mutex<Vec<Arc<Link>>>,
+    has_flushes: AtomicBool,
+    /// It will look at `to_flush` before it sleeps.
+    awake: AtomicBool,
+    wakeup: Notify,
+    load: AtomicU32,
+    measured_at: AtomicU64,
+}
+
+/// What only the thread itself knows.
+struct Local {
+    thread: &'static IoThread,
+    idle_since: Option<Instant>,
+    spinner: Spinner,
+    spin: Option<Spin>,
+    meter: Meter,
+    last_served: Option<Conn>,
+}
+
+thread_local! {
+    static OWN: RefCell<Option<Local>> = const { RefCell::new(None) };
+}
+
+fn with_own<R>(act: impl FnOnce(&mut Local) -> R) -> Option<R> {
+    OWN.with_borrow_mut(|own| own.as_mut().map(act))
+}
+
+type Links = SmallVec<[Arc<Link>; 4]>;
+
+/// Connections for their own threads to flush, which have their keys and sockets in cache.
+#[derive(Default)]
+pub struct FlushBatch(Vec<(&'static IoThread, Links)>);
+
+impl FlushBatch {
+    pub fn add(&mut self, thread: &'static IoThread, link: Arc<Link>) {
+        match self.0.iter_mut().find(|(other, _)| ptr::eq(*other, thread)) {
+            Some((_, links)) => links.push(link),
+            None => self.0.push((thread, smallvec![link])),
+        }
+    }
+
+    pub fn send(self) {
+        self.0.into_iter().for_each(|(thread, links)| thread.queue_flushes(links));
+    }
+}
+
+pub struct MoveOffer {
+    pub thread: &'static IoThread,
+    /// The thread serves other connections too.
+    pub is_shared: bool,
+}
+
+/// Has the caller's runtime, which must be of one thread, spin briefly for replies before it sleeps.
+pub fn spin_before_sleeping() {
+    tokio::spawn(IoThread::new(Handle::current()).run());
+}
+
+/// Says that a socket has had something for this thread.
+pub fn note_work() {
+    with_own(|own| {
+        own.end_wait();
+        if !own.thread.awake.load(Relaxed) {
+            own.thread.wake();
+        }
+        own.thread.flush_queued();
+    });
+}
+
+impl Local {
+    fn end_wait(&mut self) {
+        let now = clock::instant();
+        let waited = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
+        if let Some(mut spin) = self.spin.take() {
+            self.spinner.goes_on(&mut spin, true);
+        }
+        if let Some(load) = self.meter.count(now, waited) {
+            self.thread.load.store(load, Relaxed);
+            self.thread.measured_at.store(now.0, Relaxed);
+        }
+    }
+
+    /// Flushes the connections that are queued, and says whether to stay awake.
+    fn poll(&mut self) -> bool {
+        if self.thread.has_flushes.load(Relaxed) {
+            self.end_wait();
+            self.thread.flush_queued();
+        }
+        if self.idle_since.is_none() {
+            (self.idle_since, self.spin) = (Some(clock::instant()), self.spinner.begin());
+        } else {
+            self.spin.take_if(|spin| !self.spinner.goes_on(spin, false));
+        }
+        self.spin.is_some()
+    }
+}
+
+impl IoThread {
+    /// It lasts as long as the process, so that naming it costs no shared count.
+    pub fn new(runtime: Handle) -> &'static IoThread {
+        Box::leak(Box::new(IoThread {
+            runtime,
+            to_flush: Mutex::default(),
+            has_flushes: AtomicBool::new(false),
+            awake: AtomicBool::new(false),
+            wakeup: Notify::new(),
+            load: AtomicU32::new(0),
+            measured_at: AtomicU64::new(0),
+        }))
+    }
+
+    /// The calling thread's, if it is one.
+    pub fn current() -> Option<&'static IoThread> {
+        with_own(|own| own.thread)
+    }
+
+    /// Runs for ever on the thread that this stands for.
+    pub async fn run(&'static self) {
+        let meter = Meter::default();
+        OWN.set(Some(Local {
+            thread: self,
+            idle_since: None,
+            spinner: Spinner::new(LONGEST_SPIN),
+            spin: None,
+            meter,
+            last_served: None,
+        }));
+        loop {
+            while with_own(Local::poll) == Some(true) {
+                // This makes the runtime look at its sockets without blocking.
+                yield_now().await;
+            }
+            self.awake.store(false, SeqCst);
+            if !self.has_flushes.load(SeqCst) {
+                self.wakeup.notified().await;
+            }
+            self.awake.store(true, SeqCst);
+        }
+    }
+
+    fn queue_flushes(&self, links: Links) {
+        self.to_flush.lock().extend(links);
+        self.has_flushes.store(true, SeqCst);
+        if !self.awake.load(SeqCst) {
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        if !self.awake.swap(true, SeqCst) {
+            self.wakeup.notify_one();
+        }
+    }
+
+    fn flush_queued(&self) {
+        if self.has_flushes.load(Relaxed) && self.has_flushes.swap(false, SeqCst) {
+            let links = mem::take(&mut *self.to_flush.lock());
+            links.iter().for_each(|link| link.flush());
+        }
+    }
+
+    pub fn load(&self) -> Percent {
+        let is_old = clock::instant() - Instant(self.measured_at.load(Relaxed)) > 2 * WINDOW;
+        if is_old && !self.awake.load(Relaxed) { 0 } else { self.load.load(Relaxed) }
+    }
+
+    /// Now and then, the calling thread may let go of a connection that it has just served.
+    pub fn offer_to_move(conn: Conn) -> Option<MoveOffer> {
+        with_own(|own| {
+            let is_shared = own.last_served.replace(conn).is_some_and(|last| last != conn);
+            own.meter.moves = own.meter.moves.checked_sub(1)?;
+            Some(MoveOffer { thread: own.thread, is_shared })
+        })?
+    }
+
+    /// Makes no more offers until the load has been measured again.
+    pub fn stop_moving() {
+        with_own(|own| own.meter.moves = 0);
+    }
+}

@@ -1,0 +1,109 @@
+//! Spinning for a moment before sleeping, for as long as that pays.
+//!
+//! Waking a thread can take several times as long as a request does, above all on a virtual machine. So a thread
+//! that expects work soon polls for it before it goes to sleep. That is wasted when cores are short, or when the work
+//! comes late, as an answer does that needs a journal write. So a spinner keeps score. A spin that finds work earns a
+//! credit and one that finds none costs one. With no credit left, the next waits go straight to sleep.
+
+use std::{
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+const MAX_CREDIT: i32 = 16;
+/// If two polls are this far apart, another thread has had the core in between. That halves the credit.
+const LOST_CORE: Duration = Duration::from_micros(15);
+/// Once the credit has run out, this many waits sleep at once, and then one spin is tried to see if it pays again.
+const MIN_SKIPPED: i32 = 32;
+const MAX_SKIPPED: i32 = 10_000;
+/// That trial may lose its core for a whole time slice, which delays the work that it was waiting for. The longer
+/// the delay was, the more waits are skipped before the next trial, so that trials cost each wait this much on average.
+const TRIAL_COST_PER_WAIT: Duration = Duration::from_micros(4);
+
+pub struct Spinner {
+    longest: Duration,
+    /// If it is negative, that many waits are still to be skipped. Threads may overwrite each other's updates, which
+    /// does no harm.
+    credit: AtomicI32,
+}
+
+/// One spin that is under way.
+pub(crate) struct Spin {
+    credit: i32,
+    polled_at: Instant,
+    deadline: Instant,
+}
+
+impl Spinner {
+    pub const fn new(longest: Duration) -> Spinner {
+        Spinner { longest, credit: AtomicI32::new(0) }
+    }
+
+    /// Polls until it gets something, or until the caller had better sleep. It yields between polls, because the
+    /// thread that it waits for may have been put on the same core.
+    pub fn spin<T>(&self, poll: impl FnMut() -> Option<T>) -> Option<T> {
+        self.spin_with(thread::yield_now, poll)
+    }
+
+    pub(crate) fn spin_with<T>(&self, pause: fn(), mut poll: impl FnMut() -> Option<T>) -> Option<T> {
+        let mut spin = self.begin()?;
+        loop {
+            let found = poll();
+            if !self.goes_on(&mut spin, found.is_some()) {
+                return found;
+            }
+            pause();
+        }
+    }
+
+    /// None if this wait is to sleep at once.
+    pub(crate) fn begin(&self) -> Option<Spin> {
+        let credit = self.credit.load(Relaxed);
+        if credit < 0 {
+            self.credit.store(credit + 1, Relaxed);
+            return None;
+        }
+        let now = Instant::now();
+        Some(Spin { credit, polled_at: now, deadline: now + self.longest })
+    }
+
+    /// Call it after each poll. It says whether to poll again, and settles the score when the spin ends.
+    pub(crate) fn goes_on(&self, spin: &mut Spin, found: bool) -> bool {
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut spin.polled_at, now);
+        let credit = if now >= spin.deadline || gap >= LOST_CORE {
+            credit_after_failure(spin.credit, gap)
+        } else if found {
+            MAX_CREDIT.min(spin.credit + 1)
+        } else {
+            return true;
+        };
+        self.credit.store(credit, Relaxed);
+        false
+    }
+}
+
+fn credit_after_failure(credit: i32, gap: Duration) -> i32 {
+    match credit {
+        0 => -(gap.div_duration_f32(TRIAL_COST_PER_WAIT) as i32).clamp(MIN_SKIPPED, MAX_SKIPPED),
+        _ if gap >= LOST_CORE => credit / 2,
+        _ => credit - 1,
+    }
+}
+
+#[test]
+fn spinning_stops_when_nothing_comes_and_is_tried_again() {
+    let (spinner, mut polls) = (Spinner::new(Duration::ZERO), 0);
+    let mut polls_after = |waits| {
+        for _ in 0..waits {
+            spinner.spin(|| {
+                polls += 1;
+                None::<()>
+            });
+        }
+        polls
+    };
+    assert_eq!(polls_after(1 + MIN_SKIPPED), 1);
+    assert!(polls_after(MAX_SKIPPED) > 1);
+}
