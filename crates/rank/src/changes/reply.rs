@@ -22,7 +22,7 @@ use crate::{
 
 impl Rank {
     pub(crate) fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
-        let (ChangeTask { session: no, identity, request, charge, .. }, Proposal { mut plan, outcome }) =
+        let (ChangeTask { session: no, identity, request, mut charge, .. }, Proposal { mut plan, outcome }) =
             (task, proposal);
         let id = request.id;
         let session = self.sessions.get_mut(&no).expect("its session was there when it was checked");
@@ -41,7 +41,7 @@ impl Rank {
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(plan, rows, early.then_some(no));
         if let Some(record) = self.db.ledger().sessions.get(&no) {
-            charge.account().count_results(record.results.len());
+            charge.count_results(record.results.len());
         }
         self.accounts.keep_until_durable(seq, charge);
         if crosses_ranks {

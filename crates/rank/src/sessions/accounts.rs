@@ -2,7 +2,8 @@
 //!
 //! A request carries its [`Charge`] wherever it waits, and gives it back by being dropped, so no path can forget
 //! to. Results, grants and capabilities end in too many places for that. They are counted as they
-//! come, and measured afresh twice a second.
+//! come, and measured afresh twice a second. A change cannot be refused once it has run, so room for its
+//! result is set aside when it is let in.
 //!
 //! As a credential nears its limit it first gets no more capabilities, then no more sessions, and last is told
 //! to send its requests again later. Each session has paid for a few requests in advance, so one whose
@@ -115,35 +116,71 @@ impl Account {
         self.0.credential.measured.fetch_add(count * CAPABILITY_BYTES, Relaxed);
     }
 
-    /// The session's record now has this many.
-    pub fn count_results(&self, count: usize) {
-        let before = self.0.results.swap(count, Relaxed);
-        self.0.credential.measured.fetch_add(count * RESULT_BYTES, Relaxed);
-        self.0.credential.measured.fetch_sub(before * RESULT_BYTES, Relaxed);
+    fn charge(&self, cost: Cost) -> Charge {
+        self.0.requests.fetch_add(cost.to_session(), Relaxed);
+        self.0.credential.requests.fetch_add(cost.to_credential(), Relaxed);
+        Charge { account: self.clone(), cost }
     }
 
-    fn charge(&self, bytes: usize) -> Charge {
-        self.0.requests.fetch_add(bytes, Relaxed);
-        self.0.credential.requests.fetch_add(bytes, Relaxed);
-        Charge { account: self.clone(), bytes }
-    }
-
-    /// Whether these bytes are within `times` the session's limit and the credential's. One request of any size is.
-    fn has_room(&self, limits: &MemoryLimits, bytes: usize, times: usize) -> bool {
+    /// Whether this is within `times` the session's limit and the credential's. A session's only request may have any size.
+    fn has_room(&self, limits: &MemoryLimits, cost: Cost, times: usize) -> bool {
         let (own, credential) = (self.0.requests.load(Relaxed), &self.0.credential);
-        (own == 0 || own + bytes <= times * limits.session)
-            && credential.total() + bytes <= times * credential.limit()
+        (own == 0 || own + cost.to_session() <= times * limits.session)
+            && credential.total() + cost.to_credential() <= times * credential.limit()
+    }
+}
+
+/// What letting a request in may add to a rank's memory, in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    request: u32,
+    /// Only the credential pays for that, since a session's limit is on its requests.
+    has_result: bool,
+}
+
+impl Cost {
+    /// Of a query whose fields hold this many bytes.
+    pub fn of_query(bytes: usize) -> Cost {
+        Cost::of(REQUEST_BYTES + bytes)
+    }
+
+    pub fn of_change(bytes: usize) -> Cost {
+        Cost { has_result: true, ..Cost::of_query(bytes) }
+    }
+
+    fn of(bytes: usize) -> Cost {
+        Cost { request: bytes.try_into().unwrap_or(u32::MAX), has_result: false }
+    }
+
+    fn to_session(self) -> usize {
+        self.request as usize
+    }
+
+    fn to_credential(self) -> usize {
+        self.to_session() + usize::from(self.has_result) * RESULT_BYTES
     }
 }
 
 pub struct Charge {
     account: Account,
-    bytes: usize,
+    cost: Cost,
 }
 
 impl Charge {
-    pub fn account(&self) -> &Account {
-        &self.account
+    /// The change has run, and its session now has this many results. They replace the room that was set aside.
+    pub fn count_results(&mut self, count: usize) {
+        let credential = &self.account.0.credential;
+        let before = self.account.0.results.swap(count, Relaxed);
+        credential.measured.fetch_add(count * RESULT_BYTES, Relaxed);
+        credential.measured.fetch_sub(before * RESULT_BYTES, Relaxed);
+        if std::mem::take(&mut self.cost.has_result) {
+            credential.requests.fetch_sub(RESULT_BYTES, Relaxed);
+        }
+    }
+
+    /// Hands the whole charge on, and leaves an empty one.
+    pub fn take(&mut self) -> Charge {
+        Charge { account: self.account.clone(), cost: std::mem::take(&mut self.cost) }
     }
 
     pub fn tenant(&self) -> Tenant {
@@ -151,16 +188,10 @@ impl Charge {
     }
 }
 
-impl Clone for Charge {
-    fn clone(&self) -> Charge {
-        self.account.charge(self.bytes)
-    }
-}
-
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.account.0.requests.fetch_sub(self.bytes, Relaxed);
-        self.account.0.credential.requests.fetch_sub(self.bytes, Relaxed);
+        self.account.0.requests.fetch_sub(self.cost.to_session(), Relaxed);
+        self.account.0.credential.requests.fetch_sub(self.cost.to_credential(), Relaxed);
     }
 }
 
@@ -196,27 +227,27 @@ impl Accounts {
         Account(Arc::new(SessionAccount { credential, ..SessionAccount::default() }))
     }
 
-    /// For a request that holds `bytes`, from a session that has yet to acknowledge `results`. None if it must wait.
-    pub fn charge_request(&self, account: &Account, bytes: usize, results: usize) -> Option<Charge> {
-        let bytes = REQUEST_BYTES + bytes;
-        let prepaid =
-            account.0.requests.load(Relaxed) + results * RESULT_BYTES + bytes <= self.limits.prepaid;
-        (prepaid || account.has_room(&self.limits, bytes, 1) || Breach::NoMemoryLimit.planted())
-            .then(|| account.charge(bytes))
+    /// For a request from a session that has yet to acknowledge `results`. None if it must wait.
+    pub fn charge_request(&self, account: &Account, cost: Cost, results: usize) -> Option<Charge> {
+        let prepaid = account.0.requests.load(Relaxed) + results * RESULT_BYTES + cost.to_session()
+            <= self.limits.prepaid;
+        (prepaid || account.has_room(&self.limits, cost, 1) || Breach::NoMemoryLimit.planted())
+            .then(|| account.charge(cost))
     }
 
     /// A session's replays fitted the limits once, and must fit again beside whatever it has waiting here.
     pub fn charge_replay(&self, account: &Account, bytes: usize) -> Option<Charge> {
-        let bytes = REQUEST_BYTES + bytes;
-        account.has_room(&self.limits, bytes, 2).then(|| account.charge(bytes))
+        let cost = Cost::of_change(bytes);
+        account.has_room(&self.limits, cost, 2).then(|| account.charge(cost))
     }
 
     /// For an answer that must be held back. The charge for its query covers a small one.
     pub fn charge_answer(&self, query: &Charge, bytes: usize) -> Option<Charge> {
         let account = &query.account;
-        let is_alone = account.0.requests.load(Relaxed) == query.bytes;
-        let fits = account.has_room(&self.limits, if is_alone { 0 } else { bytes }, 2);
-        (bytes <= REQUEST_BYTES || fits).then(|| account.charge(bytes.max(REQUEST_BYTES)))
+        let is_alone = account.0.requests.load(Relaxed) == query.cost.to_session();
+        let cost = Cost::of(bytes.max(REQUEST_BYTES));
+        let fits = account.has_room(&self.limits, if is_alone { Cost::default() } else { cost }, 2);
+        (bytes <= REQUEST_BYTES || fits).then(|| account.charge(cost))
     }
 
     pub fn keep_until_durable(&mut self, seq: Seq, charge: Charge) {
@@ -276,11 +307,35 @@ mod tests {
             accounts.recognise(&Identity::unrestricted(Role::Client, name));
             accounts.open(name)
         });
-        let fill = |account| Vec::from_iter(std::iter::from_fn(|| accounts.charge_request(account, 0, 0)));
+        let query = |account| accounts.charge_request(account, Cost::of_query(0), 0);
+        let fill = |account| Vec::from_iter(std::iter::from_fn(|| query(account)));
         let charges = [&first, &second, &third, &stranger].map(fill);
         assert_eq!(charges.each_ref().map(Vec::len), [32, 20, 2, 32]);
         assert!(!first.may_cache() && !accounts.has_room_for_session("lab"));
         drop(charges);
         assert_eq!(accounts.total("lab"), 3 * 2 * limits.prepaid);
+    }
+
+    #[test]
+    fn the_results_of_all_that_was_let_in_fit_the_worst_case() {
+        let (limits, mut sessions) = (MemoryLimits::tiny(), Vec::new());
+        let mut accounts = Accounts::new(limits);
+        accounts
+            .recognise(&Identity { path: Some("/a".into()), ..Identity::unrestricted(Role::Client, "lab") });
+        while accounts.has_room_for_session("lab") {
+            sessions.push((accounts.open("lab"), Vec::new()));
+        }
+        for (account, charges) in &mut sessions {
+            charges.extend(std::iter::from_fn(|| accounts.charge_replay(account, 0)));
+        }
+        for (account, charges) in &mut sessions {
+            charges.extend(std::iter::from_fn(|| accounts.charge_request(account, Cost::of_change(0), 0)));
+        }
+        let admitted = accounts.total("lab");
+        for (_, charges) in &mut sessions {
+            charges.iter_mut().zip(1..).for_each(|(charge, results)| charge.count_results(results));
+        }
+        assert_eq!(accounts.total("lab"), admitted);
+        assert!(admitted <= limits.worst_case());
     }
 }

@@ -171,10 +171,11 @@ impl Rank {
         while let Some(session) = self.sessions.get_mut(&no)
             && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
         {
-            let Some(Replay { request, time, charge }) = replays.front().cloned() else {
+            let Some(Replay { request, time, charge }) = replays.front_mut() else {
                 session.stage = Stage::Settling;
                 return self.spawn(Goal::Welcome(no, conn));
             };
+            let (request, time, charge) = (request.clone(), *time, charge.take());
             let record = self.db.ledger().sessions.get(&no);
             let done = record.is_none_or(|record| {
                 record.acked.covers(request.id) || record.results.contains_key(&request.id)

@@ -22,7 +22,7 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 
 pub use self::{
-    accounts::{Account, Accounts, Charge, MemoryLimits, Tenant},
+    accounts::{Account, Accounts, Charge, Cost, MemoryLimits, Tenant},
     silence::Absence,
 };
 use crate::{
@@ -72,7 +72,6 @@ pub enum Stage {
     Welcomed,
 }
 
-#[derive(Clone)]
 pub struct Replay {
     request: Request,
     /// Of its early reply. None if its receipt is false, in which case it is judged like any new change.
@@ -133,13 +132,16 @@ impl Rank {
         }
         match (message, &session.stage) {
             (ToRank::Query { id, caller, query }, Stage::Welcomed) => {
-                let Some(charge) = self.charge_or_defer(no, conn, Deferred::Query(id), bytes) else {
+                let Some(charge) = self.charge_or_defer(no, conn, Deferred::Query(id), Cost::of_query(bytes))
+                else {
                     return Ok(());
                 };
                 self.accept_query((no, conn), id, caller, query, charge)?
             }
             (ToRank::Change(request), Stage::Welcomed) => {
-                let Some(charge) = self.charge_or_defer(no, conn, Deferred::Change(request.id), bytes) else {
+                let Some(charge) =
+                    self.charge_or_defer(no, conn, Deferred::Change(request.id), Cost::of_change(bytes))
+                else {
                     return Ok(());
                 };
                 self.accept_change((no, conn), request, None, charge)?
@@ -169,10 +171,10 @@ impl Rank {
         no: SessionNo,
         conn: Conn,
         request: Deferred,
-        bytes: usize,
+        cost: Cost,
     ) -> Option<Charge> {
         let results = self.db.ledger().sessions.get(&no)?.results.len();
-        let charge = self.accounts.charge_request(&self.sessions.get(&no)?.account, bytes, results);
+        let charge = self.accounts.charge_request(&self.sessions.get(&no)?.account, cost, results);
         if charge.is_none() {
             mark!("rank: has no room for a request");
             self.send(conn, ToClient::Busy(request));
