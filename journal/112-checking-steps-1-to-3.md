@@ -11,8 +11,8 @@ There chaos skipped the faults that need RADOS or a packet filter: those of OSDs
 | 1,082,421 | An eviction by hand was only in the holder's memory while it waited for the client's lease, so a successor let the client stay | Mended: it is journaled |
 | Chaos seeds 13 and 15 | `close` succeeded after `fsync` had failed | Mended, at the second try. My first mend covered a loss elsewhere on the rank, and not another opening's loss in the same file. It made the two judges disagree: see [36](36-tests-that-were-changed.md) |
 | Chaos seed 14 | A reader missed a record that its own mount had appended. The size at its `open` counted buffered appends, and other clients' were then placed before them | Mended: `open` places them first |
-| Chaos seed 13 | An evicted mount was told of a lock that it had already lost, and read under it. Its write was refused | Mended: the read fails too. The lock call itself still succeeds |
-| **Chaos seed 58** | After an eviction had lost a mount's last early replies, a job's `fsync` of its directory succeeded. A rank's loss is reported to one sync only, and another job's `fsync` on that mount had got EIO 17 ms before | **Open.** The loss should be kept for each directory that it touched, until that directory is synced. The cause is inferred from the record and the code, and not staged |
+| Chaos seed 13 | An evicted mount was told of a lock that it had already lost, and read under it. Its write was refused | Mended: the read fails too. The lock call itself was mended [later](122-who-hears-of-a-loss.md) |
+| **Chaos seed 58** | After an eviction had lost a mount's last early replies, a job's `fsync` of its directory succeeded. A rank's loss is reported to one sync only, and another job's `fsync` on that mount had got EIO 17 ms before | Mended later: [122](122-who-hears-of-a-loss.md) |
 | **Contents seed 5,715,508** | A killed job's append landed after another client's later truncation. The commit was built on early replies, waited unsent through an eviction that took those back, and went out in the new session naming a version that had been given out again | **Open.** Such a commit should be tied to the session of the replies that it rests on, and be built again if that ends |
 | **Hostile seed 4,844,750** | A rank charged a credential 196,870 bytes, where the tiny limits allow 196,608 | **Open.** Results are charged only after their requests are let in, and some sessions held three times their limit of requests, which I did not explain. My first guess, one large answer, was wrong: mending that changed no line of the trace |
 

@@ -14,7 +14,7 @@ mod paths;
 pub mod sealing;
 mod user;
 
-pub use client::{Client, Connector, Held, Options, Reply, StatFs};
+pub use client::{Client, Connector, Held, Options, Reply, StatFs, label};
 pub use error::{ConnectError, Error, Lost, Result};
 pub use machine::{
     Casualty, Ending, Extents, Page, PageEntry, Read, SessionEnd, SessionId, Stats, Step, Ticket, Usage,

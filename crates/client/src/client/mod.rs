@@ -14,7 +14,7 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Core, Errno, Ino, Kind, RankId, access::WRITE, control::RankMap};
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Kind, access::WRITE, control::RankMap};
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -137,7 +137,8 @@ impl Connector {
     }
 }
 
-fn label() -> String {
+/// What administrators see this process's clients as.
+pub fn label() -> String {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
     format!("{}, pid {}", host.trim(), std::process::id())
 }
@@ -187,12 +188,13 @@ impl Client {
     /// Waits until every change that has been answered so far is safe. It fails if an early reply has
     /// been lost and no sync has reported that yet.
     pub async fn sync(&self) -> Result<()> {
-        self.call(Call::Sync { rank: None }).await.map(drop)
+        self.call(Call::Sync { of: None }).await.map(drop)
     }
 
-    /// The same for one rank's replies, so that it does not wait for another rank's takeover.
-    pub async fn sync_rank(&self, rank: RankId) -> Result<()> {
-        self.call(Call::Sync { rank: Some(rank) }).await.map(drop)
+    /// The same for the replies of one inode's rank, so that it does not wait for another rank's takeover. It fails if
+    /// a change to this inode was lost, whatever other syncs have been told.
+    pub async fn sync_node(&self, node: Handle) -> Result<()> {
+        self.call(Call::Sync { of: Some(node) }).await.map(drop)
     }
 
     /// Operations by path, on behalf of `caller`.
@@ -225,6 +227,11 @@ impl Client {
     /// Whether the session's file locks and reserved blocks still stand, as far as the client knows.
     pub fn is_live(&self, session: SessionId) -> bool {
         self.0.driver.read(|shell, _| shell.machine.is_live(session))
+    }
+
+    /// Whether they are sure to stand now, even if the client has been asleep or cut off.
+    pub(crate) fn is_surely_live(&self, session: SessionId) -> bool {
+        self.0.driver.read(|shell, now| shell.machine.is_surely_live(now.instant, session))
     }
 
     /// Every session that ends from now on, evictions included, with the fate of its changes.

@@ -18,6 +18,7 @@ use super::{
     Contents, OpeningId,
     backlog::{LAST_CHUNK, Piece},
     file::{Committer, Writers},
+    lost_locks::Use,
     outbox::{Purpose, new_attr},
 };
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
@@ -34,11 +35,12 @@ impl Contents {
     /// Sends the file's next commit, if it is time.
     pub(super) fn commit(&mut self, client: &ClientMachine, ino: Ino) {
         let settings = self.settings;
-        if self.has_backlog(ino) && client.has_lost_locks(ino) {
-            // Somebody else may have the locks by now.
+        if self.has_backlog(ino)
+            && let Err(errno) = self.check_locks(client, ino, Use::Change)
+        {
             let unsent = self.change_backlog(ino, |backlog| backlog.remove_unsent(&settings));
             self.woken_files.remove(&ino);
-            self.lose(ino, unsent, Errno::Io);
+            self.lose(ino, unsent, errno);
         }
         // They would take with them whatever else was in their commit.
         for serial in self.files[&ino].backlog.stranded(|session| client.is_live(session)) {

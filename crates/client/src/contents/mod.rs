@@ -20,6 +20,7 @@ mod compaction;
 mod fetcher;
 mod file;
 mod layouts;
+mod lost_locks;
 mod op;
 mod ops;
 mod outbox;

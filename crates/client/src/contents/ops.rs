@@ -16,6 +16,7 @@ use rankfs_proto::{
 use super::{
     Contents, Done, Op, OpId, OpeningId, Output,
     file::Opening,
+    lost_locks::Use,
     outbox::{Purpose, new_attr},
     reads::Reading,
 };
@@ -262,8 +263,7 @@ impl Contents {
         if run.progress == Progress::Begun {
             let file = &self.files[&ino];
             // One rank, so that a job does not wait for a takeover elsewhere.
-            let (call, newest) =
-                (Call::Sync { rank: Some(file.handle.rank) }, file.unsettled.last().copied());
+            let (call, newest) = (Call::Sync { of: Some(file.handle) }, file.unsettled.last().copied());
             let synced = self.ask(run, call)?.map(drop).map_err(Errno::from);
             run.progress = Progress::Synced(synced, newest);
         }
@@ -273,7 +273,7 @@ impl Contents {
             file.waiting.insert(run.id);
             return Err(Stop::Wait);
         }
-        // A sync reports a loss only once, and perhaps to a stranger. If that was the file's making, it is gone.
+        // A lost making is kept against the directory, and not against the file, which is simply gone.
         let exists = match self.core(client, run) {
             Err(Stop::Wait) => return Err(Stop::Wait),
             Err(Stop::Fail(Errno::Stale)) => Err(Errno::Io),
@@ -289,7 +289,7 @@ impl Contents {
 
     fn sync(&mut self, run: &mut Running) -> Step<()> {
         self.committed(run)?;
-        self.ask(run, Call::Sync { rank: None })?.map_err(Errno::from)?;
+        self.ask(run, Call::Sync { of: None })?.map_err(Errno::from)?;
         if self.losses == run.losses_before { Ok(()) } else { Err(Errno::Io.into()) }
     }
 
@@ -335,8 +335,8 @@ impl Contents {
     fn setattr(&mut self, client: &mut ClientMachine, run: &mut Running, set: SetAttr) -> Step<Attr> {
         self.committed(run)?;
         let node = run.file();
-        if set.size.is_some() && run.progress != Progress::Sent && client.has_lost_locks(node.ino) {
-            return Err(Errno::Io.into());
+        if set.size.is_some() && run.progress != Progress::Sent {
+            self.check_locks(client, node.ino, Use::Change)?;
         }
         let change = |if_version| Change::SetAttr { node, set: SetAttr { if_version, ..set } };
         self.change_unless_overtaken(client, run, set.size.is_some(), change)
@@ -415,8 +415,7 @@ impl Contents {
     }
 
     fn check_opening(&mut self, client: &ClientMachine, id: OpeningId) -> Step<()> {
-        let opening = self.opening(id)?;
-        let has_lost_locks = client.has_lost_locks(opening.file.ino);
-        Ok(opening.failed.or(has_lost_locks.then_some(Errno::Io)).map_or(Ok(()), Err)?)
+        let &mut Opening { failed, file, .. } = self.opening(id)?;
+        Ok(failed.map_or_else(|| self.check_locks(client, file.ino, Use::Change), Err)?)
     }
 }

@@ -11,6 +11,7 @@ use rankfs_proto::{
 use super::{
     Contents, OpId, OpeningId, Parts,
     fetcher::{Gathered, Reader},
+    lost_locks::Use,
     ops::{Running, Step, Stop},
     shares::Share,
 };
@@ -81,11 +82,8 @@ impl Contents {
             run.parked = gathered.is_none();
             let gathered = gathered.ok_or(Stop::Wait)?;
             let (version, range) = run.reading.gathering.take().expect("it has just gathered");
+            self.check_locks(client, run.file().ino, Use::Read(opening))?;
             match gathered {
-                // Its caller may believe that nobody else can be changing the file.
-                _ if opening.0 <= self.last_opening_at_end && client.has_lost_locks(run.file().ino) => {
-                    return Err(Errno::Io.into());
-                }
                 Ok(extents) => return Ok(Parts::new(range, extents)),
                 // Somebody replaced those bytes meanwhile, unless the file has not changed. Or they were our own,
                 // and went with a session whose end we have not heard of: a commit finds that out.

@@ -83,15 +83,23 @@ impl File {
             }
             table.asked = Some((lock, opening));
         }
-        run_to_completion(async move {
+        let session = run_to_completion(async move {
             let granted = inode.shared.client.lock(&caller, inode.handle, lock).await;
             let mut table = inode.locks.table.lock();
             table.asked = None;
-            let noted = granted.map(|_| table.held.apply(&lock, opening));
+            let session = granted?.session;
+            table.held.apply(&lock, opening);
             drop((table, turn));
-            Ok(noted?)
+            Ok(session)
         })
-        .await
+        .await?;
+        // The grant may have waited in a socket, or come from the tombstone, while the client was evicted. Unless
+        // the lease rules that out, any answer from the rank will tell.
+        let client = &self.inode.shared.client;
+        if !client.is_surely_live(session) {
+            self.test_lock(lock).await?;
+        }
+        if client.is_live(session) { Ok(()) } else { Err(Errno::Io) }
     }
 
     /// Waits for a lock, until `give_up` says to stop: then the error is `Again`.
@@ -207,23 +215,23 @@ impl Table {
 }
 
 /// A caller that is killed stops waiting, but what the rank did must still reach the table, and its locks must end.
-fn run_to_completion(work: impl Future<Output = Result<()>> + Send + 'static) -> RunToCompletion {
+fn run_to_completion<T: Send>(work: impl Future<Output = Result<T>> + Send + 'static) -> RunToCompletion<T> {
     RunToCompletion(Some(work.boxed()))
 }
 
-struct RunToCompletion(Option<BoxFuture<'static, Result<()>>>);
+struct RunToCompletion<T: Send + 'static>(Option<BoxFuture<'static, Result<T>>>);
 
-impl Future for RunToCompletion {
-    type Output = Result<()>;
+impl<T: Send> Future for RunToCompletion<T> {
+    type Output = Result<T>;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<()>> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
         let result = ready!(self.0.as_mut().expect("it is not polled after its end").poll_unpin(context));
         self.0 = None;
         Poll::Ready(result)
     }
 }
 
-impl Drop for RunToCompletion {
+impl<T: Send> Drop for RunToCompletion<T> {
     fn drop(&mut self) {
         if let (Some(rest), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
             runtime.spawn(rest);

@@ -66,10 +66,11 @@ pub enum Call {
         change: Change,
         session: Option<SessionId>,
     },
-    /// Gives [`Value::Done`] once every change that has been answered so far, by `rank` or by any rank,
-    /// is safe. It fails if an early reply has been lost and no sync has reported that yet.
+    /// Gives [`Value::Done`] once every change that has been answered so far, by this inode's rank or by any
+    /// rank, is safe. It fails if an early reply has been lost and no such sync has reported that yet. For an inode that
+    /// the lost change touched, it fails whatever other syncs have reported, and goes on failing for a minute.
     Sync {
-        rank: Option<RankId>,
+        of: Option<Handle>,
     },
     /// Fails open reads and later calls, waits up to `patience` for every change to be safe, and ends
     /// the sessions. Its result is that of a sync.

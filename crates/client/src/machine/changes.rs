@@ -119,7 +119,7 @@ impl ClientMachine {
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
             if let (Err(lost), Some(early)) = (result, sent.early) {
-                self.syncs.note_loss(session.rank, early.serial, lost);
+                self.syncs.note_loss((session.rank, early.serial), &sent.order.change, lost, self.env.now);
             }
             return self.env.notices.push_back(Notice::Settled { ticket, result });
         }

@@ -144,7 +144,7 @@ impl ClientMachine {
         self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
         self.finish_syncs();
-        let lost = self.syncs.take_loss(None);
+        let lost = self.syncs.take_loss(None, self.env.now);
         if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost)) {
             tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost)));
         }

@@ -164,7 +164,7 @@ impl ClientMachine {
                     is_abandoned: false,
                 });
             }
-            Call::Sync { rank } => self.start_sync(ticket, rank),
+            Call::Sync { of } => self.start_sync(ticket, of),
         }
     }
 
@@ -231,6 +231,11 @@ impl ClientMachine {
     /// Whether the session has not been seen to end.
     pub fn is_live(&self, id: SessionId) -> bool {
         self.sessions.get(&id.rank).is_some_and(|session| session.id == id)
+    }
+
+    /// Whether the session is sure to be alive at `now`. A rank evicts none whose lease still runs.
+    pub fn is_surely_live(&mut self, now: Instant, id: SessionId) -> bool {
+        self.live_session(id).is_some_and(|session| session.cache.check_lease(now))
     }
 
     /// Whether a file that is held open has a lock that ended with its session, and has not been let go.

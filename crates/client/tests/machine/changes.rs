@@ -132,7 +132,8 @@ fn a_sync_waits_for_earlier_replies_only() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     stage.change(unlink("a"));
     stage.reply_early(0, 0, Outcome::Done);
-    let (all, other) = (stage.call(Call::Sync { rank: None }), stage.call(Call::Sync { rank: Some(1) }));
+    let (all, other) =
+        (stage.call(Call::Sync { of: None }), stage.call(Call::Sync { of: Some(handle(5, 1)) }));
     assert_eq!((stage.result(all), stage.result(other)), (None, Some(Ok(Value::Done))));
     stage.change(unlink("b"));
     stage.reply_early(0, 1, Outcome::Done);
@@ -147,7 +148,7 @@ fn a_refused_replay_is_a_loss() {
     stage.reply_early(0, 0, Outcome::Done);
     stage.take_over(0);
     stage.reply(0, 0, Outcome::Error(Errno::Denied));
-    let sync = stage.call(Call::Sync { rank: None });
+    let sync = stage.call(Call::Sync { of: None });
     assert!(matches!((stage.settled(ticket), stage.result(sync)), (Some(Err(_)), Some(Err(_)))));
 }
 

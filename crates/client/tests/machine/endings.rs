@@ -7,10 +7,10 @@ use rankfs_client::{
     machine::{Call, Notice},
 };
 use rankfs_proto::{
-    Caller, Ino,
+    Caller, Ino, Name,
     control::{Control, Service},
     lock::{FileLock, LockFamily, LockMode},
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, RenameMode},
     session::{ToClient, ToRank},
 };
 
@@ -54,8 +54,34 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     let request = stage.request(0);
     assert_eq!((request.id, request.change), (0, unlink("unsent")));
 
-    let syncs = [(); 2].map(|()| stage.call(Call::Sync { rank: None }));
+    let syncs = [(); 2].map(|()| stage.call(Call::Sync { of: None }));
     assert_eq!(syncs.map(|sync| stage.result(sync).unwrap()), [Err(Lost::Discarded.into()), Ok(Value::Done)]);
+}
+
+#[test]
+fn a_loss_is_reported_to_each_directory_that_it_touched_whoever_else_has_been_told() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let [made_in, from_dir, to_dir, untouched] = [5, 6, 7, 8].map(|ino| handle(ino, 0));
+    let (from_name, to_name, mode) = (Name::new("a"), Name::new("b"), RenameMode::Replace);
+    stage.change(create(made_in, "a"));
+    stage.change(Change::Rename { from_dir, from_name, to_dir, to_name, mode });
+    stage.reply_early(0, 0, Outcome::Node(file(9, 0)));
+    stage.reply_early(0, 1, Outcome::Done);
+    stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
+    stage.welcome(0);
+
+    let fails = |stage: &mut Stage, of| {
+        let sync = stage.call(Call::Sync { of });
+        stage.result(sync).unwrap().is_err()
+    };
+    assert!(fails(&mut stage, Some(untouched)), "the rank's first sync hears of it");
+    assert!(!fails(&mut stage, Some(untouched)));
+    assert!(fails(&mut stage, None));
+    assert!(fails(&mut stage, Some(made_in)));
+    assert!(fails(&mut stage, Some(made_in)), "a second job in the same directory hears too");
+    stage.pass(61_000);
+    assert!(!fails(&mut stage, Some(made_in)));
+    assert!(fails(&mut stage, Some(from_dir)) && fails(&mut stage, Some(to_dir)), "however late they ask");
 }
 
 #[test]
@@ -65,7 +91,7 @@ fn without_a_tombstone_the_fate_is_unknown_and_the_cache_and_the_session_are_gon
     let ticket = stage.change(unlink("a"));
     stage.reply_early(0, 0, Outcome::Done);
     let Some(Ok(Value::Changed { session, .. })) = stage.result(ticket) else { panic!() };
-    let sync = stage.call(Call::Sync { rank: None });
+    let sync = stage.call(Call::Sync { of: None });
     stage.tell(0, ToClient::Evicted { committed: None });
 
     assert_eq!(stage.result(sync), Some(Err(Lost::Unknown.into())));

@@ -35,7 +35,7 @@ impl Call {
 
     pub async fn fsyncdir(self, id: INodeNo) -> Result<()> {
         // Only the directory's present rank, so that another's takeover does not hold this up.
-        let rank = self.mount.client.getattr(&self.caller, self.handle(id)?).await?.handle.rank;
-        Ok(self.mount.client.sync_rank(rank).await?)
+        let dir = self.mount.client.getattr(&self.caller, self.handle(id)?).await?.handle;
+        Ok(self.mount.client.sync_node(dir).await?)
     }
 }

@@ -21,12 +21,15 @@ pub enum Args {
     List(Format),
     /// End a client's sessions, and with them its locks and the changes that are not yet safe
     ///
-    /// It takes until the client's cache has lapsed, about 10 s. A client that is alive then opens new
-    /// sessions: to keep it out, revoke its credential.
+    /// It takes until the client's cache has lapsed, 10 s after it was last heard. A client that is alive then
+    /// opens new sessions: to keep it out, revoke its credential.
     Evict {
-        /// As `client list` and `blocked` show it
-        #[arg(value_parser = |id: &str| u64::from_str_radix(id, 16))]
-        client: u64,
+        /// A client's id, as `client list` and `blocked` show it, or a host's name for every client on that host
+        #[arg(required = true, value_name = "CLIENT|HOST")]
+        names: Vec<String>,
+        /// Succeed even if no rank knows one of the names, as for a node that had nothing mounted
+        #[arg(long)]
+        missing_ok: bool,
     },
 }
 
@@ -37,7 +40,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         match args {
             Args::List(Format { json: true }) => say(as_json(&survey)?),
             Args::List(_) => say(as_table(survey)),
-            Args::Evict { client } => evict(paths.client(), survey, client).await,
+            Args::Evict { names, missing_ok } => evict(paths.client(), survey, &names, missing_ok).await,
         }
     })
     .await
@@ -81,16 +84,36 @@ fn as_table(survey: Survey<ClientInfo>) -> String {
     table(["CLIENT", "ON", "CREDENTIAL", "RANK", "STATE", "SILENT", "CAPABILITIES", "GRANTS"], rows)
 }
 
-async fn evict(admin: &Client, mut survey: Survey<ClientInfo>, client: u64) -> Result<()> {
-    let id = show_id(client);
-    survey.found.retain(|at| at.item.client == client);
-    ensure!(!survey.found.is_empty(), "no rank knows client {id}: see `rankfs client list`");
+/// A scheduler often knows a host only by the first part of its name.
+fn is_called(client: &ClientInfo, name: &str) -> bool {
+    let host = client.label.rsplit_once(", pid ").map(|(host, _)| host);
+    let is_its_host = |host: &str| {
+        host.eq_ignore_ascii_case(name)
+            || host.split_once('.').is_some_and(|(short, _)| short.eq_ignore_ascii_case(name))
+    };
+    u64::from_str_radix(name, 16) == Ok(client.client) || host.is_some_and(is_its_host)
+}
+
+async fn evict(
+    admin: &Client,
+    mut survey: Survey<ClientInfo>,
+    names: &[String],
+    missing_ok: bool,
+) -> Result<()> {
+    let own_label = rankfs_client::label();
+    survey
+        .found
+        .retain(|at| at.item.label != own_label && names.iter().any(|name| is_called(&at.item, name)));
+    for name in names.iter().filter(|_| !missing_ok) {
+        let is_known = survey.found.iter().any(|at| is_called(&at.item, name));
+        ensure!(is_known, "no rank knows a client or host {name}: see `rankfs client list`");
+    }
     let evictions = survey.found.iter().map(async |AtRank { rank, item }| {
-        let order = Manage::Evict { client, up_to_session: item.session };
+        let order = Manage::Evict { client: item.client, up_to_session: item.session };
         while !clients(survey::ask(admin, *rank, order).await?).is_empty() {
             tokio::time::sleep(REPEAT_EVERY).await;
         }
-        say(format_args!("client {id} is evicted from rank {rank}"))
+        say(format_args!("client {} is evicted from rank {rank}", show_id(item.client)))
     });
     try_join_all(evictions).await?;
     ensure!(survey.silent_ranks.is_empty(), "it may have sessions at the ranks that did not answer");

@@ -127,7 +127,7 @@ impl History {
                     );
                 }
             }
-            (Call::Sync { rank: None }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
+            (Call::Sync { of: None }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
             _ => {}
         }
         id

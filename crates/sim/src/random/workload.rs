@@ -191,7 +191,7 @@ impl Workload {
                 let file = choices.file();
                 return client.open_or_close(cluster, id, file);
             }
-            (Kind::Sync | Kind::Open, _) => Call::Sync { rank: None },
+            (Kind::Sync | Kind::Open, _) => Call::Sync { of: None },
             (Kind::WriteBlock, None) => change(Change::ReserveBlocks { rank: choices.file().rank, count: 2 }),
             (Kind::WriteBlock, Some((block, session))) => {
                 worker.block = None;

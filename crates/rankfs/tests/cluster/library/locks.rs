@@ -1,5 +1,8 @@
 //! File locks. Their release by eviction is among the outages.
 
+use std::pin::pin;
+
+use futures::poll;
 use rankfs_admin::subtree;
 use rankfs_client::file::{Access, File, Files};
 use rankfs_proto::{
@@ -10,6 +13,7 @@ use rankfs_proto::{
 };
 
 use super::rig::*;
+use crate::harness::eventually;
 
 #[tokio::test]
 async fn locks_conflict_by_range_and_family_and_follow_their_file_through_takeovers() {
@@ -47,6 +51,28 @@ async fn locks_conflict_by_range_and_family_and_follow_their_file_through_takeov
 
     holder.client().close().await.unwrap();
     assert!(soon(try_lock(&rival, file)).await, "closing a client releases its locks");
+}
+
+#[tokio::test]
+async fn a_host_is_evicted_by_name_and_a_grant_that_it_slept_through_is_not_reported_as_held() {
+    let rig = Rig::start(1, 0).await;
+    let (dir, sleeper) = (rig.dir_on("/a", 0).await, Freezable::connect(&rig).await);
+    let (files, access) = (Files::new(sleeper.paths.client().clone()), Access::from_flags(libc::O_RDWR));
+    let (file, _) = files.create(sleeper.paths.caller(), (dir, b"f"), 0o644, access, true).await.unwrap();
+    let (admin, lock) = (rig.admin.client(), whole_file(LockMode::Exclusive));
+    let is_locked =
+        async || admin.test_lock(rig.admin.caller(), file.handle(), lock).await.unwrap().is_some();
+
+    let mut locking = pin!(file.try_lock(lock));
+    assert!(poll!(&mut locking).is_pending());
+    eventually("the lock is granted", async || is_locked().await).await;
+    pause(100).await;
+    let frozen = sleeper.freeze().await;
+    rig.run("client evict --missing-ok no-such-host");
+    let label = rankfs_client::label();
+    rig.run(&format!("client evict {}", label.split([',', '.']).next().unwrap()));
+    assert!(!is_locked().await);
+    assert_eq!(soon(async { tokio::join!(biased; locking, async { drop(frozen) }).0 }).await, Err(Errno::Io));
 }
 
 /// The session that took the lock has none left, and so ends with its rank. That is no loss.
