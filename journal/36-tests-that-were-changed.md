@@ -170,3 +170,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Three tests in `mount/sealed.rs` gain a writable mapping, a mount with root squashed, and a kill of a holder (`4933d7d`) | To cover more | Stricter, from reading. Nothing was taken out |
 | `jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back_after_them` runs only with `--ignored` (`0098369`) | It takes about a minute | **Rejected,** from reading: the test was not wrong, and nothing replaces it. It is the only test that runs `seal --remove` under a mount's jobs, it has a kill, and [109](109-letting-go-of-a-removed-tree.md) rests on the three planted defects that it notices. The usual run no longer makes that check, so the `#[ignore]` should go. It has gone |
 | The simulator's judge of contents demands that an opening goes on failing after an `fsync` gave EIO, and no longer asks for a separate fault to explain those failures | The two judges disagreed about an opening that began after an eviction and whose `fsync` reported another's loss. Chaos demanded that its `close` fail, and the simulator that it succeed. Only a silent `fsync` could satisfy both, and that would hide a loss. The system now does as chaos demands. The first failure must still be explained | **Weaker in one way,** from reading: any earlier trouble of that client, however old or often reported, excuses an `fsync`'s EIO, and that now excuses the opening's later writes and `close` too, so a stale EIO that spoils a healthy opening passes where it used to fail (chaos wants a fault within the opening's life). The old test did contradict chaos for an opening with unsynced writes, and the new demand is stricter, but neither chaos nor promises 10 and 26 ask that an opening which wrote nothing go on failing. To be as strict, it should excuse those later failures only if the opening met trouble itself, or the EIO reports a recorded loss that is new to it and that no sync had reported before it was opened. The list of calls that must go on failing then gained `fallocate`, which seed 5,406,724 showed to be missing; that part has had no second check |
+| The simulator's judge of contents excuses an opening's failures after an `fsync` gave EIO only if its client met trouble in the opening's life, or knew then of a lost reply that no sync had reported, or of one in that very file whose minute ([122](122-who-hears-of-a-loss.md)) had not run out. A sync that reports an old loss no longer counts as a new trouble | The remedy that the check of that rule asked for. The second sentence closes a circle: the stale EIO would otherwise have excused itself | Not checked yet |
+| `a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated` moved to `contents/tests.rs`, and makes its cluster and its file by hand, where it drew them from seed 0 | To share a rig with two new scripts. The cut, the calls and the assertion are the same | Not checked yet |

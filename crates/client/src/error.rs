@@ -23,8 +23,8 @@ pub enum Error {
     /// From a change: its own fate. From a sync: the fate of some change that was answered early.
     #[error(transparent)]
     Lost(#[from] Lost),
-    /// The change was tied to a session that has ended. It was not sent.
-    #[error("the session that reserved the blocks has ended")]
+    /// The change was not sent. It named blocks or a version of a file that went with a session.
+    #[error("the session that the change relied on has ended")]
     SessionEnded,
     /// The rank gives this credential no session. Nothing was done.
     #[error("the rank refused the session: {0}")]

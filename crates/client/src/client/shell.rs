@@ -88,6 +88,16 @@ impl Shell {
         }
     }
 
+    /// Says whether there were any.
+    fn deliver_notices(&mut self) -> bool {
+        let mut any = false;
+        while let Some(notice) = self.machine.next_notice() {
+            self.deliver(notice);
+            any = true;
+        }
+        any
+    }
+
     fn deliver(&mut self, notice: Notice) {
         self.contents.machine.on_notice(&mut self.machine, &notice);
         match notice {
@@ -126,13 +136,13 @@ impl Machine for Shell {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
         self.watch_contents(now.instant);
-        // What either machine does may give the other more to do.
+        // What either machine does may give the other more to do. Contents must hear of an eviction before they
+        // build another commit.
+        self.deliver_notices();
         let wake = loop {
             let wake = self.contents.poll(now, &mut self.machine, out).min(self.machine.poll(now, out));
-            let Some(first) = self.machine.next_notice() else { break wake };
-            self.deliver(first);
-            while let Some(notice) = self.machine.next_notice() {
-                self.deliver(notice);
+            if !self.deliver_notices() {
+                break wake;
             }
         };
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {

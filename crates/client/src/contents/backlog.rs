@@ -71,7 +71,7 @@ impl Load {
 
 /// The pieces at the front that one change can carry.
 pub struct Commit {
-    pieces: usize,
+    pub pieces: usize,
     pub loads: BTreeMap<u64, Load>,
     pub session: Option<SessionId>,
     pub late: Option<Seen>,
@@ -342,10 +342,10 @@ impl Backlog {
     }
 
     /// The next commit, if somebody waits for it or it can grow no more.
-    pub fn begin_commit(&mut self, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
+    pub fn begin_commit(&mut self, most_pieces: usize, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
         let mut commit = Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None };
         let mut stored = self.pieces.iter().take_while(|piece| matches!(piece.stage, Stage::Stored));
-        let is_full = !stored.all(|piece| commit.add(piece, settings));
+        let is_full = !stored.all(|piece| commit.pieces < most_pieces && commit.add(piece, settings));
         let last = self.pieces[commit.pieces.checked_sub(1)?].serial;
         if !is_full && self.awaited.first().is_none_or(|&awaited| awaited > last) {
             return None;

@@ -50,7 +50,9 @@ impl Contents {
         if !file.is_between_commits() || file.compactor.is_needed() {
             return;
         }
-        let Some((commit, mut extents)) = file.backlog.begin_commit(&settings) else { return };
+        let Some((commit, mut extents)) = file.backlog.begin_commit(file.most_pieces, &settings) else {
+            return;
+        };
         if commit.appends() {
             let mut end = 0;
             for extent in &mut extents {
@@ -100,6 +102,13 @@ impl Contents {
                 file.has_compacted = true;
                 return file.compactor.need(commit.loads.into_keys());
             }
+            // What a commit costs depends on how crowded its chunks are, and on whether the file is being moved.
+            Err(Errno::TooBig) if commit.pieces > 1 => {
+                mark!("contents: a commit is too much work for one task");
+
+                file.most_pieces = commit.pieces / 2;
+                return file.backlog.cancel_commit();
+            }
             Err(errno) => {
                 let pieces = file.backlog.end_commit();
                 return self.lose(ino, pieces, errno);
@@ -108,6 +117,7 @@ impl Contents {
         let pieces = file.backlog.end_commit();
         file.on_changed(attr);
         (file.overtaken, file.has_compacted) = (0, false);
+        file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
             file.compactor.note_load(chunk, load, &settings);

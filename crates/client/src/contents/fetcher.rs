@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use lru::LruCache;
 use rankfs_blocks::{Index, ReadError, SEGMENT_BYTES};
 use rankfs_proto::{
     BlockId, Ino,
@@ -14,6 +13,7 @@ use rankfs_proto::{
 
 use super::{
     OpId, Output, Settings, Transfer,
+    lru::ByteLru,
     outbox::Outbox,
     shares::{Lines, Pool, Share},
     transfer::{Fetch, Job},
@@ -39,8 +39,7 @@ pub struct Fetcher {
     /// Those of one block do not overlap.
     entries: BTreeMap<Key, Entry>,
     /// The cost of each entry that has its bytes.
-    by_age: LruCache<Key, usize>,
-    cached: usize,
+    by_age: ByteLru<Key>,
     running: Pool,
     waiting: Lines<Fetch>,
     gathers: BTreeMap<u64, Gather>,
@@ -84,8 +83,7 @@ impl Fetcher {
         Fetcher {
             settings,
             entries: BTreeMap::new(),
-            by_age: LruCache::unbounded(),
-            cached: 0,
+            by_age: ByteLru::new(settings.cache_bytes),
             running: Pool::new(settings.fetch_bytes),
             waiting: Lines::default(),
             gathers: BTreeMap::new(),
@@ -125,7 +123,7 @@ impl Fetcher {
                 let range = (at - held.start) as usize..(end.min(held.end) - held.start) as usize;
                 match &mut self.entries.get_mut(&key).expect("it was just found or made").state {
                     State::Here(bytes, _) => {
-                        self.by_age.promote(&key);
+                        self.by_age.note_use(&key);
                         gather.found.push(Extent { offset, data: Data::Inline(bytes.slice(range)) });
                     }
                     State::Coming(wants) => {
@@ -241,14 +239,10 @@ impl Fetcher {
     fn keep(&mut self, key: Key, bytes: Bytes, index: Option<Index>) {
         let cost = bytes.len() + index.as_ref().map_or(0, Index::bytes) + ENTRY_COST;
         self.entries.insert(key, Entry { end: key.1 + bytes.len() as u32, state: State::Here(bytes, index) });
-        self.by_age.put(key, cost);
-        self.cached += cost;
-        while self.cached > self.settings.cache_bytes
-            && let Some((oldest, cost)) = self.by_age.pop_lru()
-        {
+        self.by_age.insert(key, cost);
+        while let Some(oldest) = self.by_age.evict() {
             mark!("contents: bytes leave the cache");
             self.entries.remove(&oldest);
-            self.cached -= cost;
         }
     }
 
@@ -257,7 +251,7 @@ impl Fetcher {
     }
 
     pub fn memory(&self) -> usize {
-        self.cached + self.running.used()
+        self.by_age.bytes() + self.running.used()
     }
 
     pub fn is_idle(&self) -> bool {

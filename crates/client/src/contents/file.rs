@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Instant, Timestamp, ops::Seen};
 
 use super::{
-    OpId, OpeningId,
+    OpId, OpeningId, SizeFor,
     backlog::{Backlog, Commit},
     compaction::Compactor,
     shares::Share,
@@ -34,6 +34,8 @@ pub struct File {
     pub overtaken: u32,
     /// The next commit has had to wait for a compaction.
     pub has_compacted: bool,
+    /// How many pieces the next commit may take, since more were too much work for the rank.
+    pub most_pieces: usize,
     pub compactor: Compactor,
     /// Its changes that were answered early, and are not yet safe.
     pub unsettled: BTreeSet<Ticket>,
@@ -67,6 +69,7 @@ impl File {
             committer: Committer::Idle,
             overtaken: 0,
             has_compacted: false,
+            most_pieces: usize::MAX,
             compactor: Compactor::default(),
             unsettled: BTreeSet::new(),
             waiting: BTreeSet::new(),
@@ -104,10 +107,13 @@ impl File {
         self.see(attr.core);
     }
 
-    /// A change that was answered early has been taken back, and its version will be given out again.
-    pub fn forget_a_version(&mut self) {
-        (self.seen.version, self.changed) = (self.seen.version.saturating_sub(1), None);
-        self.backlog.forget_versions_after(self.seen.version);
+    /// A change that was answered early has been taken back. If it made a version, that will be given out again.
+    pub fn on_taken_back(&mut self, version: Option<u64>) {
+        self.changed = None;
+        if let Some(version) = version {
+            self.seen.version = self.seen.version.min(version.saturating_sub(1));
+            self.backlog.forget_versions_after(self.seen.version);
+        }
     }
 
     /// The attributes as they will be once the backlog is committed.
@@ -135,9 +141,11 @@ impl File {
 
     /// Whether only the rank can tell the size, since `attr` may or may not include the commit that is on its way,
     /// or a truncation that a late write will go beneath.
-    pub fn is_size_unsure(&self, attr: Attr) -> bool {
+    pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
         let version = self.newest(attr).core.version;
-        version > self.overlay_holds_until() || self.backlog.may_be_hidden_at(version)
+        version > self.overlay_holds_until()
+            || self.backlog.may_be_hidden_at(version)
+            || (purpose == SizeFor::Reading && self.backlog.has_unplaced())
     }
 
     /// `attr` may have been read before this client's last change.

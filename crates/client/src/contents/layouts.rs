@@ -2,23 +2,21 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use lru::LruCache;
 use rankfs_proto::{
     Core, Ino,
     content::{CHUNK_BYTES, Extent, inline_bytes, within},
     mark,
 };
 
+use super::lru::ByteLru;
 use crate::Extents;
 
 /// A file, and the offset where a window begins.
 type Key = (Ino, u64);
 
 pub struct Layouts {
-    most_bytes: usize,
     windows: BTreeMap<Key, Window>,
-    by_age: LruCache<Key, usize>,
-    bytes: usize,
+    by_age: ByteLru<Key>,
 }
 
 /// One answer of the rank.
@@ -30,14 +28,14 @@ struct Window {
 
 impl Layouts {
     pub fn new(most_bytes: usize) -> Layouts {
-        Layouts { most_bytes, windows: BTreeMap::new(), by_age: LruCache::unbounded(), bytes: 0 }
+        Layouts { windows: BTreeMap::new(), by_age: ByteLru::new(most_bytes) }
     }
 
     /// The file at `version` or later, and its extents in `range` then.
     pub fn get(&mut self, file: Ino, version: u64, range: Range<u64>) -> Option<(Core, Vec<Extent>)> {
         let (key, window) = self.windows.range((file, 0)..=(file, range.start)).next_back()?;
         (window.core.version >= version && window.end >= range.end).then(|| {
-            self.by_age.promote(key);
+            self.by_age.note_use(key);
             (window.core, within(&window.extents, range).collect())
         })
     }
@@ -53,14 +51,10 @@ impl Layouts {
         });
         let cost = size_of::<Window>() + size_of_val(&extents[..]) + inline_bytes(&extents);
         self.windows.insert(key, Window { core, end, extents });
-        self.bytes += cost;
-        self.bytes -= self.by_age.put(key, cost).unwrap_or(0);
-        while self.bytes > self.most_bytes
-            && let Some((oldest, cost)) = self.by_age.pop_lru()
-        {
+        self.by_age.insert(key, cost);
+        while let Some(oldest) = self.by_age.evict() {
             mark!("contents: extents leave the cache");
             self.windows.remove(&oldest);
-            self.bytes -= cost;
         }
     }
 
@@ -74,11 +68,11 @@ impl Layouts {
             windows.filter(|(key, window)| is_useless(key.1, window)).map(|(&key, _)| key).collect();
         for key in useless {
             self.windows.remove(&key);
-            self.bytes -= self.by_age.pop(&key).unwrap_or(0);
+            self.by_age.remove(&key);
         }
     }
 
     pub fn memory(&self) -> usize {
-        self.bytes
+        self.by_age.bytes()
     }
 }

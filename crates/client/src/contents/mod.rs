@@ -10,7 +10,7 @@
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
-//! | `layouts`, `fetcher` | the extents and the bytes that have been read |
+//! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `outbox`, `transfer` | what the driver must do |
 
 mod backlog;
@@ -21,6 +21,7 @@ mod fetcher;
 mod file;
 mod layouts;
 mod lost_locks;
+mod lru;
 mod op;
 mod ops;
 mod outbox;
@@ -59,8 +60,8 @@ use crate::{
     machine::{ClientMachine, Notice},
 };
 
-/// It works beside a client's machine, whose cache it reads directly. After any input, call
-/// [`poll`](Contents::poll), and then [`next_output`](Contents::next_output) until there is none.
+/// It works beside a client's machine, whose cache it reads directly. After any input, give it all that machine's
+/// notices, call [`poll`](Contents::poll), and then [`next_output`](Contents::next_output) until there is none.
 pub struct Contents {
     settings: Settings,
     now: Now,
@@ -211,10 +212,12 @@ impl Contents {
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
-                for lost in end.changes.iter().filter(|change| change.answered_early && change.fate.is_err())
+                for lost in end.changes.iter().filter(|change| change.told.is_some() && change.fate.is_err())
                 {
                     let ino = lost.change.home().ino;
-                    self.files.get_mut(&ino).map(File::forget_a_version);
+                    if let Some(file) = self.files.get_mut(&ino) {
+                        file.on_taken_back(lost.lost_version().map(|(_, version)| version));
+                    }
                     self.layouts.forget(ino);
                 }
             }
@@ -271,13 +274,8 @@ impl Contents {
     }
 
     /// Whether only an [`Op::Commit`] can tell the size.
-    pub fn is_size_unsure(&self, attr: Attr) -> bool {
-        self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr))
-    }
-
-    /// Whether the file has writes that only the rank can place.
-    pub fn has_unplaced(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| file.backlog.has_unplaced())
+    pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
+        self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr, purpose))
     }
 
     /// Whether the file has writes that are not committed.

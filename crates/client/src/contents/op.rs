@@ -45,6 +45,16 @@ pub enum Done {
     Attr(Attr),
 }
 
+/// What a file's size is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SizeFor {
+    /// It need only count this client's appends.
+    Showing,
+    /// It must reach their end. Others' appends may yet come before them, and a reader that stopped at today's
+    /// size would then miss its own.
+    Reading,
+}
+
 /// What the driver must do.
 #[allow(clippy::large_enum_variant, reason = "each is taken as soon as it is made")]
 pub enum Output {

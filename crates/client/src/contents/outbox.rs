@@ -71,8 +71,11 @@ impl Outbox {
     }
 }
 
-/// What a change to a file made of it.
+/// What a change to a file made of it. `Again` says that it did nothing, and must be built anew.
 pub fn new_attr(answer: Result<Value, Error>) -> Result<Attr, Errno> {
+    if answer == Err(Error::SessionEnded) {
+        return Err(Errno::Again);
+    }
     match answer? {
         Value::Changed { outcome: Outcome::Node(attr), .. } => Ok(attr),
         Value::Changed { outcome: Outcome::Error(errno), .. } => Err(errno),

@@ -26,7 +26,7 @@ pub use self::{
 };
 use crate::{
     Client,
-    contents::{Done, Op},
+    contents::{Done, Op, SizeFor},
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -92,11 +92,8 @@ impl Files {
             let empty =
                 SetAttr { size: Some(0), mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             core = self.setattr(caller, handle, empty).await?.core;
-        } else if access.read && self.0.client.contents(|contents| contents.has_unplaced(handle.ino)) {
-            // Others' appends may yet come before ours, and a reader that stops at today's size would then miss ours.
-            file.inode.commit().await;
         } else if access.read {
-            self.settle_size(Attr { handle, core, counts: Counts::default() }).await;
+            self.settle_size(Attr { handle, core, counts: Counts::default() }, SizeFor::Reading).await;
         }
         Ok((file, core))
     }
@@ -172,7 +169,7 @@ impl Files {
 
     /// The same for attributes that were read in another way.
     pub async fn with_own_writes(&self, attr: Attr) -> Attr {
-        let _kept = self.settle_size(attr).await;
+        let _kept = self.settle_size(attr, SizeFor::Showing).await;
         self.0.client.contents(|contents| contents.with_own_writes(attr))
     }
 
@@ -183,8 +180,8 @@ impl Files {
     }
 
     /// Commits, if only that can tell where our appends end. The file's new size is known while the result is kept.
-    async fn settle_size(&self, attr: Attr) -> Option<File> {
-        let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr));
+    async fn settle_size(&self, attr: Attr, purpose: SizeFor) -> Option<File> {
+        let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr, purpose));
         let kept = is_unsure.then(|| self.share(&Caller::root(), attr.handle, Access::default()))?;
         kept.inode.commit().await;
         Some(kept)

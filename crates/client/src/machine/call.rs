@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Attr, Caller, Core, Entry, Handle, Name, RankId,
+    Attr, Caller, Core, Entry, Handle, Ino, Name, RankId,
     content::Extent,
     lock::FileLock,
-    ops::{Answer, Change, Outcome, Query},
+    ops::{Answer, Change, Outcome, Query, SetAttr},
 };
 
 use crate::{Error, Lost};
@@ -213,9 +213,24 @@ pub enum Ending {
 pub struct Casualty {
     pub ticket: Ticket,
     pub change: Change,
-    pub answered_early: bool,
+    /// The outcome of its early reply, if it had one.
+    pub told: Option<Outcome>,
     /// The outcome with which it committed, unless it was lost.
     pub fate: Result<Outcome, Lost>,
+}
+
+impl Casualty {
+    /// The file and the version that its early reply gave, if that was taken back and will be given out again.
+    pub fn lost_version(&self) -> Option<(Ino, u64)> {
+        match (&self.change, self.told, self.fate) {
+            (
+                Change::Write { .. } | Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. },
+                Some(Outcome::Node(attr)),
+                Err(_),
+            ) => Some((attr.handle.ino, attr.core.version)),
+            _ => None,
+        }
+    }
 }
 
 /// Totals since the client started, except for `capabilities` and `sessions`.

@@ -1,7 +1,7 @@
 //! A change's way from the caller to a rank, and its replies' way back. It stays with the rank that it
 //! was sent to until that rank gives a safe answer.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, RankId, mark,
@@ -11,7 +11,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    ClientMachine, Notice, SessionId, Ticket, Value,
+    ClientMachine, Notice, SessionId, TICK, Ticket, Value,
     routes::{self, Routes},
     window::{Early, Order, Sent},
 };
@@ -33,6 +33,9 @@ impl ClientMachine {
             Some(_) => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
             None => order.change.home().rank,
         };
+        if self.rests_on_another_session(&order.change, rank) {
+            return self.rest(order, TICK);
+        }
         let (session, env) = self.session(rank);
         session.order(order, env);
     }
@@ -154,11 +157,13 @@ impl ClientMachine {
         order.detours += 1;
         match routes::rest(order.detours) {
             None => self.place(order),
-            Some(rest) => {
-                self.env.wake_by(self.env.now + rest);
-                self.resting.push((self.env.now + rest, order));
-            }
+            Some(rest) => self.rest(order, rest),
         }
+    }
+
+    fn rest(&mut self, order: Order, rest: Duration) {
+        self.env.wake_by(self.env.now + rest);
+        self.resting.push((self.env.now + rest, order));
     }
 }
 

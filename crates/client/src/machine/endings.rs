@@ -38,9 +38,10 @@ impl ClientMachine {
         self.lenders.retain(|lender| *lender != rank);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();
-        let unsent = session.window.take_unsent();
+        let mut unsent = session.window.take_unsent();
         let Session { id, window, new, .. } = *session;
         let changes = self.settle_window(id, window, committed);
+        self.fail_groundless(&mut unsent, &changes);
         self.locks.session_ended(id, |file| self.held.contains_key(&file));
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
@@ -197,7 +198,7 @@ impl ClientMachine {
             if told.is_some() || !(misled || matches!(fate, Ok(Outcome::Moved(_)))) {
                 let fate = told.map_or(fate, |told| fate_of_early(told, fate));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
-                casualties.push(Casualty { ticket, change, answered_early: told.is_some(), fate });
+                casualties.push(Casualty { ticket, change, told, fate });
             }
             self.settle(session, sent, fate);
         }

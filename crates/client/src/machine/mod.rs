@@ -11,6 +11,7 @@
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
+//! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
@@ -36,6 +37,7 @@ mod syncs;
 mod tokens;
 mod unmapped;
 mod usage;
+mod versions;
 mod waits;
 mod window;
 
@@ -90,7 +92,7 @@ pub struct ClientMachine {
     lenders: Vec<RankId>,
     reads: FxHashMap<Ticket, OpenRead>,
     tallies: Tallies,
-    /// Changes that have been sent on once too often, and rest until this time.
+    /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
     syncs: Syncs,
     locks: Locks,

@@ -45,7 +45,7 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     assert!(matches!(stage.result(unheard), Some(Ok(Value::Changed { early: false, .. }))));
     assert_eq!(stage.result(dropped), Some(Err(Lost::Discarded.into())));
     let listed: Vec<_> =
-        last_end(&stage).changes.iter().map(|it| (it.answered_early, it.fate.is_ok())).collect();
+        last_end(&stage).changes.iter().map(|it| (it.told.is_some(), it.fate.is_ok())).collect();
     assert_eq!(listed, [(true, true), (true, false), (false, true), (false, false)]);
     assert_eq!(stage.sent_on(old), [ToRank::Goodbye]);
 

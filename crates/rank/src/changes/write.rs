@@ -81,7 +81,8 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     let (may_grow, mut size) =
         (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
     let mut changed = Vec::new();
-    for (index, offered) in chunks {
+    for (nth, (index, offered)) in chunks.into_iter().enumerate() {
+        check_work(view, nth)?;
         let open = view.open_chunk(file, index)?;
         let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
         let superseded = write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index);
@@ -99,7 +100,8 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         }
         changed.push((open, offered, laid));
     }
-    for (mut open, offered, laid) in changed {
+    for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
+        check_work(view, nth)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
         laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
@@ -108,6 +110,15 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     }
     file.inode.core.size = size;
     Ok(())
+}
+
+/// A write to many crowded chunks is refused before it reaches the task's limit, and its client sends it in parts.
+/// One chunk always fits.
+fn check_work(view: &mut View, chunks_done: usize) -> Step<()> {
+    let budget = &view.budget;
+    let fits = chunks_done == 0 || budget.is_repeating() || budget.spent_in_task() < budget.limits().task / 2;
+    view.plan.safe_only |= !fits;
+    require(fits, Errno::TooBig)
 }
 
 /// The parts of the extents that lie in none of these ranges.

@@ -69,7 +69,8 @@ impl View<'_> {
         let end = file.core().size.div_ceil(CHUNK_BYTES);
         let rest = first.saturating_add(2).min(end);
         let (mut chunks, _) = self.find_chunks(file, first..rest, 0)?;
-        let (more, next) = self.find_chunks(file, rest.max(first)..end, MAX_WORK_ANSWERED)?;
+        let work = MAX_WORK_ANSWERED.min(self.budget.limits().task / 2);
+        let (more, next) = self.find_chunks(file, rest.max(first)..end, work)?;
         chunks.extend(more);
         chunks.retain(|(index, chunk)| !file.inode.cuts.has_killed(*index, chunk));
         Ok((chunks.into_iter().flat_map(|(_, chunk)| chunk.extents).collect(), next))

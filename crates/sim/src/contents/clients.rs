@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rankfs_client::{
     Error, Ticket,
-    contents::{Contents, Done, Op, OpeningId, Output, Settings, Transferred},
+    contents::{Contents, Done, Op, OpeningId, Output, Settings, SizeFor, Transferred},
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
@@ -20,7 +20,7 @@ use rankfs_store::SharedStore;
 
 use super::{
     files::FileId,
-    record::{self, Action, Call, Loss, NEVER, Opening, Record, Tick},
+    record::{self, Action, Call, Loss, LostReply, NEVER, Opening, Record, Tick},
 };
 use crate::{
     check::history::{CallId, ClientId},
@@ -61,11 +61,15 @@ impl Clients {
         let commit_after = dice.one_of(&[millis(5), tiny.commit_after, seconds(5)]);
         let settings =
             if dice.chance(0.05) { Settings::default() } else { Settings { commit_after, ..tiny } };
-        let (record, clients, openings, data_full_until) = Default::default();
-        let mut clients = Clients { record, settings, clients, openings, data_full_until };
+        let mut clients = Clients::new(cluster, settings);
         plan.clients.iter().for_each(|&(cache_entries, _)| _ = clients.add(cluster, cache_entries, dice));
-        cluster.notices = Some(Vec::new());
         clients
+    }
+
+    pub fn new(cluster: &mut Cluster, settings: Settings) -> Clients {
+        cluster.notices = Some(Vec::new());
+        let (record, clients, openings, data_full_until) = Default::default();
+        Clients { record, settings, clients, openings, data_full_until }
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
@@ -114,7 +118,7 @@ impl Clients {
             self.with(cluster, client, |contents, machine, _| contents.open(machine, caller.clone(), handle));
         let opened = self.record.tick();
         self.openings.push((id, caller, handle));
-        self.record.openings.push(Opening { client, file, opened, killed: NEVER });
+        self.record.openings.push(Opening { client, file, ino: handle.ino, opened, killed: NEVER });
         self.openings.len() - 1
     }
 
@@ -122,7 +126,7 @@ impl Clients {
     pub fn stat(&mut self, cluster: &Cluster, opening: usize, attr: Attr) {
         let Opening { client, opened: began, .. } = self.record.openings[opening];
         let contents = &self.clients[&client].contents;
-        if !contents.is_size_unsure(attr) {
+        if !contents.is_size_unsure(attr, SizeFor::Showing) {
             let (action, result) =
                 (Action::Stat(contents.with_own_writes(attr).core.size), Some(Ok(Bytes::new())));
             let (time, ended) = (cluster.now(), self.record.tick());
@@ -325,8 +329,14 @@ impl Clients {
             Notice::SessionEnded(ref end) if cluster.history.was_evicted(client, end.session, true) => {
                 self.note_trouble(client)
             }
-            Notice::Done { result: Err(Error::Lost(_)), .. }
-            | Notice::Done {
+            Notice::Done { ticket, result: Err(Error::Lost(_)) } => {
+                match cluster.history.records[ticket as usize].call {
+                    // It only reports a trouble that has been noted already.
+                    machine::Call::Sync { of } => self.note_reported(cluster, ticket as CallId, of),
+                    _ => self.note_trouble(client),
+                }
+            }
+            Notice::Done {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..
             } => self.note_trouble(client),
@@ -337,6 +347,10 @@ impl Clients {
                 else {
                     return;
                 };
+                let (ino, learnt) = (change.home().ino, self.record.tick());
+                let (reported, file_told) = (NEVER, Instant::NEVER);
+                let lost = LostReply { client, change: ticket as CallId, ino, learnt, reported, file_told };
+                self.record.lost_replies.push(lost);
                 let Some(opening) =
                     self.openings.iter().position(|opening| opening.2.ino == change.home().ino)
                 else {
@@ -347,6 +361,23 @@ impl Clients {
                 self.record.losses.push(Loss { client, file: self.record.openings[opening].file, span });
             }
             _ => {}
+        }
+    }
+
+    /// A sync that fails has reported every loss among the replies that its rank gave before it began.
+    fn note_reported(&mut self, cluster: &Cluster, sync: CallId, of: Option<Handle>) {
+        let (sync, now) = (&cluster.history.records[sync], self.record.tick());
+        for lost in self.record.lost_replies.iter_mut().filter(|lost| lost.client == sync.client) {
+            if let Some((answered, Ok(Value::Changed { session, .. }))) =
+                cluster.history.records[lost.change].reply
+                && answered.tick < sync.began.tick
+                && of.is_none_or(|node| node.rank == session.rank)
+            {
+                lost.reported = lost.reported.min(now);
+                if of.is_some_and(|node| node.ino == lost.ino) {
+                    lost.file_told = lost.file_told.min(cluster.now());
+                }
+            }
         }
     }
 

@@ -75,38 +75,4 @@ pub fn run(seed: u64, trace: Trace) -> Cluster {
 }
 
 #[cfg(test)]
-mod tests {
-    use rankfs_proto::Caller;
-
-    use super::{record::Action, *};
-
-    /// Returns what the call read.
-    fn perform(cluster: &mut Cluster, clients: &mut Clients, opening: usize, action: Action) -> Vec<u8> {
-        let call = clients.submit(cluster, opening, action);
-        clients.expect(cluster, "the call ends", |clients, _| clients.record.calls[call].result.is_some());
-        clients.record.calls[call].result.clone().unwrap().unwrap().to_vec()
-    }
-
-    #[test]
-    fn a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated() {
-        let dice = &mut Dice::new(0);
-        let plan = Plan::draw(dice, Jobs::Contents);
-        let cluster = &mut Cluster::start(plan.shape.clone(), 0, Trace::OFF);
-        let clients = &mut Clients::start(cluster, &plan, dice);
-        let ids = [(); 2].map(|()| clients.add(cluster, 100, dice));
-        let file = Files::make(cluster, &ids[1..], dice).all[0].handle;
-        let [killed, rerun] = ids.map(|client| clients.open(cluster, client, Caller::root(), 0, file));
-        perform(cluster, clients, killed, Action::Read(0..1));
-
-        let (node, holder) = (cluster.clients[ids[0]], cluster.holder(file.rank).unwrap());
-        cluster.world.cut(node, holder);
-        let call = clients.submit(cluster, killed, Action::Allocate { min_size: 100, zero: 0..0 });
-        clients.abandon(cluster, call);
-        perform(cluster, clients, rerun, Action::Truncate(0));
-        cluster.world.mend(node, holder);
-
-        let later = cluster.now() + seconds(10);
-        clients.expect(cluster, "the allocation arrives", |_, cluster| cluster.now() >= later);
-        assert_eq!(perform(cluster, clients, rerun, Action::Read(0..100)).len(), 0);
-    }
-}
+mod tests;

@@ -1,12 +1,18 @@
 //! All that jobs asked of the machine for contents, and were told.
 
-use std::{fmt::Write, ops::Range};
+use std::{fmt::Write, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankfs_proto::{Errno, Instant};
+use rankfs_proto::{Errno, Ino, Instant};
 
 use super::files::FileId;
-use crate::{check::history::ClientId, world::Seconds};
+use crate::{
+    check::history::{CallId, ClientId},
+    world::Seconds,
+};
+
+/// By a clock that runs as slowly as it may.
+const A_SLOW_MINUTE: Duration = Duration::from_secs(64);
 
 /// Orders everything in the record.
 pub type Tick = u64;
@@ -53,6 +59,7 @@ pub struct Call {
 pub struct Opening {
     pub client: ClientId,
     pub file: FileId,
+    pub ino: Ino,
     pub opened: Tick,
     /// When its job was gone, if that was killed.
     pub killed: Tick,
@@ -66,6 +73,17 @@ pub struct Loss {
     pub span: Range<Tick>,
 }
 
+/// Any early reply that was lost. One sync on that client and rank reports it, whoever asks.
+pub struct LostReply {
+    pub client: ClientId,
+    pub change: CallId,
+    pub ino: Ino,
+    pub learnt: Tick,
+    pub reported: Tick,
+    /// When a sync of that very inode first reported it. Those go on failing for a minute.
+    pub file_told: Instant,
+}
+
 #[derive(Default)]
 pub struct Record {
     pub openings: Vec<Opening>,
@@ -73,6 +91,7 @@ pub struct Record {
     /// When a client learnt of an eviction or of a full store. Nothing else may cost it a write.
     pub troubles: Vec<(ClientId, Tick)>,
     pub losses: Vec<Loss>,
+    pub lost_replies: Vec<LostReply>,
     ticks: Tick,
 }
 
@@ -98,6 +117,16 @@ impl Record {
 
     pub fn had_trouble(&self, client: ClientId, span: Range<Tick>) -> bool {
         self.troubles.iter().any(|(who, tick)| *who == client && span.contains(tick))
+    }
+
+    /// Whether this `fsync` had a lost reply to report that was news to its opening.
+    pub fn had_loss_to_report(&self, fsync: &Call) -> bool {
+        let opening = &self.openings[fsync.opening];
+        let known = |lost: &&LostReply| lost.client == opening.client && lost.learnt < fsync.ended;
+        self.lost_replies.iter().filter(known).any(|lost| {
+            let is_recent = lost.file_told >= fsync.time || fsync.time - lost.file_told < A_SLOW_MINUTE;
+            opening.opened < lost.reported || (lost.ino == opening.ino && is_recent)
+        })
     }
 
     pub fn describe(&self, call: &Call) -> String {

@@ -138,9 +138,9 @@ fn seeds_that_found_bugs_in_contents_pass() {
     let made_late_with_another_jobs = 1573;
     let beneath_its_own_clients = [1760, 2601];
     let on_top_after_a_living_jobs_was_sent_again = [1863, 4875];
-    let with_a_version_that_was_taken_back = 2829;
+    let with_a_version_that_was_taken_back = [2829, 5_715_508];
     let seeds = beneath_its_own_clients.into_iter().chain(on_top_after_a_living_jobs_was_sent_again);
-    for seed in seeds.chain([made_late_with_another_jobs, with_a_version_that_was_taken_back]) {
+    for seed in seeds.chain(with_a_version_that_was_taken_back).chain([made_late_with_another_jobs]) {
         run_one(seed, Jobs::Contents, Trace::OFF).map(drop).unwrap();
     }
 }

@@ -75,7 +75,7 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
 /// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, or an `fsync` has
 /// given EIO, so must all else.
 fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
-    let mut failed_flush = None;
+    let mut failed_flush: Option<&Call> = None;
     for &call in calls {
         let opening = &record.openings[call.opening];
         let since = match call.action {
@@ -93,8 +93,12 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
                 Action::Write { .. } | Action::Allocate { .. } | Action::Flush | Action::Fsync
             )
         }) {
+            // An `fsync` may give EIO for any old trouble, but only news may spoil its opening for good.
+            let is_spoilt =
+                record.had_trouble(opening.client, opening.opened..until) || record.had_loss_to_report(flush);
             let (flush, next) = (record.describe(flush), record.describe(call));
             promise!(!call.succeeded(), "an opening that lost writes has forgotten it:\n{flush}\n{next}");
+            promise!(!call.failed() || is_spoilt, "a stale error has spoilt an opening:\n{flush}\n{next}");
             continue;
         }
         promise!(!call.failed() || is_excused, "no fault explains this error: {}", record.describe(call));

@@ -1,0 +1,134 @@
+//! Scripts for the machine for contents, each of which stages one defect.
+
+use rankfs_client::contents::Settings;
+use rankfs_proto::{Caller, Handle, Kind, content::CHUNK_BYTES, control::Action as Order};
+use rankfs_rank::Limits;
+
+use super::{record::Action, *};
+use crate::{
+    check::history::ClientId,
+    cluster::{Fault, Shape, Ways},
+    random::large::large_file,
+    world::STORE,
+};
+
+struct Script {
+    cluster: Cluster,
+    clients: Clients,
+    /// Two clients with caches.
+    ids: [ClientId; 2],
+}
+
+impl Script {
+    fn new(shape: Shape, settings: Settings) -> Script {
+        let mut cluster = Cluster::start(shape, 0, Trace::OFF);
+        let mut clients = Clients::new(&mut cluster, settings);
+        let dice = &mut Dice::new(0);
+        let ids = [(); 2].map(|()| clients.add(&mut cluster, 100, dice));
+        Script { cluster, clients, ids }
+    }
+
+    /// A file whose changes by `maker` are answered early.
+    fn own_file(&mut self, maker: ClientId) -> Handle {
+        let dir = self.cluster.by(maker).make(Handle::ROOT, "own", Kind::Directory);
+        self.cluster.by(maker).make(dir, "file", Kind::File)
+    }
+
+    fn open(&mut self, client: ClientId, file: Handle) -> usize {
+        self.clients.open(&mut self.cluster, client, Caller::root(), 0, file)
+    }
+
+    /// Returns what the call read.
+    fn perform(&mut self, opening: usize, action: Action) -> Vec<u8> {
+        let call = self.clients.submit(&mut self.cluster, opening, action);
+        let has_ended = |clients: &Clients, _: &Cluster| clients.record.calls[call].result.is_some();
+        self.clients.expect(&mut self.cluster, "the call ends", has_ended);
+        self.clients.record.calls[call].result.clone().unwrap().unwrap().to_vec()
+    }
+
+    /// The call's job is killed while it waits.
+    fn abandon(&mut self, opening: usize, action: Action) {
+        let call = self.clients.submit(&mut self.cluster, opening, action);
+        self.clients.abandon(&mut self.cluster, call);
+    }
+
+    fn run_for(&mut self, whole_seconds: u64) {
+        for _ in 0..whole_seconds {
+            let later = self.cluster.now() + seconds(1);
+            self.clients.expect(&mut self.cluster, "a second passes", |_, cluster| cluster.now() >= later);
+        }
+    }
+}
+
+fn append(stamp: u8) -> Action {
+    Action::Write { stamp, offset: None, length: 5, appends: true }
+}
+
+#[test]
+fn a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated() {
+    let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
+    let file = script.own_file(script.ids[1]);
+    let [killed, rerun] = script.ids.map(|client| script.open(client, file));
+    script.perform(killed, Action::Read(0..1));
+
+    let (node, holder) = (script.cluster.clients[script.ids[0]], script.cluster.holder(0).unwrap());
+    script.cluster.world.cut(node, holder);
+    script.abandon(killed, Action::Allocate { min_size: 100, zero: 0..0 });
+    script.perform(rerun, Action::Truncate(0));
+    script.cluster.world.mend(node, holder);
+
+    script.run_for(10);
+    assert_eq!(script.perform(rerun, Action::Read(0..100)).len(), 0);
+}
+
+#[test]
+fn a_killed_jobs_commit_does_not_name_a_version_that_an_eviction_took_back() {
+    let mut script = Script::new(Shape::new(1, 1), Settings::tiny());
+    let file = script.own_file(script.ids[0]);
+    let [killed, rerun] = script.ids.map(|client| script.open(client, file));
+    script.run_for(1);
+    script.perform(killed, Action::Read(0..1));
+
+    let (node, holder) = (script.cluster.clients[script.ids[0]], script.cluster.holder(0).unwrap());
+    script.cluster.inflict(Fault::Isolate { node: holder, from: vec![STORE], ways: Ways::Out });
+    for action in [append(1), Action::Flush, append(2), Action::Flush, append(3)] {
+        script.perform(killed, action);
+    }
+    // The client sees its connection close, so the next commit waits unsent.
+    let from = script.cluster.others(node, false).into_iter().filter(|&other| other != holder).collect();
+    let isolation = script.cluster.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    script.cluster.inflict(Fault::Kill(holder));
+    script.run_for(1);
+    script.clients.close(&mut script.cluster, killed);
+
+    script.run_for(60);
+    script.perform(rerun, Action::Truncate(0));
+    script.cluster.lift(isolation);
+    script.run_for(20);
+    assert_eq!(script.clients.record.losses.len(), 2, "the eviction takes back both commits");
+    assert_eq!(script.perform(rerun, Action::Read(0..100)).len(), 0);
+}
+
+#[test]
+fn a_commit_that_is_too_much_work_for_one_task_goes_in_parts() {
+    let shape = Shape { limits: Limits::tiny(), tuning: <_>::default(), ..Shape::new(2, 0) };
+    let mut script = Script::new(shape, Settings::default());
+    let dir = script.cluster.by(script.ids[0]).mkdir_on(Handle::ROOT, "drained", 1);
+    let file = large_file(&mut script.cluster, dir, "large", 1000);
+    let opening = script.open(script.ids[0], file);
+    // Each chunk is then written on both ranks.
+    script.cluster.order(Order::Drain { rank: 1, heir: 0 });
+    script.run_for(1);
+    assert!(script.cluster.live_ranks().contains(&1), "the drain has ended too soon for this test");
+
+    let ranges = (0..32).map(|chunk| chunk * CHUNK_BYTES..chunk * CHUNK_BYTES + 1000);
+    for range in ranges.clone() {
+        let write = Action::Write { stamp: 1, offset: Some(range.start), length: 1000, appends: false };
+        script.perform(opening, write);
+    }
+    script.perform(opening, Action::Flush);
+    for range in ranges {
+        let written: Vec<_> = range.clone().map(|at| record::byte(1, at)).collect();
+        assert_eq!(script.perform(opening, Action::Read(range)), written);
+    }
+}
