@@ -5,7 +5,7 @@ on a dozen rules, several of them shortcuts (skip the lease wait, forget a decis
 three holders or a ten-step schedule. We wanted every schedule at a small size, and a sign that each rule
 is needed.
 
-**Choice.** stateright, in `crates/sim/tests/model/`, so the models run with the other tests and need no
+**Choice.** stateright, in `crates/models`, so the models run with the other tests and need no
 second toolchain. Checking the shipped machines themselves was ruled out on paper: their state holds jobs in
 flight and caches, which can be neither cloned nor compared. The price is that a model can drift from the
 code, and only reading both shows that it has not.

@@ -1,8 +1,11 @@
-//! Small models of the two protocols that the promises rest on, checked in every reachable state.
+//! Small models of the protocols that the promises rest on, checked in every reachable state.
 //! Each comes with flawed variants, to show that each rule is needed and that the check would notice.
+
+#![cfg(test)]
 
 mod commit;
 mod fencing;
+mod witnesses;
 
 use std::{fmt::Debug, hash::Hash};
 
@@ -13,7 +16,7 @@ where
     M: Model + Send + Sync + 'static,
     M::State: Hash + Send + Sync,
 {
-    model.checker().threads(2)
+    model.checker().threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().min(4)))
 }
 
 /// No state breaks an invariant, and every case that the model is meant to cover occurs.
