@@ -25,7 +25,7 @@ mod table;
 mod tuning;
 mod work;
 
-pub use database::{Database, Loaded, Loader, Reservation, Sizes};
+pub use database::{Database, Loaded, Loader, Reservation, Sizes, UnusableTail};
 pub use failure::{Failure, Halt};
 pub use follower::Follower;
 pub use ledger::Ledger;

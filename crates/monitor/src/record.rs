@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use itertools::Itertools;
 use rankfs_proto::{
     RankId,
     control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"RKMP";
 const FORMAT: u16 = 1;
+/// A holder uses the first one or two that answer.
+const MAX_WITNESSES_OFFERED: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -94,15 +97,33 @@ impl Record {
     }
 
     pub fn orders_for(&self, server: &ServerId) -> Orders {
-        let held = self.map.held_by(server).and_then(|(rank, _)| self.notes.get(usize::from(rank)));
+        let rank = self.map.held_by(server).map(|(rank, _)| rank);
+        let held = rank.and_then(|rank| self.notes.get(usize::from(rank)));
         Orders {
             version: self.version,
             map: self.map.clone(),
             key: self.key,
             follow: self.follows.get(server).copied(),
             hand_over: held.is_some_and(|note| note.handover == Some(Handover::Ordered)),
+            witnesses: rank.map(|rank| self.witnesses_for(rank, server)).unwrap_or_default(),
             probe: Vec::new(),
         }
+    }
+
+    /// Above all, a witness should not fail with the holder. The rank's own standby then comes first, since it can adopt
+    /// the tail without asking anybody. Other holders come last, since they are busy.
+    fn witnesses_for(&self, rank: RankId, holder: &ServerId) -> Vec<String> {
+        let mut others: Vec<_> =
+            self.follows.keys().chain(self.holders()).filter(|it| *it != holder).collect();
+        // So that the ranks do not all choose the same stranger.
+        let turn = usize::from(rank).checked_rem(others.len()).unwrap_or(0);
+        others.rotate_left(turn);
+        others.sort_by_key(|&other| {
+            let follows = self.follows.get(other);
+            (other.host() == holder.host(), follows != Some(&rank), follows.is_none())
+        });
+        let addresses = others.into_iter().map(|other| other.address.clone());
+        addresses.filter(|address| *address != holder.address).unique().take(MAX_WITNESSES_OFFERED).collect()
     }
 
     pub fn is_coherent(&self) -> bool {
@@ -148,6 +169,21 @@ mod tests {
             assert!(Record::decode(&flipped).unwrap_err().contains("damaged"));
             assert!(Record::decode(&bytes[..at]).unwrap_err().contains("damaged"));
         }
+    }
+
+    #[test]
+    fn witnesses_are_on_other_hosts_first_and_among_those_the_ranks_standby_is_first() {
+        let server =
+            |address: &str| ServerId { name: address.into(), incarnation: 1, address: address.into() };
+        let mut record = Record::first(2, ClusterKey::default());
+        let ranks = &mut Arc::make_mut(&mut record.map).ranks;
+        (ranks[0].holder, ranks[1].holder) = (Some(server("a:1")), Some(server("b:1")));
+        assert_eq!(record.orders_for(&server("a:1")).witnesses, ["b:1"]);
+
+        record.follows.extend([(server("a:2"), 0), (server("c:1"), 1), (server("d:1"), 0)]);
+        assert_eq!(record.orders_for(&server("a:1")).witnesses, ["d:1", "c:1", "b:1", "a:2"]);
+        assert_eq!(record.orders_for(&server("b:1")).witnesses[0], "c:1");
+        assert!(record.orders_for(&server("c:1")).witnesses.is_empty());
     }
 
     #[test]

@@ -20,6 +20,7 @@ pub mod session;
 pub mod time;
 pub mod token;
 pub mod validate;
+pub mod witness;
 
 pub use access::{Caller, Identity, Role};
 pub use attr::{Attr, Core, Counts, Entry, Kind};

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     control::Control,
     session::{ToClient, ToRank},
+    witness::{FromWitness, ToWitness},
 };
 
 /// Exchanged when a connection opens. Fields are positional, so any change to a message raises it.
@@ -19,6 +20,8 @@ pub enum Message {
     Control(Box<Control>),
     /// Between ranks, in terms of rows that only they understand.
     Peer(Bytes),
+    ToWitness(ToWitness),
+    FromWitness(FromWitness),
 }
 
 impl From<Control> for Message {
@@ -36,5 +39,17 @@ impl From<ToRank> for Message {
 impl From<ToClient> for Message {
     fn from(message: ToClient) -> Message {
         Message::ToClient(message)
+    }
+}
+
+impl From<ToWitness> for Message {
+    fn from(message: ToWitness) -> Message {
+        Message::ToWitness(message)
+    }
+}
+
+impl From<FromWitness> for Message {
+    fn from(message: FromWitness) -> Message {
+        Message::FromWitness(message)
     }
 }

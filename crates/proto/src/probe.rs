@@ -115,6 +115,28 @@ pub enum Breach {
     UnboundedSurvey,
     /// A journal segment goes on growing for as long as the next one cannot be made.
     UnboundedSegment,
+    /// An early reply does not wait for witnesses.
+    Unwitnessed,
+    /// An early reply waits for only the quicker of two witnesses.
+    OneWitnessOfTwo,
+    /// An early reply no longer waits for a witness whose removal is not durable yet.
+    OldWitnessIgnored,
+    /// An early reply does not wait for a witness until the record that names it is known to be durable.
+    NewWitnessIgnored,
+    /// A session's other messages overtake an early reply that waits for witnesses.
+    OvertakenEarlyReply,
+    /// A witness that does not know a stream says that its tail is empty.
+    RestartedWitnessAnswers,
+    /// A witness goes on acknowledging records after a successor has taken their stream.
+    WitnessNotFenced,
+    /// A witness gives a tail only to the first successor that asks.
+    WitnessForgetsOnceAsked,
+    /// A successor serves before it has journaled what became of its predecessor's tail.
+    HastyVerdict,
+    /// A successor that gets no tail expects no replays either.
+    NothingOwed,
+    /// A successor that adopts a tail forgets the replays that were owed before it.
+    AdoptionForgives,
 }
 
 #[cfg(debug_assertions)]

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod copies;
 mod garbage;
 mod ingest;
 mod jobs;
@@ -14,6 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use checkpoint::Checkpoints;
 use compaction::Compactions;
+pub use copies::UnusableTail;
 use garbage::Garbage;
 pub use ingest::{Loaded, Loader, Reservation};
 pub use jobs::Finished;

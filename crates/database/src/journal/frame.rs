@@ -83,19 +83,27 @@ impl<'a> Frame<'a> {
     }
 
     #[inline]
-    pub fn visit<N: DeserializeOwned>(&self, mut visit: impl FnMut(Item<'a, N>)) -> Result<(), Flaw> {
-        let (mut rest, mut whole) = (self.records, true);
-        while let Some((&tag, after)) = rest.split_first() {
-            (rest, whole) = (after, tag == END);
-            visit(match tag {
-                END => Item::EndOfRecord,
-                ROW => Item::Row(Row::take(&mut rest)?),
-                EDIT => Item::Edit(format::take(&mut rest)?),
-                _ => return Err(Flaw::Malformed),
-            });
-        }
-        if whole { Ok(()) } else { Err(Flaw::Malformed) }
+    pub fn visit<N: DeserializeOwned>(&self, each: impl FnMut(Item<'a, N>)) -> Result<(), Flaw> {
+        visit(self.records, each)
     }
+}
+
+#[inline]
+pub fn visit<'a, N: DeserializeOwned>(
+    records: &'a [u8],
+    mut visit: impl FnMut(Item<'a, N>),
+) -> Result<(), Flaw> {
+    let (mut rest, mut whole) = (records, true);
+    while let Some((&tag, after)) = rest.split_first() {
+        (rest, whole) = (after, tag == END);
+        visit(match tag {
+            END => Item::EndOfRecord,
+            ROW => Item::Row(Row::take(&mut rest)?),
+            EDIT => Item::Edit(format::take(&mut rest)?),
+            _ => return Err(Flaw::Malformed),
+        });
+    }
+    if whole { Ok(()) } else { Err(Flaw::Malformed) }
 }
 
 /// Part of a segment as it was read.

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::BytesMut;
+use rankfs_proto::witness::Records;
 use serde::Serialize;
 
 use super::frame;
@@ -14,12 +16,24 @@ pub struct Unsent {
     full: VecDeque<(Vec<u8>, Seq)>,
     full_bytes: usize,
     open: Vec<u8>,
+    /// Where in `open` the record that is being made begins.
+    record_start: usize,
     last: Seq,
+    /// Of the records after this one, once somebody has asked for copies.
+    copies: Option<(Seq, BytesMut)>,
 }
 
 impl Unsent {
     pub fn new(last: Seq, batch_bytes: usize) -> Unsent {
-        Unsent { batch_bytes, full: VecDeque::new(), full_bytes: 0, open: Vec::new(), last }
+        Unsent {
+            batch_bytes,
+            full: VecDeque::new(),
+            full_bytes: 0,
+            open: Vec::new(),
+            record_start: 0,
+            last,
+            copies: None,
+        }
     }
 
     #[inline]
@@ -34,10 +48,20 @@ impl Unsent {
     pub fn end_record(&mut self) {
         frame::end_record(&mut self.open);
         self.last += 1;
+        if let Some((_, copies)) = &mut self.copies {
+            copies.extend_from_slice(&self.open[self.record_start..]);
+        }
         if self.open.len() >= self.batch_bytes {
             self.full_bytes += self.open.len();
             self.full.push_back((std::mem::take(&mut self.open), self.last));
         }
+        self.record_start = self.open.len();
+    }
+
+    pub fn take_copies(&mut self) -> Option<Records> {
+        let (taken, copies) = self.copies.get_or_insert_with(|| (self.last, BytesMut::new()));
+        let after = std::mem::replace(taken, self.last);
+        (after < self.last).then(|| Records { after, last: self.last, bytes: copies.split().freeze() })
     }
 
     /// The last record that was ended, whether it is still here or not.
@@ -57,7 +81,10 @@ impl Unsent {
     pub fn drop_first_batch(&mut self) {
         match self.full.pop_front() {
             Some((batch, _)) => self.full_bytes -= batch.len(),
-            None => self.open.clear(),
+            None => {
+                self.open.clear();
+                self.record_start = 0;
+            }
         }
     }
 }

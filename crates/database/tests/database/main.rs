@@ -1,5 +1,6 @@
 //! The database through its public interface, on a store whose every step the test controls.
 
+mod adoption;
 mod compaction;
 mod damage;
 mod fencing;

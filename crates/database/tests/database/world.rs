@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rankfs_database::{Cold, Database, Done, Follower, Halt, Key, Ledger, Tuning, Value};
-use rankfs_proto::{Epoch, Instant, machine::Job, time::HOLDER_LEASE};
+use rankfs_database::{Cold, Database, Done, Follower, Halt, Key, Ledger, Tuning, UnusableTail, Value};
+use rankfs_proto::{Epoch, Instant, machine::Job, time::HOLDER_LEASE, witness::Records};
 use rankfs_store::{Guard, MemoryStore, Store};
 use serde::{Deserialize, Serialize};
 
@@ -178,6 +178,17 @@ impl World {
         self.nodes[node].wake = self.now;
         let database = self.database(node);
         assert_eq!(database.commit(record, [id]), database.ledger().0.len() as u64);
+    }
+
+    /// Has a new holder commit what it lacks of a predecessor's records.
+    pub fn adopt(&mut self, node: usize, tail: &Records) -> Result<usize, UnusableTail> {
+        let known = self.database(node).ledger().0.len();
+        let adopted = self.database(node).adopt(tail)?;
+        for record in self.database(node).ledger().0[known..].to_vec() {
+            apply(&mut self.nodes[node].model, &self.records[record]);
+        }
+        self.nodes[node].wake = self.now;
+        Ok(adopted)
     }
 
     pub fn commit_random(&mut self, node: usize) {

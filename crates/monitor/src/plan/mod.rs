@@ -90,10 +90,7 @@ impl<'a> Draft<'a> {
     }
 
     fn shares_host_with_holder(&self, rank: RankId, server: &ServerId) -> bool {
-        fn host(server: &ServerId) -> &str {
-            server.address.rsplit_once(':').map_or(&server.address, |(host, _)| host)
-        }
-        self.slot(rank).holder.as_ref().is_some_and(|holder| host(holder) == host(server))
+        self.slot(rank).holder.as_ref().is_some_and(|holder| holder.host() == server.host())
     }
 
     fn slot(&self, rank: RankId) -> &RankSlot {

@@ -156,6 +156,8 @@ pub struct Orders {
     pub follow: Option<RankId>,
     /// The server is to hand over the rank that `map` gives it.
     pub hand_over: bool,
+    /// The addresses of servers that could be witnesses for that rank, the best first.
+    pub witnesses: Vec<String>,
     /// Objects that some server cannot reach, as this monitor has heard. They count whatever the version.
     pub probe: Vec<String>,
 }

@@ -14,6 +14,13 @@ pub struct ServerId {
     pub address: String,
 }
 
+impl ServerId {
+    /// Servers on one host are taken to fail together.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Service {
     Serving,

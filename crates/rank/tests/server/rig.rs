@@ -120,6 +120,7 @@ impl Rig {
             key: Default::default(),
             follow: Some(0),
             hand_over: false,
+            witnesses: vec![],
             probe: vec![],
         };
         adjust(&mut orders);

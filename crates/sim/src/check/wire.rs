@@ -144,6 +144,8 @@ impl Watcher for Wiretap {
             },
             Message::ToRank(message) => format!("{message:?}"),
             Message::ToClient(message) => format!("{message:?}"),
+            Message::ToWitness(message) => format!("{message:?}"),
+            Message::FromWitness(message) => format!("{message:?}"),
         }
     }
 
