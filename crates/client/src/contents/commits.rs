@@ -126,7 +126,7 @@ impl Contents {
         for piece in pieces {
             self.buffers.give_back(share, piece.cost);
             if let Some(reserved) = piece.reserved {
-                self.reservations.on_used(client, reserved.session, reserved.names.len());
+                self.reservations.on_used(client, reserved.held());
             }
             writers.insert(piece.writer);
         }

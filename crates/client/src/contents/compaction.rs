@@ -22,6 +22,7 @@ use super::{
     fetcher::{Gathered, Reader},
     outbox::{Purpose, new_attr},
     reservations::{Reserved, Taker},
+    shares::Share,
 };
 use crate::{Error, Read, Value, machine::ClientMachine};
 
@@ -125,7 +126,7 @@ impl Contents {
                 {
                     match self.reservations.take(
                         (client, &mut self.outbox),
-                        file.handle.rank,
+                        Share { rank: file.handle.rank, ..file.share },
                         1,
                         Taker::Compaction,
                     ) {
@@ -169,7 +170,7 @@ impl Contents {
             (Stage::Committing(reserved), answer) => {
                 let outcome = new_attr(answer).map(|attr| self.woken(ino).on_changed(attr));
                 match outcome {
-                    Ok(()) => self.reservations.on_used(client, reserved.session, 1),
+                    Ok(()) => self.reservations.on_used(client, reserved.held()),
                     Err(_) => self.reservations.release(&mut self.outbox, reserved),
                 }
                 // Nothing is lost with it, and whoever needed it will meet the rank's reason for itself.

@@ -203,7 +203,7 @@ impl Contents {
                     Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
                     Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
-                    Purpose::Release { session, count } => self.reservations.on_used(client, session, count),
+                    Purpose::Release(held) => self.reservations.on_used(client, held),
                 }
             }
             Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),

@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 
-use super::{FIRST_TICKET, OpId, Output};
+use super::{FIRST_TICKET, OpId, Output, reservations::Held};
 use crate::{Error, Read, SessionId, Ticket, Value, machine::Call};
 
 #[derive(Clone, Copy)]
@@ -18,10 +18,7 @@ pub enum Purpose {
     Overtaken(Ino),
     Compaction(Ino),
     Reserve(RankId),
-    Release {
-        session: SessionId,
-        count: usize,
-    },
+    Release(Held),
 }
 
 #[derive(Default)]

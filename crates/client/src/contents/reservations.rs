@@ -1,7 +1,8 @@
 //! Block ids. A rank journals them before they are used, so that it can delete what a dead client never committed.
 //!
 //! A session may hold only so many, and an id is held until its block is committed. So a writer that finds none
-//! waits, and blocks that take scarce ones are committed at once.
+//! waits, and blocks that take scarce ones are committed at once. A commit can wait for long, such as for another
+//! rank that is down, so no user may take the last ids.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,6 +20,7 @@ use rankfs_proto::{
 use super::{
     Settings,
     outbox::{Outbox, Purpose},
+    shares::Share,
 };
 use crate::{Error, SessionId, Value, machine::ClientMachine};
 
@@ -26,14 +28,32 @@ use crate::{Error, SessionId, Value, machine::ClientMachine};
 const FIRST_REFILL: usize = 8;
 const MAX_REFILL: usize = 256;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A user may hold this many ids for each one that nobody does.
+const TAKEN_FOR_EACH_LEFT: usize = 3;
 
 /// Ids of one session. Their blocks can be committed only through it.
 #[derive(Clone)]
 pub struct Reserved {
     pub session: SessionId,
     pub names: Vec<BlockName>,
+    /// Whose share they count against.
+    pub uid: u32,
     /// So few are left that others may soon wait for these.
     pub scarce: bool,
+}
+
+impl Reserved {
+    pub fn held(&self) -> Held {
+        Held { session: self.session, uid: self.uid, count: self.names.len() }
+    }
+}
+
+/// What to give back once the rank no longer counts some ids as the session's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    session: SessionId,
+    uid: u32,
+    count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +74,7 @@ struct Supply {
     free: VecDeque<BlockName>,
     /// Neither committed nor released yet. While there are any, the session stays with a rank that is draining.
     taken: usize,
+    taken_by_user: BTreeMap<u32, usize>,
     last_refill: usize,
     refill: Refill,
 }
@@ -73,11 +94,11 @@ impl Reservations {
         Reservations { settings, by_rank: BTreeMap::new() }
     }
 
-    /// Ids for a file on `rank`, or None if the taker must wait.
+    /// Ids for a user's file on `rank`, or None if the taker must wait.
     pub fn take(
         &mut self,
         (client, outbox): (&mut ClientMachine, &mut Outbox),
-        rank: RankId,
+        Share { rank, uid }: Share,
         count: usize,
         taker: Taker,
     ) -> Result<Option<Reserved>, Errno> {
@@ -88,7 +109,15 @@ impl Reservations {
             *supply = Supply { refill: supply.refill, ..Supply::default() };
         }
         let for_writers = most - self.settings.compactions;
-        if supply.taken + count > if taker == Taker::Writer { for_writers } else { most } {
+        let has_room = match taker {
+            Taker::Writer => {
+                let own = supply.taken_by_user.get(&uid).copied().unwrap_or(0);
+                let left = for_writers.saturating_sub(supply.taken);
+                count <= left && own < TAKEN_FOR_EACH_LEFT * left
+            }
+            Taker::Compaction => supply.taken + count <= most,
+        };
+        if !has_room {
             mark!("contents: an upload waits because its session may hold no more block ids");
             return if Breach::ReservationsFail.planted() { Err(Errno::TooBig) } else { Ok(None) };
         }
@@ -97,8 +126,9 @@ impl Reservations {
                 client.stay(session);
             }
             supply.taken += count;
+            *supply.taken_by_user.entry(uid).or_default() += count;
             let scarce = supply.taken > (for_writers - self.settings.blocks_in_an_append()) / 2;
-            Reserved { session, names: supply.free.drain(..count).collect(), scarce }
+            Reserved { session, names: supply.free.drain(..count).collect(), uid, scarce }
         });
         let wanted = (2 * supply.last_refill).clamp(FIRST_REFILL, MAX_REFILL);
         let wanted = wanted.min(most.saturating_sub(supply.taken + supply.free.len()));
@@ -111,7 +141,7 @@ impl Reservations {
             Refill::Idle if is_low && wanted > 0 => {
                 supply.refill = Refill::Asked;
                 let change = Change::ReserveBlocks { rank, count: wanted as u32 };
-                outbox.change(Purpose::Reserve(rank), &Caller::root(), change, None);
+                outbox.change(Purpose::Reserve(rank), &no_user(), change, None);
             }
             _ => {}
         }
@@ -141,24 +171,22 @@ impl Reservations {
     }
 
     /// For ids that no commit will name. The rank deletes their blocks, and does so anyway if the session has ended.
-    pub fn release(&mut self, outbox: &mut Outbox, Reserved { session, names, .. }: Reserved) {
+    pub fn release(&mut self, outbox: &mut Outbox, reserved: Reserved) {
         mark!("contents: block ids are released");
-        let change =
-            Change::ReleaseBlocks { rank: session.rank, ids: names.iter().map(|name| name.id).collect() };
-        outbox.change(
-            Purpose::Release { session, count: names.len() },
-            &Caller::root(),
-            change,
-            Some(session),
-        );
+        let ids = reserved.names.iter().map(|name| name.id).collect();
+        let change = Change::ReleaseBlocks { rank: reserved.session.rank, ids };
+        outbox.change(Purpose::Release(reserved.held()), &no_user(), change, Some(reserved.session));
     }
 
-    /// The rank no longer counts these ids as the session's.
-    pub fn on_used(&mut self, client: &mut ClientMachine, session: SessionId, count: usize) {
+    pub fn on_used(&mut self, client: &mut ClientMachine, Held { session, uid, count }: Held) {
         if let Some(supply) =
             self.by_rank.get_mut(&session.rank).filter(|supply| supply.session == Some(session))
         {
             supply.taken -= count;
+            match supply.taken_by_user[&uid] - count {
+                0 => supply.taken_by_user.remove(&uid),
+                left => supply.taken_by_user.insert(uid, left),
+            };
             if supply.taken == 0 {
                 client.end_stay(session);
             }
@@ -177,4 +205,9 @@ impl Reservations {
         }
         wake
     }
+}
+
+/// Every user's writes wait for these changes, so they must not queue in any one user's share of the window.
+fn no_user() -> Caller {
+    Caller::with_unknown_groups(u32::MAX, u32::MAX)
 }

@@ -117,7 +117,7 @@ impl Contents {
             if let Some(count) = file.backlog.next_upload() {
                 let taken = self.reservations.take(
                     (client, &mut self.outbox),
-                    file.handle.rank,
+                    Share { rank: file.handle.rank, ..share },
                     count,
                     Taker::Writer,
                 );

@@ -106,7 +106,7 @@ impl Env {
     }
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
-        self.waits.end(ticket);
+        self.waits.end(ticket, self.now);
         self.notices.push_back(Notice::Done { ticket, result });
     }
 }

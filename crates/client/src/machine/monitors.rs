@@ -93,6 +93,10 @@ impl Monitors {
     pub fn on_map(&mut self, conn: Conn, version: u64, env: &mut Env) {
         if let Some(index) = self.index_of(conn) {
             let subscription = &mut self.subscriptions[index];
+            // A monitor that has just started must not say healthy until the next report.
+            if subscription.version.is_none() && self.waiting.is_some() {
+                env.send(conn, Control::Waiting(self.waiting.clone()));
+            }
             (subscription.at, subscription.version) = (env.now, Some(version));
             (subscription.failures, subscription.silences) = (0, 0);
             if Some(version) > self.subscriptions[self.chosen].version {

@@ -1,8 +1,11 @@
 //! Telling the monitors when a call has waited long, whatever for, so that `rankfs status` does not say healthy.
 //!
-//! A wait for a file lock is a series of short calls, and so is never reported.
+//! One system call is often several calls here, and may also wait in the kernel behind another job's. Each of those
+//! can meet a different short outage. So slow calls that follow each other closely count as one wait.
+//!
+//! A wait for a file lock is a series of quick calls, and so is never reported.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankfs_proto::{Instant, RankId, control::ClientWait, mark};
 use rustc_hash::FxHashMap;
@@ -11,11 +14,16 @@ use super::{ClientMachine, Ticket};
 
 const REPORT_AFTER: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// About the shortest takeover.
+const SLOW_CALL: Duration = Duration::from_millis(500);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Waits {
     /// When each open call began, and the rank that it was last sent to.
     calls: FxHashMap<Ticket, (Instant, Option<RankId>)>,
+    /// The latest stretch of time that slow calls have filled, but for short gaps.
+    slow_spell: Option<Range<Instant>>,
     outside: Option<(Duration, String)>,
     next_review: Instant,
 }
@@ -29,8 +37,23 @@ impl Waits {
         self.calls.entry(ticket).and_modify(|(_, rank)| *rank = Some(to));
     }
 
-    pub fn end(&mut self, ticket: Ticket) {
-        self.calls.remove(&ticket);
+    pub fn end(&mut self, ticket: Ticket, now: Instant) {
+        if let Some((began, _)) = self.calls.remove(&ticket) {
+            self.note(began, now);
+        }
+    }
+
+    fn note(&mut self, began: Instant, now: Instant) {
+        if now - began >= SLOW_CALL {
+            let joined = self.slow_spell.take().filter(|spell| began <= spell.end + LONGEST_GAP);
+            self.slow_spell = Some(joined.map_or(began, |spell| spell.start.min(began))..now);
+        }
+    }
+
+    /// How long calls have been slow, if that is worth a report and may not be over.
+    fn long_spell(&self, now: Instant) -> Option<Duration> {
+        let spell = self.slow_spell.as_ref().filter(|spell| now <= spell.end + LONGEST_GAP + SLOW_CALL)?;
+        Some(now - spell.start).filter(|&length| length >= REPORT_AFTER)
     }
 }
 
@@ -52,11 +75,15 @@ impl ClientMachine {
             let oldest = self.env.waits.calls.values().min().copied();
             let late = oldest.filter(|&(began, _)| now - began >= REPORT_AFTER);
             let own = late.map(|(began, rank)| (now - began, self.cause_of_wait(rank)));
-            let wait = own.or_else(|| self.env.waits.outside.clone()).map(|(waited, cause)| {
-                mark!("client: reported a long wait");
-                ClientWait { client: self.env.config.label.clone(), seconds: waited.as_secs(), cause }
-                    .printable()
-            });
+            oldest.inspect(|&(began, _)| self.env.waits.note(began, now));
+            let spell = self.env.waits.long_spell(now);
+            let in_turn = || Some((spell?, "one call after another has been slow".to_owned()));
+            let wait =
+                own.or_else(|| self.env.waits.outside.clone()).or_else(in_turn).map(|(waited, cause)| {
+                    mark!("client: reported a long wait");
+                    ClientWait { client: self.env.config.label.clone(), seconds: waited.as_secs(), cause }
+                        .printable()
+                });
             self.monitors.report(wait, &mut self.env);
         }
         if !self.env.waits.calls.is_empty() || self.monitors.has_report() {

@@ -3,6 +3,7 @@
 mod cache;
 mod changes;
 mod connections;
+mod contents;
 mod endings;
 mod reads;
 mod stage;

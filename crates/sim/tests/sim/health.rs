@@ -77,3 +77,21 @@ fn a_slow_store_is_named_at_every_moment() {
     }
     scene.end();
 }
+
+/// As when one `rename` looks up two names and then moves one, and each step meets another fault.
+#[test]
+fn slow_calls_that_follow_each_other_count_as_one_wait() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, node, from) = (scene.dirs[0], scene.clients[A], vec![scene.server(0)]);
+    for step in 0..6 {
+        let cut = scene.inflict(Fault::Isolate { node, from: from.clone(), ways: Ways::Both });
+        let made = scene.begin(A, create(dir, &format!("f{step}")));
+        scene.stays_blocked(made, seconds(2));
+        scene.lift(cut);
+        scene.finish(made);
+        assert!(step < 4 || scene.status().waiting.is_some(), "step {step}");
+    }
+    scene.run_for(seconds(8));
+    assert_eq!(scene.status().waiting, None);
+    scene.end();
+}
