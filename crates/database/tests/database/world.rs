@@ -184,7 +184,7 @@ impl World {
     pub fn adopt(&mut self, node: usize, tail: &Records) -> Result<usize, UnusableTail> {
         let known = self.database(node).ledger().0.len();
         let adopted = self.database(node).adopt(tail)?;
-        for record in self.database(node).ledger().0[known..].to_vec() {
+        for record in self.database(node).ledger().0.clone().split_off(known) {
             apply(&mut self.nodes[node].model, &self.records[record]);
         }
         self.nodes[node].wake = self.now;
