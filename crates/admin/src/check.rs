@@ -1,4 +1,4 @@
-//! Verifies the whole namespace. The rules are in `rankfs_rank::audit`.
+//! Verifies the whole namespace. The rules are in `rankfs_namespace::audit`.
 //!
 //! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
 
@@ -17,15 +17,15 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rankfs_client::Client;
+use rankfs_namespace::{
+    audit::{Audit, Damage, Fact, Passes, facts_of},
+    rows::Key,
+};
 use rankfs_proto::{
     Caller, Ino, RankId,
     control::RankMap,
     ops::{Answer, Query},
     time::{CACHE_LEASE, EVICT_AFTER},
-};
-use rankfs_rank::{
-    audit::{Audit, Damage, Fact, Passes, facts_of},
-    rows::Key,
 };
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;

@@ -74,6 +74,20 @@ impl Resource {
     }
 }
 
+/// Names a cross-rank transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    pub coordinator: RankId,
+    pub epoch: Epoch,
+    pub serial: u64,
+}
+
+impl fmt::Display for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.coordinator, self.epoch, self.serial)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

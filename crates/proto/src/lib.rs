@@ -26,7 +26,7 @@ pub use access::{Caller, Identity, Role};
 pub use attr::{Attr, Core, Counts, Entry, Kind};
 pub use block::BlockId;
 pub use errno::Errno;
-pub use ids::{Epoch, Handle, Ino, RankId, Resource};
+pub use ids::{Epoch, Handle, Ino, RankId, Resource, TxnId};
 pub use message::Message;
 pub use name::Name;
 pub use time::{Instant, Now, Timestamp};

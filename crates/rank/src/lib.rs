@@ -1,43 +1,49 @@
 //! The metadata server as a state machine. It does no I/O and reads no clock.
 //!
-//! A request becomes a task ([`tasks`]), which runs one of the [`queries`] or [`changes`] over the
-//! [`namespace`]. A change's plan waits for caches ([`coherence`]), and is then one journal record
-//! ([`commit`]) or, if it reaches other ranks, a transaction ([`txn`]). Its answer waits in the [`outbox`]
+//! A request becomes a task, which runs one of [`rankfs_namespace`]'s operations. A change's plan waits for clients'
+//! caches, and is then one journal record or, if it reaches other ranks, a transaction. Its answer waits in the outbox
 //! until that is durable.
+//!
+//! Each module uses only those above it, and keeps its fields to itself.
 //!
 //! | module | job |
 //! |---|---|
-//! | [`server`] | the process: a standby, or the holder of one [`Rank`] |
-//! | [`takeover`] | a new holder's phases |
-//! | [`rank`] | one holder's state, its connections and its status |
-//! | [`sessions`] | what each client may do |
-//! | [`rows`], [`ledger`] | what is stored: in tables, and wholly in memory |
-//! | [`chores`], [`import`] | migration, purging, draining, balancing and bulk loading |
+//! | `ledger` | the journaled state that is wholly in memory |
+//! | `accounts` | the memory that is charged to each session and credential |
+//! | `locks` | what open transactions hold |
 //! | [`quarantine`] | background tasks in which holders hung or died |
-//! | [`audit`] | the rules that stored rows must keep |
+//! | `collector` | deleting blocks that no file uses |
+//! | `tasks` | what there is to do, and what each task waits for |
+//! | `outbox` | connections, and messages that wait to leave |
+//! | `context` | those of the above that every part works with |
+//! | `coherence` | clients' caches, and who may see what is not yet durable |
+//! | `host` | the rank as the namespace's operations see it |
+//! | `txn` | transactions with other ranks |
+//! | `sessions` | clients joining, staying and leaving, and running each change once |
+//! | `takeover` | a new holder's phases |
+//! | `background` | migration, purging, draining and balancing |
+//! | `rank` | [`Rank`], which owns all these and routes events between them |
+//! | [`server`] | the process: a standby, or the holder of one rank |
 
-pub mod audit;
-mod changes;
-mod chores;
+mod accounts;
+mod background;
 mod coherence;
-mod commit;
-pub mod import;
-mod lease;
+mod collector;
+mod context;
+mod host;
 mod ledger;
-mod namespace;
+mod locks;
 mod outbox;
 pub mod quarantine;
-mod queries;
 mod rank;
-pub mod rows;
 pub mod server;
 mod sessions;
 mod takeover;
 mod tasks;
 mod txn;
 
+pub use accounts::MemoryLimits;
 pub use ledger::{Edit, Ledger, number_base};
-pub use rank::{Rank, RankDone, Setup};
-pub use sessions::MemoryLimits;
-pub use tasks::{Limits, Peaks};
-pub use txn::{PeerMessage, TxnId};
+pub use outbox::RankDone;
+pub use rank::{Limits, Rank, Setup};
+pub use txn::PeerMessage;

@@ -5,16 +5,18 @@
 //! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
 //! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rankfs_proto::{Epoch, Ino, Instant, RankId, machine::Job};
+use rankfs_namespace::{
+    TaskName,
+    rows::{self},
+};
+use rankfs_proto::{Epoch, Instant, RankId, machine::Job};
 use rankfs_store::{SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
-
-use crate::rows;
 
 /// One holder may stall for a reason of its own, such as swapping. So it takes two, this many epochs apart at most.
 const EPOCHS_APART: Epoch = 4;
@@ -24,17 +26,6 @@ const HOLD: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_INCIDENTS: usize = 256;
 const MAX_SHOWN: usize = 8;
-
-/// What a background task is called. Every holder gives the same work the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TaskName(pub &'static str, pub Option<Ino>);
-
-impl fmt::Display for TaskName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.0)?;
-        self.1.map_or(Ok(()), |ino| write!(f, " inode {ino}"))
-    }
-}
 
 /// One run of a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

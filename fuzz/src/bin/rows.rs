@@ -2,7 +2,7 @@
 #![no_main]
 
 use rankfs_proto::{Entry, Name, content::Extent};
-use rankfs_rank::rows::{self, Export, HeldLock, Key, Place, Purge, Shadow, StoredCounts};
+use rankfs_namespace::rows::{self, Export, HeldLock, Key, Place, Purge, Shadow, StoredCounts};
 use serde::{Serialize, de::DeserializeOwned};
 
 rankfs_fuzz::target!(|input: &[u8]| {

@@ -1,4 +1,4 @@
-//! Bulk loading: a whole tree becomes one layer of a rank's tables. The rank's side is `rankfs_rank::import`.
+//! Bulk loading: a whole tree becomes one layer of a rank's tables. The rank's side is `rankfs_namespace::import`.
 //!
 //! ```text
 //! a directory ─┬─ sources.rs ─▶ sorted.rs ─┬─ rows, in key order ─▶ the store ─▶ one swap of the manifest
@@ -15,11 +15,11 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankfs_client::{Client, Paths};
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
-use rankfs_proto::{Errno, Ino, Name, RankId, ops::Answer};
-use rankfs_rank::{
+use rankfs_namespace::{
     import::{MAX_INODES, Reply, Request},
     rows::decode,
 };
+use rankfs_proto::{Errno, Ino, Name, RankId, ops::Answer};
 use rankfs_store::SharedStore;
 use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
 

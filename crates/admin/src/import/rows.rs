@@ -3,8 +3,8 @@
 use anyhow::Result;
 use bytes::Bytes;
 use rankfs_database::{Key as RawKey, Value};
+use rankfs_namespace::rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, encode};
 use rankfs_proto::{Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp};
-use rankfs_rank::rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, encode};
 use serde::{Deserialize, Serialize};
 
 /// An entry, an inode and its counts.

@@ -2,13 +2,13 @@
 
 use std::{collections::hash_map::Entry, time::Duration};
 
+use rankfs_namespace::{Mode, rows::SessionNo};
 use rankfs_proto::{Instant, Resource, session::MAX_CAPABILITIES, time::CACHE_LEASE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::reclaimed::Reclaimed;
-use crate::{namespace::Mode, rows::SessionNo};
 
 /// Many small tables, so that growing or sweeping one never stalls the rank.
 const SHARDS: usize = 256;

@@ -1,14 +1,29 @@
 //! Deciding whether an answer comes with a capability.
 
-use rankfs_proto::{Ino, Resource, ops::Leased};
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{Ino, Instant, Resource};
 use smallvec::SmallVec;
 
-use super::{CacheId, Grant};
-use crate::{Rank, ledger::Edit, namespace::View, rows::SessionNo};
+use super::{Coherence, capabilities::CacheId, undurable::Grant};
+use crate::{
+    context::Context,
+    ledger::{Edit, Ledger},
+};
 
 /// At this many, the session must empty its cache, and its grants start again from none.
 const MAX_READ_GRANTS: usize = 4096;
 
+/// Something that a client is about to be told.
+pub struct Offer {
+    pub resource: Resource,
+    pub scope: Ino,
+    /// No transaction may be changing it, and the answer leaves at once. One that is held back could be overtaken by
+    /// its own revoke.
+    pub steady: bool,
+    pub worth_a_grant: bool,
+}
+
+/// What one answer leases to one session.
 pub struct Lessor {
     session: SessionNo,
     /// None while the session may take no capability at all.
@@ -19,51 +34,41 @@ pub struct Lessor {
     leased: usize,
 }
 
-impl Lessor {
-    pub fn lease<T>(&mut self, view: &mut View, resource: Resource, scope: Ino, value: T) -> Leased<T> {
-        // An answer that is held back could be overtaken by its own revoke.
-        let cacheable = self.cache.is_some_and(|cache| {
-            self.has_grant(view, scope)
-                && view.plan.depends_on <= view.db.durable()
-                && !view.locks.is_changing(resource)
-                && !view.capabilities.is_contended(resource, view.now)
-                && view.capabilities.add(cache, &[resource])
+impl Coherence {
+    pub fn lease(&mut self, lessor: &mut Lessor, ledger: &Ledger, now: Instant, offer: Offer) -> bool {
+        let cacheable = lessor.cache.is_some_and(|cache| {
+            self.has_read_grant(lessor, ledger, offer.scope, offer.worth_a_grant)
+                && offer.steady
+                && !self.capabilities.is_contended(offer.resource, now)
+                && self.capabilities.add(cache, &[offer.resource])
         });
-        self.leased += usize::from(cacheable);
-        Leased { value, cacheable }
+        lessor.leased += usize::from(cacheable);
+        cacheable
     }
 
-    pub fn may_cache_in(&mut self, view: &View, dir: Ino) -> bool {
-        self.cache.is_some() && self.has_grant(view, dir)
+    pub fn would_lease(&self, lessor: &mut Lessor, ledger: &Ledger, now: Instant, offer: Offer) -> bool {
+        !self.capabilities.is_contended(offer.resource, now)
+            && lessor.cache.is_some()
+            && self.has_read_grant(lessor, ledger, offer.scope, offer.worth_a_grant)
     }
 
-    pub fn without_new_grants<T>(&mut self, lease: impl FnOnce(&mut Lessor) -> T) -> T {
-        let lacked = self.lacking.len();
-        let leased = lease(self);
-        self.lacking.truncate(lacked);
-        leased
-    }
-
-    fn has_grant(&mut self, view: &View, dir: Ino) -> bool {
-        if self.granted == Some(dir) {
+    fn has_read_grant(&self, lessor: &mut Lessor, ledger: &Ledger, dir: Ino, wants_one: bool) -> bool {
+        if lessor.granted == Some(dir) {
             return true;
         }
-        let record = view.db.ledger().sessions.get(&self.session);
-        if !record.is_some_and(|record| record.read_grants.contains(&dir)) {
-            if !self.lacking.contains(&dir) && !view.vacating.includes(dir) {
-                self.lacking.push(dir);
+        if !ledger.sessions.get(&lessor.session).is_some_and(|record| record.read_grants.contains(&dir)) {
+            if wants_one && !lessor.lacking.contains(&dir) && !self.vacating.includes(dir) {
+                lessor.lacking.push(dir);
             }
             return false;
         }
-        let durable = !view.undurable.includes(Grant::Read(self.session, dir));
-        self.granted = durable.then_some(dir);
+        let durable = !self.undurable.includes(Grant::Read(lessor.session, dir));
+        lessor.granted = durable.then_some(dir);
         durable
     }
-}
 
-impl Rank {
-    pub(crate) fn lessor(&self, no: SessionNo) -> Lessor {
-        let now = self.now.instant;
+    pub fn lessor(&self, cx: &Context, no: SessionNo) -> Lessor {
+        let now = cx.now.instant;
         let session = self.sessions.get(&no).filter(|session| {
             now < session.lease_end && !session.revokes.is_emptying() && session.account.may_cache()
         });
@@ -76,25 +81,25 @@ impl Rank {
         }
     }
 
-    pub(crate) fn grant_reads(&mut self, Lessor { session, lacking, leased, .. }: Lessor) {
+    pub fn grant_reads(&mut self, cx: &mut Context, Lessor { session, lacking, leased, .. }: Lessor) {
         if let Some(session) = self.sessions.get(&session) {
             session.account.count_capabilities(leased + lacking.len());
         }
         for dir in lacking {
-            if self.db.throttled() || !self.has_room_for_read_grant(session) {
+            if cx.db.throttled() || !self.has_room_for_read_grant(cx, session) {
                 return;
             }
-            let seq = self.edit_ledger(Edit::ReadGrant { session, dir });
+            let seq = cx.edit_ledger(Edit::ReadGrant { session, dir });
             self.undurable.granted(Grant::Read(session, dir), seq);
         }
     }
 
     /// If there is none, it starts to make some.
-    pub(crate) fn has_room_for_read_grant(&mut self, session: SessionNo) -> bool {
-        let record = self.db.ledger().sessions.get(&session);
+    pub(super) fn has_room_for_read_grant(&mut self, cx: &mut Context, session: SessionNo) -> bool {
+        let record = cx.db.ledger().sessions.get(&session);
         let room = record.is_some_and(|record| record.read_grants.len() < MAX_READ_GRANTS);
         if !room {
-            self.empty_cache(session);
+            self.empty_cache(cx, session);
         }
         room
     }

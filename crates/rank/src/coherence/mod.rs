@@ -1,12 +1,13 @@
 //! Why nobody reads old state after a reply, or sees a change that a crash could undo.
 //!
 //! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
-//! - A *grant* is a journaled note of the directories in which a session may hold capabilities or early
+//! - A *grant* is a journaled list of the directories in which a session may hold capabilities or early
 //!   replies. A successor knows nothing finer until the session is back.
 
+mod absent;
+mod caches;
 mod capabilities;
 mod grants;
-mod inherited;
 mod lessor;
 mod prefixes;
 mod reclaimed;
@@ -14,11 +15,94 @@ mod revokes;
 mod undurable;
 mod vacating;
 
-pub use capabilities::{CacheId, Capabilities};
-pub use grants::Writers;
-pub use inherited::Inherited;
-pub use lessor::Lessor;
-pub use prefixes::{Habits, Portion, Sharers};
-pub use revokes::Revokes;
-pub use undurable::{Grant, Undurable};
-pub use vacating::Vacating;
+use std::collections::BTreeSet;
+
+use rankfs_database::Seq;
+use rankfs_namespace::{Mode, rows::SessionNo};
+use rankfs_proto::{Ino, Instant, Resource};
+use rustc_hash::FxHashMap;
+
+use self::{
+    absent::Absent,
+    caches::SessionCache,
+    capabilities::Capabilities,
+    grants::Writers,
+    prefixes::NamingHistory,
+    undurable::{Grant, Undurable},
+    vacating::Vacating,
+};
+pub use self::{
+    caches::caches_lapse,
+    lessor::{Lessor, Offer},
+};
+use crate::context::Context;
+
+pub struct Coherence {
+    sessions: FxHashMap<SessionNo, SessionCache>,
+    capabilities: Capabilities,
+    revokes_queued: BTreeSet<SessionNo>,
+    revokes_unanswered: BTreeSet<SessionNo>,
+    vacating: Vacating,
+    undurable: Undurable,
+    writers: Writers,
+    naming: NamingHistory,
+    absent: Absent,
+}
+
+impl Coherence {
+    pub fn new(cx: &Context) -> Coherence {
+        Coherence {
+            sessions: FxHashMap::default(),
+            capabilities: Capabilities::new(cx.key.hash_seed()),
+            revokes_queued: BTreeSet::new(),
+            revokes_unanswered: BTreeSet::new(),
+            vacating: Vacating::default(),
+            undurable: Undurable::default(),
+            writers: Writers::default(),
+            naming: NamingHistory::default(),
+            absent: Absent::new(cx.db.ledger().sessions.keys().copied()),
+        }
+    }
+
+    /// Record `seq` has made these claims. `early_for` has been told so, and may see it before it is durable.
+    pub fn wrote(
+        &mut self,
+        now: Instant,
+        claims: impl Iterator<Item = (Resource, Mode)>,
+        seq: Seq,
+        early_for: Option<SessionNo>,
+    ) {
+        for (resource, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
+            self.undurable.hide(resource, seq, early_for);
+            self.capabilities.changed(resource, mode, now);
+        }
+    }
+
+    /// A prepared transaction has let go of the resource with record `seq`.
+    pub fn unlocked(&mut self, resource: Resource, seq: Seq) {
+        self.undurable.granted(Grant::Unlocked(resource), seq);
+    }
+
+    /// The record that must be durable before `reader` learns anything of the resource.
+    pub fn hidden_until(&self, resource: Resource, reader: Option<SessionNo>) -> Seq {
+        self.undurable.hidden_until(resource, reader)
+    }
+
+    pub fn became_durable(&mut self, durable: Seq) {
+        self.undurable.advance(durable);
+    }
+
+    /// Whether nobody has anything of the directory cached. If somebody may have, [`Coherence::vacate`] sees to it.
+    pub fn is_vacant(&mut self, dir: Ino, now: Instant) -> bool {
+        self.vacating.require(dir, now)
+    }
+
+    pub fn has_left(&mut self, dir: Ino) {
+        self.vacating.has_left(dir);
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        self.capabilities.sweep(now);
+        self.vacating.sweep(now);
+    }
+}

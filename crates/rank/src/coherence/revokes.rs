@@ -2,18 +2,21 @@
 
 use std::collections::VecDeque;
 
+use rankfs_namespace::{
+    Plan,
+    rows::{Key, SessionNo},
+};
 use rankfs_proto::{
     Instant, Resource, mark,
     probe::Breach,
     session::{MAX_RESOURCES, ToClient},
 };
 
+use super::Coherence;
 use crate::{
-    Rank,
+    context::Context,
     ledger::Edit,
-    namespace::{Plan, Step},
-    rows::{Key, SessionNo},
-    tasks::Wait,
+    tasks::{Progress, Wait},
 };
 
 /// What one session has been told to drop.
@@ -50,12 +53,18 @@ impl Revokes {
     }
 }
 
-impl Rank {
+impl Coherence {
     /// Waits until no cache holds anything that the plan changes.
     ///
     /// A replay was cleared by the predecessor: it waits for no absent reader, and its author's
     /// capabilities describe the state after it.
-    pub(crate) fn clear_caches(&mut self, plan: &Plan, author: Option<SessionNo>, replay: bool) -> Step<()> {
+    pub fn clear_caches(
+        &mut self,
+        cx: &mut Context,
+        plan: &Plan,
+        author: Option<SessionNo>,
+        replay: bool,
+    ) -> Progress<()> {
         if Breach::NoRevoke.planted() {
             return Ok(());
         }
@@ -63,84 +72,84 @@ impl Rank {
         let mut wait = None;
         for claim in changed() {
             for holder in self.capabilities.take(claim.resource) {
-                self.revoke(holder, claim.resource, replay && Some(holder) == author);
+                self.revoke(cx, holder, claim.resource, replay && Some(holder) == author);
             }
             if self.capabilities.is_revoking(claim.resource) {
                 wait = Some(Wait::Revoked(claim.resource));
             }
             if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
-                wait = self.inherited.reader_of(self.db.ledger(), scope, author).map(Wait::Session);
+                wait = self.absent.reader_of(cx.db.ledger(), scope, author).map(Wait::Session);
             }
         }
         for (key, _) in plan.local.writes.iter().filter(|(_, value)| value.is_some()) {
             let Key::Entry(dir, _) = *key else { continue };
             let resource = Resource::own_names(dir);
             for maker in self.capabilities.take(resource) {
-                self.revoke(maker, resource, Some(maker) == author);
+                self.revoke(cx, maker, resource, Some(maker) == author);
             }
             wait = wait.or(self.capabilities.is_revoking(resource).then_some(Wait::Revoked(resource)));
         }
         let Some(wait) = wait else { return Ok(()) };
-        changed().for_each(|claim| self.capabilities.contend(claim.resource, self.now.instant));
+        changed().for_each(|claim| self.capabilities.contend(claim.resource, cx.now.instant));
         Err(wait.into())
     }
 
-    fn revoke(&mut self, no: SessionNo, resource: Resource, spare: bool) {
+    fn revoke(&mut self, cx: &mut Context, no: SessionNo, resource: Resource, spare: bool) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         if spare {
             self.capabilities.add(session.cache, &[resource]);
-        } else if self.now.instant < session.lease_end {
+        } else if cx.now.instant < session.lease_end {
             session.revokes.queued.push(resource);
             self.capabilities.revoke_sent(resource);
             self.revokes_queued.insert(no);
-            self.counters.revokes_total += 1;
+            cx.counters.revokes_total += 1;
         }
     }
 
     /// Has a session drop all its capabilities, and then clears its read grants.
-    pub(crate) fn empty_cache(&mut self, no: SessionNo) {
+    pub fn empty_cache(&mut self, cx: &mut Context, no: SessionNo) {
         let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) else {
             return;
         };
         session.revokes.emptying = true;
-        if self.now.instant < session.lease_end {
-            self.send_revoke(no, Vec::new());
+        if cx.now.instant < session.lease_end {
+            self.send_revoke(cx, no, Vec::new());
         } else {
-            self.cache_emptied(no);
+            self.cache_emptied(cx, no);
         }
     }
 
-    fn cache_emptied(&mut self, no: SessionNo) {
+    fn cache_emptied(&mut self, cx: &mut Context, no: SessionNo) {
         self.forget_capabilities(no);
         if let Some(session) = self.sessions.get_mut(&no) {
             session.revokes.emptying = false;
-            self.edit_ledger(Edit::ClearReadGrants { session: no });
+            cx.edit_ledger(Edit::ClearReadGrants { session: no });
         }
-        self.tasks.wake(Wait::Session(no));
+        cx.tasks.wake(Wait::Session(no));
     }
 
-    pub(crate) fn forget_capabilities(&mut self, no: SessionNo) {
+    pub(super) fn forget_capabilities(&mut self, no: SessionNo) {
         if let Some(session) = self.sessions.get_mut(&no) {
             self.capabilities.close_cache(session.cache);
             session.cache = self.capabilities.open_cache(no);
         }
     }
 
-    pub(crate) fn flush_all_revokes(&mut self) {
+    pub fn flush_all_revokes(&mut self, cx: &mut Context) {
         while let Some(no) = self.revokes_queued.pop_first() {
-            self.flush_revokes(no);
+            self.flush_revokes(cx, no);
         }
     }
 
     /// Must come before anything that extends the session's lease.
-    pub(crate) fn flush_revokes(&mut self, no: SessionNo) {
+    pub fn flush_revokes(&mut self, cx: &mut Context, no: SessionNo) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         for resources in std::mem::take(&mut session.revokes.queued).chunks(MAX_RESOURCES) {
-            self.send_revoke(no, resources.to_vec());
+            self.send_revoke(cx, no, resources.to_vec());
         }
     }
 
-    fn send_revoke(&mut self, no: SessionNo, resources: Vec<Resource>) {
+    fn send_revoke(&mut self, cx: &mut Context, no: SessionNo, resources: Vec<Resource>) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         session.revokes.serial += 1;
         let serial = session.revokes.serial;
@@ -151,18 +160,18 @@ impl Rank {
         });
         self.revokes_unanswered.insert(no);
         if let Some(conn) = session.conn {
-            self.send_without_lease(conn, ToClient::Revoke { serial, resources });
+            cx.send_without_lease(conn, ToClient::Revoke { serial, resources });
         }
     }
 
-    pub(crate) fn revokes_answered(&mut self, no: SessionNo, through: u64) {
-        self.settle_revokes(no, |revoke| revoke.serial <= through);
+    pub fn revokes_answered(&mut self, cx: &mut Context, no: SessionNo, through: u64) {
+        self.settle_revokes(cx, no, |revoke| revoke.serial <= through);
     }
 
-    pub(crate) fn lapse_revokes(&mut self) {
-        let now = self.now.instant;
+    pub fn lapse_revokes(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
         for no in self.revokes_unanswered.clone() {
-            self.settle_revokes(no, |revoke| {
+            self.settle_revokes(cx, no, |revoke| {
                 if revoke.lapses <= now {
                     mark!("rank: a revoke lapses unanswered");
                 }
@@ -171,7 +180,7 @@ impl Rank {
         }
     }
 
-    fn settle_revokes(&mut self, no: SessionNo, settled: impl Fn(&Revoke) -> bool) {
+    fn settle_revokes(&mut self, cx: &mut Context, no: SessionNo, settled: impl Fn(&Revoke) -> bool) {
         while let Some(session) = self.sessions.get_mut(&no) {
             let unanswered = &mut session.revokes.unanswered;
             match unanswered.front() {
@@ -181,11 +190,11 @@ impl Rank {
             }
             let resources = unanswered.pop_front().map(|revoke| revoke.resources).unwrap_or_default();
             if resources.is_empty() {
-                self.cache_emptied(no);
+                self.cache_emptied(cx, no);
             }
             for resource in resources {
                 if self.capabilities.revoke_answered(resource) {
-                    self.tasks.wake(Wait::Revoked(resource));
+                    cx.tasks.wake(Wait::Revoked(resource));
                 }
             }
         }

@@ -1,10 +1,11 @@
 //! What the records that are not yet durable have changed.
 
+use std::hash::Hash;
+
 use rankfs_database::Seq;
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Resource, probe::Breach};
 use rustc_hash::FxHashMap;
-
-use crate::rows::SessionNo;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Grant {

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, mark};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Rank, namespace::Step, rows::SessionNo, tasks::Wait};
+use super::Coherence;
+use crate::{context::Context, tasks::Wait};
 
 /// A vacant directory that has still not left by then may be cached again.
 const STAYS_VACANT: Duration = Duration::from_secs(12);
@@ -26,13 +28,11 @@ pub struct Vacating {
 }
 
 impl Vacating {
-    pub fn require(&mut self, dir: Ino, now: Instant) -> Step<()> {
-        let Some(until) = self.vacant.get_mut(&dir) else {
-            self.occupied.insert(dir);
-            return Err(Wait::Vacated(dir).into());
-        };
-        *until = now + STAYS_VACANT;
-        Ok(())
+    /// Whether the directory is vacant. If it is not known to be, the next look sees to it.
+    pub fn require(&mut self, dir: Ino, now: Instant) -> bool {
+        let until = self.vacant.get_mut(&dir).map(|until| *until = now + STAYS_VACANT);
+        self.occupied.extend(until.is_none().then_some(dir));
+        until.is_some()
     }
 
     pub fn includes(&self, dir: Ino) -> bool {
@@ -48,24 +48,24 @@ impl Vacating {
     }
 }
 
-impl Rank {
+impl Coherence {
     /// Returns when it wants to look again, if it has had to put that off.
-    pub(crate) fn vacate(&mut self) -> Instant {
-        let now = self.now.instant;
+    pub fn vacate(&mut self, cx: &mut Context) -> Instant {
+        let now = cx.now.instant;
         if self.vacating.occupied.is_empty() {
             return Instant::NEVER;
         } else if now < self.vacating.next_look {
             return self.vacating.next_look;
         }
-        let (readers, still_read, compared) = self.readers_in(&self.vacating.occupied);
+        let (readers, still_read, compared) = self.readers_in(cx, &self.vacating.occupied);
         for &reader in &readers {
             mark!("rank: a migration waits for a cache to empty");
-            self.empty_cache(reader);
+            self.empty_cache(cx, reader);
         }
         for dir in std::mem::replace(&mut self.vacating.occupied, still_read) {
             if !self.vacating.occupied.contains(&dir) {
                 self.vacating.vacant.insert(dir, now + STAYS_VACANT);
-                self.tasks.wake(Wait::Vacated(dir));
+                cx.tasks.wake(Wait::Vacated(dir));
             }
         }
         self.vacating.next_look = now + REST_PER_GRANT * compared;
@@ -73,9 +73,9 @@ impl Rank {
     }
 
     /// The sessions with a read grant in any of `dirs`, where those are, and how many grants it took to tell.
-    fn readers_in(&self, dirs: &FxHashSet<Ino>) -> (Vec<SessionNo>, FxHashSet<Ino>, u32) {
+    fn readers_in(&self, cx: &Context, dirs: &FxHashSet<Ino>) -> (Vec<SessionNo>, FxHashSet<Ino>, u32) {
         let (mut readers, mut read, mut compared) = (Vec::new(), FxHashSet::default(), 0);
-        for (&no, record) in &self.db.ledger().sessions {
+        for (&no, record) in &cx.db.ledger().sessions {
             let mut shared = record.read_grants.intersection(dirs).peekable();
             readers.extend(shared.peek().map(|_| no));
             read.extend(shared);

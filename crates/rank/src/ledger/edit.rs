@@ -3,19 +3,19 @@
 
 use std::sync::Arc;
 
+use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
-    BlockId, Ino, Name,
+    BlockId, Ino, Name, TxnId,
     ops::Outcome,
     session::{Acked, RequestId, SessionToken},
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::{Ledger, RANGE_BITS, Tombstone};
-use crate::{
-    rows::{BlockIds, SessionNo},
-    sessions::Absence,
-    txn::{Decision, Prepared, TxnId},
-};
+use super::{Absence, Decision, Ledger, Prepared, RANGE_BITS, Tombstone};
+
+/// Those of one record.
+pub type Edits = SmallVec<[Edit; 4]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {

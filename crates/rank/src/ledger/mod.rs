@@ -2,20 +2,27 @@
 //! It changes only by journaled edits, and every checkpoint carries it, so trimming waits for nobody.
 
 mod edit;
+mod prefixes;
 mod session;
+mod transactions;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rankfs_proto::{BlockId, Ino, RankId, session::SessionToken};
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{
+    BlockId, Errno, Ino, RankId, TxnId,
+    ops::{MAX_RESERVED_BLOCKS, Outcome},
+    session::SessionToken,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::session::SessionRecord;
-pub use self::{edit::Edit, session::Tombstone};
-use crate::{
-    coherence::Sharers,
-    rows::SessionNo,
-    txn::{Decision, Prepared, TxnId},
+pub use self::{
+    edit::{Edit, Edits},
+    prefixes::Sharers,
+    session::{Absence, Tombstone},
+    transactions::{Decision, NameLock, Prepared, Share},
 };
 
 /// An inode number is a rank, a range number, and this many low bits of the request that made it.
@@ -61,8 +68,22 @@ impl Ledger {
         Ino(number_base(rank) | (self.last_range + 1) << RANGE_BITS)
     }
 
-    pub(crate) fn next_block(&self, rank: RankId) -> BlockId {
-        BlockId(number_base(rank) | self.blocks_issued)
+    /// The edit that reserves block ids for a session, and the outcome that tells it of them.
+    pub(crate) fn reserve_blocks(
+        &self,
+        rank: RankId,
+        session: SessionNo,
+        count: u32,
+    ) -> Result<(Edit, Outcome), Errno> {
+        let record = self.sessions.get(&session).filter(|_| count > 0).ok_or(Errno::Invalid)?;
+        if record.blocks.len() + count as usize > MAX_RESERVED_BLOCKS {
+            return Err(Errno::TooBig);
+        }
+        let first = BlockId(number_base(rank) | self.blocks_issued);
+        Ok((
+            Edit::ReserveBlocks { session, first, count },
+            Outcome::Blocks { first, count, place: record.place() },
+        ))
     }
 
     /// Transactions that this rank has prepared, or decided and not yet forgotten.

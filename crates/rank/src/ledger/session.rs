@@ -1,7 +1,8 @@
 //! What the ledger keeps of one session.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use rankfs_namespace::rows::BlockIds;
 use rankfs_proto::{
     Ino, RankId,
     block::Place,
@@ -14,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{RANGE_BITS, number_base};
-use crate::{rows::BlockIds, sessions::Absence};
 
 /// A session is known as the maker of the inodes in this many of its latest ranges.
 const RANGES_KEPT: usize = 16;
@@ -113,10 +113,19 @@ impl From<SessionRecord> for Tombstone {
     }
 }
 
+/// For how long holders have listened for a session in vain, at least.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Absence {
+    /// Each term up to when its holder was last caught up. This counts towards `EVICT_AFTER`.
+    pub proven: Duration,
+    /// With the time in which they were behind. This counts only towards `EVICT_REGARDLESS_AFTER`.
+    pub total: Duration,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rows;
+    use rankfs_namespace::rows;
 
     #[test]
     fn a_change_that_millions_have_overtaken_keeps_its_inode_number_and_its_result() {

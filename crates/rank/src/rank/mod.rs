@@ -1,41 +1,63 @@
-//! One holder's tenure of one rank.
+//! One holder's tenure of one rank. It owns the parts, and routes events between them.
 
-mod links;
+mod changes;
+mod commit;
+mod manage;
+mod messages;
+mod queries;
 mod status;
+mod tasks;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use rankfs_database::{Database, Done, Halt, Seq};
+use rankfs_database::{Database, Halt, Seq};
+use rankfs_namespace::{
+    Budget, WorkLimits,
+    queries::ReadyPages,
+    rows::{self, Directory, Inode, Key, Place, StoredCounts},
+};
 use rankfs_proto::{
     Core, Counts, Epoch, Handle, Ino, Instant, Kind, Now, RankId,
     control::{Phase, RankCounters, RankMap},
-    machine::{Conn, Effect, Event, Machine},
+    machine::{Effect, Event, Machine},
     probe::Breach,
+    session::ToClient,
     token::ClusterKey,
 };
 use rankfs_store::SharedStore;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::links::Link;
 use crate::{
-    chores::{Chores, Collected},
-    coherence::{Capabilities, Habits, Inherited, Undurable, Vacating, Writers},
-    lease::Lease,
+    accounts::{Accounts, MemoryLimits},
+    background::Background,
+    coherence::Coherence,
+    context::Context,
     ledger::{Edit, Ledger},
-    outbox::Outbox,
-    quarantine::{Incidents, Quarantine},
-    queries::ReadyPages,
-    rows::{self, Directory, Inode, Key, Place, SessionNo, StoredCounts},
-    sessions::{Accounts, Session},
+    outbox::{Held, Link, Outbox, RankDone},
+    quarantine::Quarantine,
+    sessions::Sessions,
     takeover::Takeover,
-    tasks::{Budget, Limits, Tasks, Wait},
-    txn::{Locks, Peers, Transactions},
+    tasks::{Tasks, Wait},
+    txn::Transactions,
 };
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_PER_UPKEEP: u64 = 5;
 /// A gap between ticks that only a stopped process explains.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// None is part of a stored format, but a cluster's servers should agree on them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    pub work: WorkLimits,
+    pub memory: MemoryLimits,
+}
+
+impl Limits {
+    pub fn tiny() -> Limits {
+        Limits { work: WorkLimits::tiny(), memory: MemoryLimits::default() }
+    }
+}
 
 pub struct Setup {
     pub rank: RankId,
@@ -52,50 +74,16 @@ pub struct Setup {
     pub first_dial: u64,
 }
 
-pub enum RankDone {
-    Database(Done<Ledger>),
-    Blocks(Collected),
-    Incidents(Incidents),
-}
-
 pub struct Rank {
-    pub(crate) id: RankId,
-    pub(crate) epoch: Epoch,
-    pub(crate) now: Now,
-    pub(crate) map: Arc<RankMap>,
-    pub(crate) key: ClusterKey,
-    pub(crate) db: Database<Ledger>,
-    pub(crate) takeover: Takeover,
-    pub(crate) counters: RankCounters,
+    cx: Context,
+    coherence: Coherence,
+    txns: Transactions,
+    sessions: Sessions,
+    takeover: Takeover,
+    background: Background,
+    ready_pages: ReadyPages,
 
-    pub(crate) links: FxHashMap<Conn, Link>,
-    pub(crate) sessions: FxHashMap<SessionNo, Session>,
-    pub(crate) accounts: Accounts,
-    /// When a client was last heard that may have been kept waiting.
-    pub(crate) last_straggler: Instant,
-    pub(crate) hears_monitors: bool,
-    pub(crate) tasks: Tasks,
-    pub(crate) budget: Budget,
-    pub(crate) quarantine: Quarantine,
-    pub(crate) ready_pages: ReadyPages,
-    pub(crate) chores: Chores,
-    pub(crate) outbox: Outbox,
-    pub(crate) lease: Lease,
-    pub(crate) out: Vec<Effect<RankDone>>,
-
-    pub(crate) undurable: Undurable,
-    pub(crate) inherited: Inherited,
-    pub(crate) capabilities: Capabilities,
-    pub(crate) vacating: Vacating,
-    pub(crate) writers: Writers,
-    pub(crate) habits: Habits,
-    pub(crate) revokes_queued: BTreeSet<SessionNo>,
-    pub(crate) revokes_unanswered: BTreeSet<SessionNo>,
-
-    pub(crate) peers: Peers,
-    pub(crate) txns: Transactions,
-    pub(crate) locks: Locks,
-
+    hears_monitors: bool,
     map_changed: bool,
     durable: Seq,
     next_tick: Instant,
@@ -114,70 +102,48 @@ impl Rank {
     pub fn new(now: Now, setup: Setup) -> Rank {
         let Setup { rank, epoch, database, data, map, key, limits, quarantine, replay_took, first_dial } =
             setup;
-        let inherited = || database.ledger().sessions.keys().copied();
-        let mut capabilities = Capabilities::new(key.hash_seed());
-        let mut accounts = Accounts::new(limits.memory);
-        let sessions = database.ledger().sessions.iter().map(|(&no, record)| {
-            (
-                no,
-                Session::inherit(
-                    capabilities.open_cache(no),
-                    accounts.open(&record.credential),
-                    now.instant,
-                    record,
-                ),
-            )
-        });
-        let mut rank = Rank {
+        let mut cx = Context {
             id: rank,
             epoch,
             now,
             map,
             key,
-            takeover: Takeover::new(now.instant, replay_took, database.sealed_at(), inherited()),
-            counters: RankCounters::default(),
-            links: FxHashMap::default(),
-            sessions: sessions.collect(),
-            accounts,
-            last_straggler: now.instant,
-            hears_monitors: true,
+            db: database,
             tasks: Tasks::default(),
-            budget: Budget::new(limits),
-            quarantine,
-            ready_pages: ReadyPages::default(),
-            chores: Chores::new(now.instant, epoch, data, database.ledger()),
             outbox: Outbox::default(),
-            lease: Lease::default(),
-            out: Vec::new(),
-            undurable: Undurable::default(),
-            inherited: Inherited::new(inherited()),
-            capabilities,
-            vacating: Vacating::default(),
-            writers: Writers::default(),
-            habits: Habits::default(),
-            revokes_queued: BTreeSet::new(),
-            revokes_unanswered: BTreeSet::new(),
-            peers: Peers::new(first_dial),
-            txns: Transactions::default(),
-            locks: Locks::default(),
+            budget: Budget::new(limits.work),
+            accounts: Accounts::new(limits.memory),
+            quarantine,
+            counters: RankCounters::default(),
+        };
+        let mut coherence = Coherence::new(&cx);
+        let sessions = Sessions::inherit(&mut cx, &mut coherence);
+        let mut rank = Rank {
+            takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
+            background: Background::new(now.instant, epoch, data, cx.db.ledger()),
+            txns: Transactions::new(first_dial),
+            ready_pages: ReadyPages::default(),
+            hears_monitors: true,
             map_changed: true,
-            durable: database.durable(),
+            durable: cx.db.durable(),
             next_tick: now.instant + TICK,
             ticks: 0,
             handover: Handover::No,
-            db: database,
+            cx,
+            coherence,
+            sessions,
         };
-        if rank.id == 0 && rank.db.ledger().inodes == 0 {
+        if rank.cx.id == 0 && rank.cx.db.ledger().inodes == 0 {
             rank.make_root();
         }
-        rank.measure_accounts();
-        rank.start_resolve();
+        rank.sessions.measure_accounts(&mut rank.cx, &rank.coherence);
+        rank.txns.resolve(&mut rank.cx);
         rank
     }
 
     /// Like `/tmp`, so that whoever started the cluster can use it at once.
     fn make_root(&mut self) {
-        let time = self.now.wall;
+        let time = self.cx.now.wall;
         let core = Core::new(Kind::Directory, 0o1777);
         let inode = Inode::new(core, Handle::ROOT, Some(Directory::default()));
         let counts =
@@ -186,12 +152,16 @@ impl Rank {
             (Key::Inode(Ino::ROOT), rows::encode(&Place::Here(inode))),
             (Key::Counts(Ino::ROOT), rows::encode(&counts)),
         ];
-        self.db.commit(rows.map(|(key, value)| (key.encode(), Some(value))), [Edit::Inodes { added: 1 }]);
+        self.cx.db.commit(rows.map(|(key, value)| (key.encode(), Some(value))), [Edit::Inodes { added: 1 }]);
     }
 
     pub fn set_map(&mut self, map: Arc<RankMap>) {
-        self.map_changed |= map.version != self.map.version;
-        self.map = map;
+        self.map_changed |= map.version != self.cx.map.version;
+        self.cx.map = map;
+    }
+
+    pub fn set_hears_monitors(&mut self, hears: bool) {
+        self.hears_monitors = hears;
     }
 
     /// Stops serving and journals that it has, so that the successor need not outwait the lease.
@@ -202,17 +172,17 @@ impl Rank {
     }
 
     pub fn halted(&self) -> Option<&Halt> {
-        self.db.halted()
+        self.cx.db.halted()
     }
 
     pub fn close_all(self, out: &mut Vec<Effect<RankDone>>) {
-        out.extend(self.out.into_iter().filter(|effect| !matches!(effect, Effect::Run(_))));
-        out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
+        self.cx.outbox.close_all(out);
     }
 
     /// Whether requests may be worked on. Their answers may still have to wait for the lease.
-    pub(crate) fn is_serving(&self) -> bool {
-        self.takeover.phase >= Phase::ClientReplay && self.lease.allows_work(self.now.instant)
+    fn is_serving(&self) -> bool {
+        self.takeover.phase() >= Phase::ClientReplay
+            && self.cx.outbox.lease().allows_work(self.cx.now.instant)
     }
 
     fn has_stopped(&self) -> bool {
@@ -220,77 +190,98 @@ impl Rank {
     }
 
     fn notice_database(&mut self) {
-        self.notice_lease();
-        if self.durable < self.db.durable() {
-            self.durable = self.db.durable();
-            self.undurable.advance(self.durable);
-            self.accounts.advance(self.durable);
+        self.cx.outbox.extend_lease(self.cx.now.instant, self.cx.db.lease_end());
+        if self.durable < self.cx.db.durable() {
+            self.durable = self.cx.db.durable();
+            self.coherence.became_durable(self.durable);
+            self.cx.accounts.advance(self.durable);
             self.release_durable();
         }
-        self.db.take_warmed().into_iter().for_each(|block| self.tasks.wake(Wait::Block(block)));
-        if !self.db.throttled() {
-            self.tasks.wake(Wait::Throttle);
+        self.cx.db.take_warmed().into_iter().for_each(|block| self.cx.tasks.wake(Wait::Block(block)));
+        if !self.cx.db.throttled() {
+            self.cx.tasks.wake(Wait::Throttle);
+        }
+    }
+
+    fn release_durable(&mut self) {
+        // One `Safe` stands for all the earlier ones on its connection.
+        let mut safe = FxHashMap::default();
+        for (made, released) in self.cx.outbox.release(self.durable) {
+            match released {
+                Held::Send(conn, message) => {
+                    if let Some(through) = safe.remove(&conn) {
+                        self.cx.send_without_lease(conn, ToClient::Safe { through });
+                    }
+                    self.cx.outbox.send_as_of(Some(made), conn, message);
+                }
+                Held::Safe(conn, through) => _ = safe.insert(conn, through),
+                Held::Welcome(session, conn) => self.welcome(session, conn, made),
+                Held::Background(task) => self.background.step_ended(&mut self.cx, *task),
+                Held::Decided(txn) => self.txns.announce_commit(&mut self.cx, txn),
+            }
+        }
+        for (conn, through) in safe {
+            self.cx.send_without_lease(conn, ToClient::Safe { through });
         }
     }
 
     fn tick(&mut self) {
-        let late = self.now.instant - self.next_tick;
+        let late = self.cx.now.instant - self.next_tick;
         if late > PAUSE {
-            self.excuse_silence(late);
+            self.sessions.excuse_silence(&mut self.cx, late);
         } else {
-            self.excuse_isolation(late + TICK);
+            self.sessions.excuse_isolation(&mut self.cx, late + TICK, self.hears_monitors);
         }
-        self.next_tick = self.now.instant + TICK;
+        self.next_tick = self.cx.now.instant + TICK;
         self.ticks += 1;
-        self.lapse_revokes();
-        self.drop_orphans();
-        self.give_up_slow_prepares();
-        self.check_peers();
-        self.capabilities.sweep(self.now.instant);
-        self.vacating.sweep(self.now.instant);
-        self.locks.sweep(self.now.instant);
-        self.txns.priorities.sweep(self.now.instant, self.db.durable());
+        self.coherence.lapse_revokes(&mut self.cx);
+        self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
+        self.txns.tick(&mut self.cx);
+        self.coherence.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
-            self.remind(None);
-            self.judge_silence();
-            self.measure_accounts();
-            self.drop_idle_write_grants();
+            self.txns.remind(&mut self.cx, None);
+            self.sessions.judge_silence(&mut self.cx, &self.coherence);
+            self.sessions.measure_accounts(&mut self.cx, &self.coherence);
+            self.coherence.drop_idle_write_grants(&mut self.cx);
         }
     }
 
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
-        self.budget.begin_turn();
+        self.cx.budget.begin_turn();
         if std::mem::take(&mut self.map_changed) {
-            self.follow_map();
-            self.expel_where(|map, _, record| map.revoked.contains(&record.credential));
+            self.txns.follow_map(&mut self.cx);
+            self.sessions.expel_where(&mut self.cx, &mut self.coherence, |map, _, record| {
+                map.revoked.contains(&record.credential)
+            });
         }
-        if self.next_tick <= self.now.instant {
+        if self.next_tick <= self.cx.now.instant {
             self.tick();
         }
-        self.out.extend(
-            self.quarantine.poll(self.now.instant).map(|job| Effect::Run(job.map(RankDone::Incidents))),
-        );
-        self.tasks.ring_alarms(self.now.instant);
+        if let Some(job) = self.cx.quarantine.poll(self.cx.now.instant) {
+            self.cx.outbox.run(job.map(RankDone::Incidents));
+        }
+        self.cx.tasks.ring_alarms(self.cx.now.instant);
         self.notice_database();
-        self.advance_takeover();
+        self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         self.run_tasks();
-        self.flush_all_revokes();
-        let phase_ends = self.advance_takeover();
-        let active = self.takeover.phase == Phase::Active;
-        let chores_due = if active && self.is_serving() && self.quarantine.is_ready(self.now.instant) {
-            self.look_for_chores()
-        } else {
-            Instant::NEVER
-        };
+        self.coherence.flush_all_revokes(&mut self.cx);
+        let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
+        let active = self.takeover.phase() == Phase::Active;
+        let background_due =
+            if active && self.is_serving() && self.cx.quarantine.is_ready(self.cx.now.instant) {
+                self.background.look(&mut self.cx, &mut self.coherence, &self.sessions, &mut self.txns)
+            } else {
+                Instant::NEVER
+            };
         if active && self.handover == Handover::Wanted {
             self.handover = Handover::Begun;
-            self.db.hand_over();
+            self.cx.db.hand_over();
         }
-        if self.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
-            return self.now.instant;
+        if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
+            return self.cx.now.instant;
         }
-        self.next_tick.min(phase_ends).min(chores_due).min(self.tasks.next_alarm())
+        self.next_tick.min(phase_ends).min(background_due).min(self.cx.tasks.next_alarm())
     }
 }
 
@@ -298,32 +289,35 @@ impl Machine for Rank {
     type Done = RankDone;
 
     fn handle(&mut self, now: Now, event: Event<RankDone>, out: &mut Vec<Effect<RankDone>>) {
-        self.now = now;
+        self.cx.now = now;
         match event {
-            Event::Accepted { conn, peer } => _ = self.links.insert(conn, Link::New(peer)),
-            Event::Done(RankDone::Database(done)) => self.db.finish(now.instant, done),
+            Event::Accepted { conn, peer } => self.cx.outbox.set_link(conn, Link::New(peer)),
+            Event::Done(RankDone::Database(done)) => self.cx.db.finish(now.instant, done),
             _ if self.has_stopped() => {}
             Event::Done(RankDone::Blocks(collected)) => {
-                self.chores.collected(now.instant, &mut self.db, collected)
+                self.background.collected(now.instant, &mut self.cx.db, collected)
             }
             Event::Done(RankDone::Incidents(incidents)) => {
-                self.quarantine.learn(now.instant, incidents);
-                self.tasks.wake(Wait::Quarantine);
+                self.cx.quarantine.learn(now.instant, incidents);
+                self.cx.tasks.wake(Wait::Quarantine);
             }
             Event::Message { conn, message } => {
                 self.message(conn, message).unwrap_or_else(|why| self.reject(conn, why))
             }
-            Event::Closed { conn } => self.closed(conn),
+            Event::Closed { conn } => {
+                let link = self.cx.outbox.closed(conn);
+                self.lost(conn, link)
+            }
         }
-        out.append(&mut self.out);
+        self.cx.outbox.flush(out);
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {
-        self.now = now;
+        self.cx.now = now;
         let due = if self.has_stopped() { Instant::NEVER } else { self.work() };
         let mut jobs = Vec::new();
-        let database_due = self.db.poll(now.instant, &mut jobs);
-        out.append(&mut self.out);
+        let database_due = self.cx.db.poll(now.instant, &mut jobs);
+        self.cx.outbox.flush(out);
         out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(RankDone::Database))));
         due.min(database_due)
     }

@@ -2,85 +2,130 @@
 
 use std::collections::BTreeMap;
 
+use rankfs_namespace::Peaks;
 use rankfs_proto::control::{Phase, RankCounters, RankStatus};
 
-use crate::{Peaks, Rank, tasks::Wait};
+use super::Rank;
+use crate::{
+    background::STUCK_AFTER,
+    tasks::{Goal, Wait},
+};
 
 impl Rank {
     pub fn status(&self) -> RankStatus {
-        let (ledger, sizes) = (self.db.ledger(), self.db.sizes());
+        let (ledger, sizes) = (self.cx.db.ledger(), self.cx.db.sizes());
         let counters = RankCounters {
             inodes: ledger.inodes,
-            sessions: self.sessions.len() as u64,
-            absent_sessions: self.inherited.sessions().len() as u64,
-            capabilities: self.capabilities.total(),
+            sessions: self.sessions.numbers().len() as u64,
+            absent_sessions: self.coherence.absent().sessions().len() as u64,
+            capabilities: self.coherence.total_capabilities(),
             prepared_transactions: ledger.prepared.len() as u64,
-            blocked_requests: self.tasks.parked().count() as u64,
+            blocked_requests: self.cx.tasks.parked().count() as u64,
             journal_bytes: sizes.journal_bytes,
             table_bytes: sizes.table_bytes,
             cache_bytes: sizes.cache_bytes,
-            ..self.counters
+            ..self.cx.counters
         };
-        let phase_micros = self.takeover.durations(self.now.instant);
+        let phase_micros = self.takeover.durations(self.cx.now.instant);
         RankStatus {
-            phase: self.takeover.phase,
+            phase: self.takeover.phase(),
             phase_micros,
             waiting_for: self.waiting_for(),
             stuck: self.stuck_work(),
-            set_aside: self.quarantine.set_aside(),
+            set_aside: self.cx.quarantine.set_aside(),
             counters,
-            hot_subtrees: self.chores.balancer.hottest.clone(),
+            hot_subtrees: self.background.hottest().to_vec(),
         }
     }
 
     pub fn peaks(&self) -> Peaks {
-        Peaks { record_bytes: self.db.largest_record(), ..self.budget.peaks() }
+        Peaks { record_bytes: self.cx.db.largest_record(), ..self.cx.budget.peaks() }
     }
 
     pub fn phase(&self) -> Phase {
-        self.takeover.phase
+        self.takeover.phase()
     }
 
     /// What is wrong with the store, as this holder sees it.
     pub fn trouble(&self) -> Option<String> {
-        self.db.trouble().or_else(|| self.lease.trouble())
+        self.cx.db.trouble().or_else(|| self.cx.outbox.lease().trouble())
+    }
+
+    /// It holds nothing that anyone needs, durably, and takes nothing on.
+    pub fn is_drained(&self) -> bool {
+        self.background.is_drained()
+    }
+
+    /// How many bytes this holder keeps for a credential.
+    pub fn kept_for(&self, credential: &str) -> usize {
+        self.cx.accounts.total(credential)
     }
 
     pub fn prepared_transactions(&self) -> usize {
-        self.db.ledger().prepared.len()
+        self.cx.db.ledger().prepared.len()
     }
 
     /// How many sessions this holder has evicted, and the clients that have yet to read a tombstone here.
     pub fn evictions(&self) -> (u64, impl Iterator<Item = u64>) {
-        (self.counters.evictions_total, self.db.ledger().tombstones.values().map(|record| record.client))
+        (
+            self.cx.counters.evictions_total,
+            self.cx.db.ledger().tombstones.values().map(|record| record.client),
+        )
     }
 
     /// Prepared, or decided and not yet forgotten.
     pub fn open_transactions(&self) -> usize {
-        self.db.ledger().open_transactions()
+        self.cx.db.ledger().open_transactions()
+    }
+
+    /// In words, the background work that has long made no progress.
+    fn stuck_work(&self) -> Vec<String> {
+        let on_peers = self.txns.awaiting_peers().map(|(rank, task)| (Wait::Peer(rank), task));
+        let stuck = self.cx.tasks.parked().chain(on_peers).filter_map(|(wait, task)| {
+            let (Goal::Background(background), waited) = (&task.goal, self.cx.now.instant - task.began)
+            else {
+                return None;
+            };
+            (waited >= STUCK_AFTER && wait != Wait::Quarantine)
+                .then(|| (waited, background.work.name(), wait))
+        });
+        let longest = stuck.max_by_key(|&(waited, ..)| waited).map(|(waited, name, wait)| {
+            format!(
+                "{name} has made no progress for {} s, and waits for {}",
+                waited.as_secs(),
+                self.explain(wait)
+            )
+        });
+        longest.into_iter().chain(self.background.stuck_drain(&self.cx)).collect()
     }
 
     fn waiting_for(&self) -> Vec<String> {
-        let mut waits: Vec<_> = self.phase_waits_for().map(|waiting| waiting.what).into_iter().collect();
+        let mut waits: Vec<_> = self
+            .takeover
+            .waits_for(&self.cx, &self.sessions, &self.coherence)
+            .map(|waiting| waiting.what)
+            .into_iter()
+            .collect();
         waits.extend(self.trouble());
-        let absent = self.inherited.sessions().len();
+        let absent = self.coherence.absent().sessions().len();
         if absent > 0 && waits.is_empty() {
             waits.push(format!(
                 "{absent} absent clients, whose grants stay locked until they return or are evicted"
             ));
         }
         waits.extend(self.longest_block());
-        waits.extend(self.silent_clients());
-        waits.extend(self.drain_waits_for());
-        waits.extend(self.purge_waits_for());
+        waits.extend(self.sessions.silent_clients(&self.cx));
+        waits.extend(self.background.drain_waits_for(&self.cx));
+        waits.extend(self.background.purge_waits_for(&self.cx));
         let mut in_doubt = BTreeMap::<_, usize>::new();
-        let coordinators = self.db.ledger().prepared.keys().map(|txn| txn.coordinator);
-        let counting = self.txns.veiled_until().map(|(_, rank)| rank);
+        let coordinators = self.cx.db.ledger().prepared.keys().map(|txn| txn.coordinator);
+        let counting = self.txns.names_locked_until().map(|(_, rank)| rank);
         let awaited = self
+            .cx
             .tasks
             .parked()
             .filter_map(|(wait, _)| if let Wait::Peer(rank) = wait { Some(rank) } else { None });
-        for rank in coordinators.chain(awaited).chain(counting).filter(|&rank| !self.peers.is_up(rank)) {
+        for rank in coordinators.chain(awaited).chain(counting).filter(|&rank| !self.txns.is_up(rank)) {
             *in_doubt.entry(rank).or_default() += 1;
         }
         waits.extend(

@@ -183,7 +183,7 @@ impl Post {
                 wake
             }
             State::Holding { rank, .. } => {
-                rank.hears_monitors = hears_monitors;
+                rank.set_hears_monitors(hears_monitors);
                 rank.poll(now, &mut self.effects)
             }
         };

@@ -4,6 +4,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use rankfs_database::Value;
+use rankfs_namespace::{
+    access::authority,
+    rows::{Key, SessionNo},
+};
 use rankfs_proto::{
     Identity, Instant, Resource,
     machine::Conn,
@@ -15,118 +19,138 @@ use rankfs_proto::{
     token::Receipt,
 };
 
-use super::{Replay, Session, Stage, Violation, authority};
+use super::{Replay, Session, Sessions, Stage, Violation, leave::is_expelled};
 use crate::{
-    Rank,
+    coherence::Coherence,
+    context::Context,
     ledger::Edit,
-    outbox::Held,
-    rank::Link,
-    rows::{Key, SessionNo},
-    tasks::{Goal, Wait},
+    outbox::{Held, Link},
+    tasks::Goal,
 };
 
 const MAX_SESSIONS: usize = 1 << 16;
 
-impl Rank {
-    pub(crate) fn hello(&mut self, conn: Conn, identity: Identity, hello: Hello) {
-        if hello.rank != self.id || hello.epoch != self.epoch || self.is_drained() {
-            return self.close(conn);
+impl Sessions {
+    pub fn hello(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        conn: Conn,
+        identity: Identity,
+        hello: Hello,
+    ) {
+        if hello.rank != cx.id || hello.epoch != cx.epoch {
+            return self.close(cx, coherence, conn);
         }
-        let ledger = self.db.ledger();
+        let ledger = cx.db.ledger();
         let known = ledger.tokens.get(&hello.token).copied();
         let record = known.and_then(|no| ledger.sessions.get(&no).or_else(|| ledger.tombstones.get(&no)));
         let stolen = record.is_some_and(|record| record.credential != identity.name);
         let refusal =
-            authority::refusal(&identity, &self.map).or(stolen.then_some("that session is another's"));
+            authority::refusal(&identity, &cx.map).or(stolen.then_some("that session is another's"));
         if let Some(reason) = refusal {
-            self.send_without_lease(conn, ToClient::Refused { reason: reason.to_owned() });
-            return self.close(conn);
+            cx.send_without_lease(conn, ToClient::Refused { reason: reason.to_owned() });
+            return self.close(cx, coherence, conn);
         }
-        self.accounts.recognise(&identity);
+        cx.accounts.recognise(&identity);
         match known {
-            Some(no) if self.sessions.contains_key(&no) => self.attach(no, conn, identity, &hello),
+            Some(no) if self.sessions.contains_key(&no) => {
+                self.attach(cx, coherence, no, conn, identity, &hello)
+            }
             None if hello.new && self.sessions.len() >= MAX_SESSIONS => {
                 tracing::warn!("this rank has {MAX_SESSIONS} sessions, and takes no more: add ranks");
-                self.close(conn);
+                self.close(cx, coherence, conn);
             }
-            None if hello.new && !self.accounts.has_room_for_session(&identity.name) => {
+            None if hello.new && !cx.accounts.has_room_for_session(&identity.name) => {
                 tracing::debug!(credential = identity.name, "a credential has no room for another session");
-                self.close(conn);
+                self.close(cx, coherence, conn);
             }
             None if hello.new => {
-                let no = self.open_session(&identity, &hello);
-                self.attach(no, conn, identity, &hello);
+                let no = self.open_session(cx, coherence, &identity, &hello);
+                self.attach(cx, coherence, no, conn, identity, &hello);
             }
             // Its tombstone would give away a result that is withheld. It will dial again.
-            Some(no) if self.txns.withholds_from(no) => self.close(conn),
-            tombstone => self.tell_evicted(conn, tombstone),
+            Some(no) if cx.outbox.withholds_from(no) => self.close(cx, coherence, conn),
+            tombstone => self.tell_evicted(cx, conn, tombstone),
         }
     }
 
-    fn open_session(&mut self, identity: &Identity, hello: &Hello) -> SessionNo {
-        let (no, now) = (self.db.ledger().next_session(), self.now.instant);
+    fn open_session(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        identity: &Identity,
+        hello: &Hello,
+    ) -> SessionNo {
+        let (no, now) = (cx.db.ledger().next_session(), cx.now.instant);
         let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
-        let client = self.key.client_id(&identity.name, hello.secret);
+        let client = cx.key.client_id(&identity.name, hello.secret);
         let open = Edit::Open { token: hello.token, client, label, credential: identity.name.clone() };
-        self.db.commit([(Key::Session(self.id, no).encode(), Some(Value::new()))], [open]);
-        self.sessions.insert(
-            no,
-            Session::new(self.capabilities.open_cache(no), self.accounts.open(&identity.name), now, now),
-        );
+        cx.db.commit([(Key::Session(cx.id, no).encode(), Some(Value::new()))], [open]);
+        let account = cx.accounts.open(&identity.name);
+        coherence.open_cache(no, account.clone(), now);
+        self.sessions.insert(no, Session::new(account, now));
         no
     }
 
-    fn attach(&mut self, no: SessionNo, conn: Conn, identity: Identity, hello: &Hello) {
+    fn attach(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        no: SessionNo,
+        conn: Conn,
+        identity: Identity,
+        hello: &Hello,
+    ) {
         let Some(session) = self.sessions.get(&no) else { return };
-        if hello.attempt < session.attempt || session.expelled {
-            return self.close(conn);
+        if hello.attempt < session.attempt || is_expelled(cx, no) {
+            return self.close(cx, coherence, conn);
         }
         if let Some(old) = session.conn {
             mark!("rank: a new connection replaces a session's old one");
-            self.close(old);
+            self.close(cx, coherence, old);
         }
         // The welcome will grant a lease that counts from before now.
-        self.extend_lease(no);
-        self.end_absence(no);
-        self.takeover.reconnected(no);
-        self.links.insert(conn, Link::Client(no));
+        coherence.extend_lease(cx, no);
+        self.end_absence(cx, no);
+        cx.outbox.set_link(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
         session.conn = Some(conn);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
-        if session.hear(self.now.instant) {
-            self.last_straggler = self.now.instant;
-        }
-        let unanswered: Vec<_> = session.revokes.messages().collect();
-        unanswered.into_iter().for_each(|revoke| self.send_without_lease(conn, revoke));
+        self.hear(no, cx.now.instant);
+        coherence.connect(cx, no, conn);
     }
 
     /// The session lives on: only silence ends it.
-    pub(crate) fn detach(&mut self, no: SessionNo) {
+    pub fn detach(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         (session.conn, session.stage) = (None, Stage::Away);
-        self.tasks.may_have_orphans |=
-            std::mem::take(&mut session.open_queries) > 0 || !session.running.is_empty();
+        coherence.disconnect(no);
+        if std::mem::take(&mut session.open_queries) > 0 || !session.running.is_empty() {
+            cx.tasks.suspect_orphans();
+        }
     }
 
-    pub(super) fn queue_replay(
+    pub fn queue_replay(
         &mut self,
+        cx: &mut Context,
         no: SessionNo,
         mut request: Request,
         outcome: Outcome,
         receipt: Receipt,
         bytes: usize,
     ) -> Result<(), Violation> {
-        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), self.db.ledger().sessions.get(&no))
+        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), cx.db.ledger().sessions.get(&no))
         else {
             return Ok(());
         };
         match &mut session.stage {
             Stage::Rejoining(replays) if (replays.len() as u64) < WINDOW => {
-                let charge = self.accounts.charge_replay(&session.account, bytes);
+                let charge = cx.accounts.charge_replay(&session.account, bytes);
                 let charge = charge.ok_or(Violation("more replays than there is room for"))?;
-                authority::vet(&session.identity, &self.key, &mut request.caller);
-                let genuine = receipt == self.key.receipt(record.token, &request, &outcome, receipt.time)
+                authority::vet(&session.identity, &cx.key, &mut request.caller);
+                let genuine = receipt == cx.key.receipt(record.token, &request, &outcome, receipt.time)
                     || Breach::UncheckedReplays.planted();
                 replays.push_back(Replay { request, time: genuine.then_some(receipt.time), charge });
                 Ok(())
@@ -135,48 +159,45 @@ impl Rank {
         }
     }
 
-    pub(super) fn reclaim_capabilities(
+    pub fn reclaim_capabilities(
         &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
         no: SessionNo,
         resources: &[Resource],
     ) -> Result<(), Violation> {
-        let Some(Session { stage: Stage::Rejoining(_), cache, account, .. }) = self.sessions.get(&no) else {
-            return Err(Violation("a rejoin out of turn"));
-        };
-        // Of any other session this holder knows every capability, so it need not take the client's word.
-        if !self.inherited.contains(no) {
-            return Ok(());
-        }
-        if account.may_cache() && self.capabilities.reclaim(*cache, resources) {
-            account.count_capabilities(resources.len());
-        } else {
-            self.empty_cache(no);
-        }
+        let Some(Stage::Rejoining(_)) = self.stage(no) else { return Err(Violation("a rejoin out of turn")) };
+        coherence.reclaim(cx, no, resources);
         Ok(())
     }
 
-    pub(super) fn start_replays(&mut self, no: SessionNo) -> Result<(), Violation> {
+    pub fn start_replays(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        no: SessionNo,
+    ) -> Result<(), Violation> {
         let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
         let Stage::Rejoining(replays) = &mut session.stage else {
             return Err(Violation("ready out of turn"));
         };
         session.stage = Stage::Replaying(std::mem::take(replays));
-        self.replay_next(no);
+        self.replay_next(cx, coherence, no);
         Ok(())
     }
 
     /// Replays run one at a time, in the order of their early replies. One stays at the front of the queue
     /// until it has a result, which is then sent as to any retry.
-    pub(crate) fn replay_next(&mut self, no: SessionNo) {
+    pub fn replay_next(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo) {
         while let Some(session) = self.sessions.get_mut(&no)
             && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
         {
             let Some(Replay { request, time, charge }) = replays.front_mut() else {
                 session.stage = Stage::Settling;
-                return self.spawn(Goal::Welcome(no, conn));
+                return cx.spawn(Goal::Welcome(no, conn));
             };
             let (request, time, charge) = (request.clone(), *time, charge.take());
-            let record = self.db.ledger().sessions.get(&no);
+            let record = cx.db.ledger().sessions.get(&no);
             let done = record.is_none_or(|record| {
                 record.acked.covers(request.id) || record.results.contains_key(&request.id)
             });
@@ -186,9 +207,10 @@ impl Rank {
                 mark!("rank: replays an early change that the journal lost");
             }
             // Only a predecessor's early replies can be missing from the results.
-            let replay = time.filter(|_| self.inherited.contains(no));
-            if let Err(violation) = self.accept_change((no, conn), request, replay, charge) {
-                return self.reject(conn, violation);
+            let replay = time.filter(|_| coherence.absent().contains(no));
+            if let Err(violation) = self.accept_change(cx, (no, conn), request, replay, charge) {
+                violation.report(cx.id, conn);
+                return self.close(cx, coherence, conn);
             }
             if !done {
                 return;
@@ -196,31 +218,34 @@ impl Rank {
         }
     }
 
-    /// Lifts the session's locks. Whatever they held back now follows its replays in the journal.
-    pub(crate) fn settle_session(&mut self, no: SessionNo, conn: Conn) {
-        if self.sessions.get(&no).is_some_and(|session| session.conn == Some(conn)) {
-            self.inherited.remove(no);
-            self.tasks.wake(Wait::Session(no));
-            if self.db.submitted() <= self.db.durable() {
-                self.welcome(no, conn, self.now.instant);
-            } else {
-                self.hold(self.db.submitted(), Held::Welcome(no, conn));
-            }
+    /// The session's replays have all run. Returns whether they are durable too, so that it can be welcomed at once.
+    pub fn settle(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) -> bool {
+        if self.sessions.get(&no).is_none_or(|session| session.conn != Some(conn)) {
+            return false;
         }
+        coherence.is_back(cx, no);
+        let durable = cx.db.submitted() <= cx.db.durable();
+        if !durable {
+            cx.hold(cx.db.submitted(), Held::Welcome(no, conn));
+        }
+        durable
     }
 
-    pub(crate) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
-        self.flush_revokes(no);
+    /// Returns false if the session has left that connection meanwhile.
+    pub fn welcome(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        no: SessionNo,
+        conn: Conn,
+        settled: Instant,
+    ) -> bool {
+        coherence.flush_revokes(cx, no);
         let Some(session) = self.sessions.get_mut(&no).filter(|session| session.conn == Some(conn)) else {
-            return;
+            return false;
         };
         session.stage = Stage::Welcomed;
-        self.send_as_of(Some(settled), conn, ToClient::Welcome);
-        if let Some(census) = self.chores.purge.rejoined(no) {
-            self.send_without_lease(conn, ToClient::Census(census));
-        }
-        if let Some(census) = self.chores.writers.rejoined(no) {
-            self.send_without_lease(conn, ToClient::WriterCensus(census));
-        }
+        cx.outbox.send_as_of(Some(settled), conn, ToClient::Welcome);
+        true
     }
 }

@@ -5,15 +5,20 @@
 
 use std::time::Duration;
 
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Instant, mark,
     probe::Breach,
     time::{EVICT_AFTER, RENEW_EVERY},
 };
-use serde::{Deserialize, Serialize};
 
-use super::Session;
-use crate::{Rank, ledger::Edit, namespace::Step, rows::SessionNo, tasks::Goal};
+use super::{Session, Sessions, leave::is_expelled};
+use crate::{
+    coherence::Coherence,
+    context::Context,
+    ledger::{Absence, Edit},
+    tasks::{Goal, Progress},
+};
 
 /// A client that is heard after this much silence may have been waiting in a queue, with others behind it.
 const STRAGGLING: Duration = Duration::from_secs(10);
@@ -27,15 +32,6 @@ const JOURNAL_EVERY: Duration = Duration::from_secs(2);
 /// A holder that is behind journals first after this long, and then each time that its term has doubled.
 const JOURNAL_WHILE_BEHIND: Duration = Duration::from_secs(1);
 
-/// For how long holders have listened for a session in vain, at least.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Absence {
-    /// Each term up to when its holder was last caught up. This counts towards `EVICT_AFTER`.
-    proven: Duration,
-    /// With the time in which they were behind. This counts only towards `EVICT_REGARDLESS_AFTER`.
-    pub total: Duration,
-}
-
 impl Session {
     pub fn silence(&self, now: Instant) -> Duration {
         self.absence(now).proven
@@ -43,8 +39,8 @@ impl Session {
 
     /// As a holder that is caught up would journal it.
     fn absence(&self, now: Instant) -> Absence {
-        let (inherited, since) = (self.inherited_silence.unwrap_or_default(), now - self.heard);
-        Absence { proven: inherited.proven + since, total: inherited.total + since }
+        let (earlier, since) = (self.inherited_silence.unwrap_or_default(), now - self.heard);
+        Absence { proven: earlier.proven + since, total: earlier.total + since }
     }
 
     /// What to journal in place of `journaled`, if it is time to.
@@ -58,37 +54,38 @@ impl Session {
         due.then_some(Absence { total: absence.total, ..journaled })
     }
 
-    fn is_overdue(&self, now: Instant, caught_up: bool) -> bool {
+    fn is_overdue(&self, cx: &Context, coherence: &Coherence, no: SessionNo, caught_up: bool) -> bool {
+        let now = cx.now.instant;
         let Absence { proven, total } = self.absence(now);
         if !caught_up && proven >= EVICT_AFTER {
             mark!("rank: puts off an eviction while stragglers arrive");
         }
         let too_long = (caught_up && proven >= EVICT_AFTER) || total >= EVICT_REGARDLESS_AFTER;
-        self.lease_end <= now && (self.expelled || too_long)
+        (too_long || is_expelled(cx, no)) && coherence.has_lapsed(no, now)
             || Breach::HastyEviction.planted() && (now - self.heard).as_secs() > 0
     }
 
     /// Returns whether it is a straggler, as each is that follows a takeover.
-    pub(super) fn hear(&mut self, now: Instant) -> bool {
+    pub fn hear(&mut self, now: Instant) -> bool {
         let silence = now - std::mem::replace(&mut self.heard, now);
         self.inherited_silence.take().is_some() || silence >= STRAGGLING
     }
 }
 
-impl Rank {
+impl Sessions {
     /// Time in which this process did not run is not the clients' silence.
-    pub(crate) fn excuse_silence(&mut self, pause: Duration) {
-        self.last_straggler = self.now.instant;
+    pub fn excuse_silence(&mut self, cx: &mut Context, pause: Duration) {
+        self.last_straggler = cx.now.instant;
         for session in self.sessions.values_mut() {
-            session.heard = (session.heard + pause).min(self.now.instant);
+            session.heard = (session.heard + pause).min(cx.now.instant);
         }
     }
 
     /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves
     /// nobody anyway, and without the monitors, a client that has not found it yet never could.
-    pub(crate) fn excuse_isolation(&mut self, time: Duration) {
-        let (now, has_store) = (self.now.instant, !self.lease.is_stalled(self.now.instant));
-        if has_store && self.hears_monitors {
+    pub fn excuse_isolation(&mut self, cx: &mut Context, time: Duration, hears_monitors: bool) {
+        let (now, has_store) = (cx.now.instant, !cx.outbox.lease().is_stalled(cx.now.instant));
+        if has_store && hears_monitors {
             return;
         }
         for session in self.sessions.values_mut().filter(|it| !has_store || it.inherited_silence.is_some()) {
@@ -97,57 +94,65 @@ impl Rank {
     }
 
     /// Only those whose connection stands. One that was closed was most likely closed by its process's death.
-    pub(crate) fn silent_clients(&self) -> Option<String> {
-        let is_silent = |it: &Session| it.conn.is_some() && self.now.instant - it.heard >= REPORT_AFTER;
+    pub fn silent_clients(&self, cx: &Context) -> Option<String> {
+        let is_silent = |it: &Session| it.conn.is_some() && cx.now.instant - it.heard >= REPORT_AFTER;
         let mut silent = self.sessions.iter().filter(|(_, session)| is_silent(session));
-        let (first, count) = (self.name_of(*silent.next()?.0), 1 + silent.count());
+        let (first, count) = (cx.name_of(*silent.next()?.0), 1 + silent.count());
         Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))
     }
 
     /// A welcome waits for this edit, so an absence in the journal proves that no lease has been granted since.
-    pub(super) fn end_absence(&mut self, no: SessionNo) {
-        if self.db.ledger().sessions.get(&no).is_some_and(|record| !record.absence.total.is_zero()) {
-            self.edit_ledger(Edit::Absent { session: no, absence: Absence::default() });
+    pub fn end_absence(&mut self, cx: &mut Context, no: SessionNo) {
+        if cx.db.ledger().sessions.get(&no).is_some_and(|record| !record.absence.total.is_zero()) {
+            cx.edit_ledger(Edit::Absent { session: no, absence: Absence::default() });
         }
     }
 
-    fn is_caught_up(&self) -> bool {
-        self.now.instant - self.last_straggler >= AFTER_STRAGGLER
+    fn is_caught_up(&self, cx: &Context) -> bool {
+        cx.now.instant - self.last_straggler >= AFTER_STRAGGLER
     }
 
     /// Each eviction is a task, so that thousands of them take their turns with the living clients' work.
-    pub(crate) fn judge_silence(&mut self) {
-        let (now, caught_up) = (self.now.instant, self.is_caught_up());
+    pub fn judge_silence(&mut self, cx: &mut Context, coherence: &Coherence) {
+        let caught_up = self.is_caught_up(cx);
         let mut overdue = Vec::new();
         for (&no, session) in &mut self.sessions {
-            if session.is_overdue(now, caught_up) && !std::mem::replace(&mut session.eviction_queued, true) {
+            if session.is_overdue(cx, coherence, no, caught_up)
+                && !std::mem::replace(&mut session.eviction_queued, true)
+            {
                 overdue.push(no);
             }
         }
-        overdue.into_iter().for_each(|no| self.spawn(Goal::Evict(no)));
-        self.journal_absences(caught_up);
+        overdue.into_iter().for_each(|no| cx.spawn(Goal::Evict(no)));
+        self.journal_absences(cx, caught_up);
     }
 
-    /// The client may have been heard while the task waited.
-    pub(crate) fn evict_if_overdue(&mut self, no: SessionNo) -> Step<()> {
-        self.admit()?;
-        let (now, caught_up) = (self.now.instant, self.is_caught_up());
-        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+    /// The client may have been heard while the task waited. Returns whether it evicted it.
+    pub fn evict_if_overdue(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        no: SessionNo,
+    ) -> Progress<bool> {
+        cx.admit()?;
+        let caught_up = self.is_caught_up(cx);
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(false) };
         session.eviction_queued = false;
-        if session.is_overdue(now, caught_up) {
-            self.evict(no);
+        let overdue = session.is_overdue(cx, coherence, no, caught_up);
+        if overdue {
+            self.evict(cx, coherence, no);
         }
-        Ok(())
+        Ok(overdue)
     }
 
     /// Only of sessions with no connection, since those cannot come back without a hello.
-    fn journal_absences(&mut self, caught_up: bool) {
+    fn journal_absences(&mut self, cx: &mut Context, caught_up: bool) {
         let away = self.sessions.iter().filter(|(_, session)| session.conn.is_none());
         let grown = away.filter_map(|(&no, session)| {
-            let journaled = self.db.ledger().sessions.get(&no)?.absence;
-            let absence = session.grown_absence(journaled, self.now.instant, caught_up)?;
+            let journaled = cx.db.ledger().sessions.get(&no)?.absence;
+            let absence = session.grown_absence(journaled, cx.now.instant, caught_up)?;
             Some(Edit::Absent { session: no, absence })
         });
-        grown.collect::<Vec<_>>().into_iter().for_each(|edit| _ = self.edit_ledger(edit));
+        grown.collect::<Vec<_>>().into_iter().for_each(|edit| _ = cx.edit_ledger(edit));
     }
 }

@@ -11,7 +11,7 @@ use rankfs_proto::{
     token::Access,
 };
 
-use crate::Rank;
+use crate::context::Context;
 
 /// An inode that a client is told of. Its core is known only if it is on this rank.
 pub type Shown<'a> = (Ino, Kind, Option<&'a Core>);
@@ -41,25 +41,22 @@ pub fn shown_by_outcome(outcome: &Outcome) -> Option<Shown<'_>> {
     Some((attr.handle.ino, attr.core.kind, Some(&attr.core)))
 }
 
-impl Rank {
-    /// They must go just before the message that shows the files, which waits for record `seq`.
-    pub(crate) fn send_tokens<'a>(
-        &mut self,
-        seq: Seq,
-        conn: Conn,
-        identity: &Identity,
-        shown: impl IntoIterator<Item = Shown<'a>>,
-    ) {
-        if !identity.needs_tokens() {
-            return;
-        }
-        let files = shown.into_iter().filter(|(_, kind, _)| *kind != Kind::Directory);
-        let sign = |(file, _, core)| {
-            self.key.open_token(&identity.name, file, Access::to(core, identity.root_squash))
-        };
-        let tokens: Vec<_> = files.map(sign).collect();
-        if !tokens.is_empty() {
-            self.send_after(seq, conn, ToClient::Tokens(tokens));
-        }
+/// They must go just before the message that shows the files, which waits for record `seq`.
+pub fn send<'a>(
+    cx: &mut Context,
+    seq: Seq,
+    conn: Conn,
+    identity: &Identity,
+    shown: impl IntoIterator<Item = Shown<'a>>,
+) {
+    if !identity.needs_tokens() {
+        return;
+    }
+    let files = shown.into_iter().filter(|(_, kind, _)| *kind != Kind::Directory);
+    let sign =
+        |(file, _, core)| cx.key.open_token(&identity.name, file, Access::to(core, identity.root_squash));
+    let tokens: Vec<_> = files.map(sign).collect();
+    if !tokens.is_empty() {
+        cx.send_after(seq, conn, ToClient::Tokens(tokens));
     }
 }

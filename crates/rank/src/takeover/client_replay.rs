@@ -3,10 +3,14 @@
 
 use rankfs_proto::Instant;
 
-use super::Waiting;
-use crate::{Rank, sessions::Stage};
+use super::{Waiting, first_absent};
+use crate::{
+    coherence::Coherence,
+    sessions::{Sessions, Stage},
+};
 
-pub fn waiting(rank: &Rank, until: Instant) -> Option<Waiting> {
-    let session = rank.first_absent(|stage| matches!(stage, Stage::Replaying(_) | Stage::Settling))?;
+pub fn waiting(sessions: &Sessions, coherence: &Coherence, until: Instant) -> Option<Waiting> {
+    let session =
+        first_absent(sessions, coherence, |stage| matches!(stage, Stage::Replaying(_) | Stage::Settling))?;
     Some(Waiting { what: format!("the replays of session {session}, and of any after it"), until })
 }

@@ -10,14 +10,14 @@ mod resolve;
 
 use std::time::Duration;
 
-use rankfs_proto::{
-    Instant,
-    control::Phase,
-    mark,
-    time::{CACHE_LEASE, HOLDER_LEASE, outwait},
-};
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{Instant, control::Phase, mark};
 
-use crate::{Rank, rows::SessionNo, sessions::Stage, tasks::Wait};
+use crate::{
+    coherence::{Coherence, caches_lapse},
+    context::Context,
+    sessions::{Sessions, Stage},
+};
 
 /// How long a phase waits for stragglers before it leaves them behind. Everyone else waits meanwhile.
 const GRACE: Duration = Duration::from_millis(10);
@@ -29,7 +29,7 @@ pub struct Waiting {
 }
 
 pub struct Takeover {
-    pub phase: Phase,
+    phase: Phase,
     began: Instant,
     finished: Vec<(Phase, Duration)>,
     reconnect: reconnect::Reconnect,
@@ -49,12 +49,8 @@ impl Takeover {
             began: now,
             finished: vec![(Phase::Replay, replay_took)],
             reconnect: reconnect::Reconnect::new(sealed_at, sessions),
-            caches_lapse: Some(Takeover::caches_lapse(now)),
+            caches_lapse: Some(caches_lapse(now)),
         }
-    }
-
-    pub fn caches_lapse(sealed_by: Instant) -> Instant {
-        sealed_by + outwait(HOLDER_LEASE + CACHE_LEASE)
     }
 
     pub fn reconnected(&mut self, session: SessionNo) {
@@ -70,47 +66,42 @@ impl Takeover {
             .map(|(phase, took)| (phase, took.as_micros() as u64))
             .collect()
     }
-}
 
-impl Rank {
-    fn first_absent(&self, at: impl Fn(&Stage) -> bool) -> Option<SessionNo> {
-        let mut absent = self.inherited.sessions().iter().copied();
-        absent.find(|no| self.sessions.get(no).is_some_and(|session| at(&session.stage)))
+    pub fn phase(&self) -> Phase {
+        self.phase
     }
 
-    pub(crate) fn phase_waits_for(&self) -> Option<Waiting> {
-        let grace = self.takeover.began + GRACE;
-        let waiting = match self.takeover.phase {
-            Phase::Resolve => resolve::waiting(self, grace),
-            Phase::Reconnect => self.takeover.reconnect.waiting(),
-            Phase::Rejoin => rejoin::waiting(self, grace),
-            Phase::ClientReplay => client_replay::waiting(self, grace),
+    pub fn waits_for(&self, cx: &Context, sessions: &Sessions, coherence: &Coherence) -> Option<Waiting> {
+        let grace = self.began + GRACE;
+        let waiting = match self.phase {
+            Phase::Resolve => resolve::waiting(cx.db.ledger(), grace),
+            Phase::Reconnect => self.reconnect.waiting(),
+            Phase::Rejoin => rejoin::waiting(sessions, coherence, grace),
+            Phase::ClientReplay => client_replay::waiting(sessions, coherence, grace),
             Phase::Replay | Phase::Active => None,
         };
-        waiting.filter(|waiting| self.now.instant < waiting.until)
+        waiting.filter(|waiting| cx.now.instant < waiting.until)
     }
 
     /// Progress is derived from the state each time, so no wake-up can be missed. Returns when to look again.
-    pub(crate) fn advance_takeover(&mut self) -> Instant {
-        let now = self.now.instant;
-        while self.takeover.phase != Phase::Active {
-            if let Some(waiting) = self.phase_waits_for() {
+    pub fn advance(&mut self, cx: &mut Context, sessions: &Sessions, coherence: &mut Coherence) -> Instant {
+        let now = cx.now.instant;
+        while self.phase != Phase::Active {
+            if let Some(waiting) = self.waits_for(cx, sessions, coherence) {
                 return waiting.until;
             }
-            let takeover = &mut self.takeover;
-            takeover.finished.push((takeover.phase, now - takeover.began));
-            takeover.began = now;
-            takeover.phase = after(takeover.phase);
-            tracing::info!(rank = self.id, epoch = self.epoch, phase = ?takeover.phase, "entering a phase");
+            self.finished.push((self.phase, now - self.began));
+            self.began = now;
+            self.phase = after(self.phase);
+            tracing::info!(rank = cx.id, epoch = cx.epoch, phase = ?self.phase, "entering a phase");
         }
-        if self.takeover.caches_lapse.take_if(|lapse| *lapse <= now).is_some() {
-            self.inherited.caches_lapsed();
-            self.inherited.sessions().iter().for_each(|&no| self.tasks.wake(Wait::Session(no)));
+        if self.caches_lapse.take_if(|lapse| *lapse <= now).is_some() {
+            coherence.inherited_caches_lapsed(cx);
         }
-        if self.inherited.index_some(self.db.ledger()) {
+        if coherence.index_absent_readers(cx.db.ledger()) {
             now
         } else {
-            self.takeover.caches_lapse.unwrap_or(Instant::NEVER)
+            self.caches_lapse.unwrap_or(Instant::NEVER)
         }
     }
 }
@@ -135,4 +126,12 @@ fn after(phase: Phase) -> Phase {
             Phase::Active
         }
     }
+}
+
+fn first_absent(
+    sessions: &Sessions,
+    coherence: &Coherence,
+    at: impl Fn(&Stage) -> bool,
+) -> Option<SessionNo> {
+    coherence.absent().sessions().iter().copied().find(|&no| sessions.stage(no).is_some_and(&at))
 }

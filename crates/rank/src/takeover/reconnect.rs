@@ -3,6 +3,7 @@
 //! Fencing stops a predecessor's writes, not its reads. So this phase lasts until its lease has run out, or
 //! until every session has moved here and ignores it. It leaves behind the grants of absent sessions.
 
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Instant, mark,
     probe::Breach,
@@ -11,7 +12,6 @@ use rankfs_proto::{
 use rustc_hash::FxHashSet;
 
 use super::Waiting;
-use crate::rows::SessionNo;
 
 pub struct Reconnect {
     missing: FxHashSet<SessionNo>,

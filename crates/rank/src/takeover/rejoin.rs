@@ -3,10 +3,13 @@
 
 use rankfs_proto::Instant;
 
-use super::Waiting;
-use crate::{Rank, sessions::Stage};
+use super::{Waiting, first_absent};
+use crate::{
+    coherence::Coherence,
+    sessions::{Sessions, Stage},
+};
 
-pub fn waiting(rank: &Rank, until: Instant) -> Option<Waiting> {
-    let session = rank.first_absent(|stage| matches!(stage, Stage::Rejoining(_)))?;
+pub fn waiting(sessions: &Sessions, coherence: &Coherence, until: Instant) -> Option<Waiting> {
+    let session = first_absent(sessions, coherence, |stage| matches!(stage, Stage::Rejoining(_)))?;
     Some(Waiting { what: format!("the capabilities of session {session}, and of any after it"), until })
 }

@@ -1,65 +1,33 @@
 //! Everything that a rank does on request or by itself is a task: it runs to its end at once, or says
 //! what it waits for and is run again from the start when that has changed.
 
-mod budget;
+mod background;
 mod fair_queue;
-mod lanes;
-mod run;
+mod goal;
+mod ready;
 mod tenants;
+mod wait;
 
-use std::collections::{BTreeSet, VecDeque};
-
-use rankfs_database::Cold;
-use rankfs_proto::{Ino, Instant, RankId, Resource, Timestamp, machine::Conn};
-use rustc_hash::FxHashMap;
-
-pub use self::budget::{Budget, Limits, Peaks, cost_of_row};
-use self::lanes::{Lane, Lanes};
-use crate::{
-    changes::ChangeTask,
-    chores::Chore,
-    namespace::RemoteRows,
-    queries::QueryTask,
-    rows::SessionNo,
-    sessions::Tenant,
-    txn::{PeerRead, TxnId},
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
 };
 
+use rankfs_namespace::RemoteRows;
+use rankfs_proto::{Instant, Now, Resource, Timestamp};
+use rustc_hash::FxHashMap;
+
+use self::ready::{Class, ReadyQueue};
+pub use self::{
+    background::{BackgroundTask, Batch, DRAIN, PURGE, Work},
+    goal::{ChangeTask, Goal, PeerRead, QueryTask},
+    wait::{Interrupt, Progress, Wait},
+};
+use crate::accounts::Tenant;
+
+/// How many tasks of limited credentials go first when a lock is free.
 const LIMITED_FIRST: usize = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Wait {
-    Block(Cold),
-    Unlock(Resource),
-    /// For every client that was told to drop this resource.
-    Revoked(Resource),
-    /// For a session to come back, to empty its cache, or to end.
-    Session(SessionNo),
-    /// For every client to lose its grant in a directory that is to leave.
-    Vacated(Ino),
-    /// For some of a file's locks of ended sessions to be dropped.
-    LockSweep(Ino),
-    /// For a chore to cast the shadows of this directory.
-    Shadows(Ino),
-    Peer(RankId),
-    /// For a chore to be let out of quarantine.
-    Quarantine,
-    Throttle,
-    Until(Instant),
-}
-
-pub enum Goal {
-    Query(QueryTask),
-    Change(ChangeTask),
-    Welcome(SessionNo, Conn),
-    Evict(SessionNo),
-    Chore(Chore),
-    PeerRead(PeerRead),
-    Prepare(TxnId),
-    Commit(TxnId),
-    Finish { txn: TxnId, commit: bool },
-    Acknowledge(TxnId),
-}
+const CAST_RETRIES: u32 = 4;
 
 pub struct Task {
     pub goal: Goal,
@@ -73,34 +41,83 @@ pub struct Task {
     /// How often it has waited for a block.
     pub misses: u32,
     /// The lock that it last waited for, and whether that is being kept for it.
-    queued_for: Option<Resource>,
-    reserved: bool,
+    pub queued_for: Option<Resource>,
+    pub reserved: bool,
 }
 
 #[derive(Default)]
 pub struct Tasks {
     /// These reveal nothing until they are durable, so they run in any phase.
     settling: VecDeque<Task>,
-    ready: Lanes,
+    ready: ReadyQueue,
     parked: FxHashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
     /// A connection or a session has ended while it had requests open.
-    pub may_have_orphans: bool,
+    may_have_orphans: bool,
 }
 
 impl Tasks {
+    pub fn spawn(&mut self, now: Now, tenant: Tenant, goal: Goal) {
+        let (remote, born, began) = (RemoteRows::default(), now.wall, now.instant);
+        self.push(Task {
+            goal,
+            tenant,
+            remote,
+            born,
+            began,
+            retries: 0,
+            misses: 0,
+            queued_for: None,
+            reserved: false,
+        });
+    }
+
+    /// Runs the task afresh after a pause that doubles each time, up to a quarter of a second.
+    pub fn retry(&mut self, now: Now, mut task: Task) {
+        if let Goal::Background(background) = &mut task.goal {
+            if let Some(half) = background.split_off_half() {
+                self.spawn(now, Tenant::default(), Goal::Background(half));
+            }
+            if let Work::Cast(cast) = &background.work
+                && task.retries >= CAST_RETRIES
+            {
+                // What it was asked for may no longer be wanted, so the operation itself tries again.
+                let waiting = self.parked.remove(&Wait::Shadows(cast.dir()));
+                return waiting.into_iter().flatten().for_each(|task| self.retry(now, task));
+            }
+        }
+        let pause = 250 << task.retries.min(10);
+        let jitter = (u64::from(task.born.nanos) ^ now.instant.0) % pause;
+        task.remote = RemoteRows::default();
+        task.retries = task.retries.saturating_add(1);
+        self.park(Wait::Until(now.instant + Duration::from_micros((pause + jitter) / 2)), task);
+    }
+
+    pub fn begin_turn(&mut self) {
+        self.ready.begin_turn();
+    }
+
+    pub fn pop(&mut self, serving: bool) -> Option<Task> {
+        self.settling.pop_front().or_else(|| serving.then(|| self.ready.pop())?)
+    }
+
+    /// Says how much the turn has done, now that a task has run.
+    pub fn charge(&mut self, spent: usize) {
+        self.ready.charge(spent);
+    }
+
     pub fn push(&mut self, task: Task) {
-        let lane = match &task.goal {
+        let class = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
             Goal::Query(QueryTask { session, .. })
             | Goal::Change(ChangeTask { session, .. })
-            | Goal::Welcome(session, _) => Lane::Sessions(task.tenant, Some(*session)),
-            Goal::Chore(chore) if chore.sheds_load() => Lane::Migration,
-            Goal::Evict(_) => Lane::Migration,
-            Goal::Chore(_) => Lane::Sessions(task.tenant, None),
-            Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Lane::Peers(task.tenant),
+            | Goal::Welcome(session, _) => Class::Sessions(task.tenant, Some(*session)),
+            Goal::Background(background) if background.work.sheds_load() => Class::Migration,
+            Goal::Evict(_) => Class::Migration,
+            Goal::Background(_) => Class::Sessions(task.tenant, None),
+            Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Class::Peers(task.tenant),
         };
-        self.ready.push(lane, task);
+        self.ready.push(class, task);
     }
 
     pub fn park(&mut self, wait: Wait, task: Task) {
@@ -123,7 +140,7 @@ impl Tasks {
                 limited += usize::from(task.tenant != Tenant::default());
                 task.tenant == Tenant::default() || limited <= LIMITED_FIRST
             });
-            first.into_iter().rev().for_each(|task| self.ready.push(Lane::First, task));
+            first.into_iter().rev().for_each(|task| self.ready.push(Class::First, task));
             rest.into_iter().for_each(|task| self.push(task));
         } else {
             woken.for_each(|task| self.push(task));
@@ -149,11 +166,18 @@ impl Tasks {
         !self.settling.is_empty() || (serving && !self.ready.is_empty())
     }
 
-    fn retain_parked(&mut self, wanted: impl Fn(&Goal) -> bool) {
-        self.parked.retain(|_, tasks| {
-            tasks.retain(|task| wanted(&task.goal));
-            !tasks.is_empty()
-        });
+    pub fn suspect_orphans(&mut self) {
+        self.may_have_orphans = true;
+    }
+
+    /// Drops the parked requests that nobody waits for any more. Those that are ready find out when they run.
+    pub fn drop_orphans(&mut self, wanted: impl Fn(&Goal) -> bool) {
+        if std::mem::take(&mut self.may_have_orphans) {
+            self.parked.retain(|_, tasks| {
+                tasks.retain(|task| wanted(&task.goal));
+                !tasks.is_empty()
+            });
+        }
     }
 
     /// How many different things are waited for.

@@ -1,14 +1,15 @@
-//! Shares a lane among tenants by the work that their tasks do (deficit round robin).
+//! Shares a class among tenants by the work that their tasks do (deficit round robin).
 //!
 //! Sessions take turns task by task. That alone would let a credential take the rank by opening a thousand
 //! sessions, or by asking only for the largest listings.
 
 use std::collections::VecDeque;
 
+use rankfs_namespace::rows::SessionNo;
 use rustc_hash::FxHashMap;
 
 use super::fair_queue::FairQueue;
-use crate::{rows::SessionNo, sessions::Tenant};
+use crate::accounts::Tenant;
 
 /// The work that a tenant may do before the next has its turn: a few dozen small requests.
 const QUANTUM: usize = 256;

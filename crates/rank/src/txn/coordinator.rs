@@ -1,21 +1,27 @@
 //! The rank that accepted the request.
 
-use rankfs_proto::{RankId, Resource, machine::Conn, mark, ops::Outcome, probe::Breach, session::RequestId};
-use serde::{Deserialize, Serialize};
-
-use super::{PeerMessage, TxnId, veil::Veil};
-use crate::{
-    Rank,
-    commit::Proposal,
-    ledger::Edit,
-    namespace::{Mode, Rows, Step},
-    outbox::Held,
+use rankfs_namespace::{
+    Mode, Rows,
     rows::{self, Key, SessionNo, StoredCounts},
-    tasks::{Goal, Task, Wait},
+};
+use rankfs_proto::{
+    RankId, Resource, TxnId,
+    machine::Conn,
+    mark,
+    ops::Outcome,
+    probe::Breach,
+    session::{RequestId, ToClient},
 };
 
-/// Chores begin no more transactions while theirs that are open have sent this much.
-const CHORE_BYTES_AT_ONCE: usize = 16 << 20;
+use super::{PeerMessage, Transactions, name_locks};
+use crate::{
+    context::{Context, Proposal},
+    ledger::{Decision, Edit, Ledger, Share},
+    tasks::{Goal, Progress, Task, Wait},
+};
+
+/// Background tasks begin no more transactions while theirs that are open have sent this much.
+const BACKGROUND_BYTES_AT_ONCE: usize = 16 << 20;
 
 pub struct Undecided {
     pub task: Task,
@@ -23,16 +29,7 @@ pub struct Undecided {
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
     locks: Vec<(Resource, Mode)>,
     pub awaited: Vec<RankId>,
-    chore_bytes: usize,
-}
-
-/// A commit, as the journal keeps it until every participant has finished.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Decision {
-    participants: Vec<RankId>,
-    /// None for a chore.
-    request: Option<(SessionNo, RequestId)>,
-    veil: Option<Veil>,
+    background_bytes: usize,
 }
 
 pub struct Unfinished {
@@ -41,6 +38,17 @@ pub struct Unfinished {
     unapplied: Vec<RankId>,
     /// Taken when its result is released.
     request: Option<(SessionNo, RequestId)>,
+}
+
+/// No lock covers a session's block ids, so while a transaction is open its client could release them, or give them to
+/// another file.
+fn has_its_blocks(proposal: &Proposal, ledger: &Ledger) -> bool {
+    proposal.edits.iter().all(|edit| match edit {
+        Edit::UseBlocks { session, ids } => {
+            ledger.sessions.get(session).is_some_and(|record| ids.iter().all(|id| record.blocks.contains(id)))
+        }
+        _ => true,
+    })
 }
 
 /// Other changes may have adjusted a local inode's counts while the votes came in.
@@ -52,189 +60,198 @@ fn refresh_counts(outcome: &mut Outcome, rows: &Rows) {
     attr.counts = written.map_or(attr.counts, StoredCounts::into);
 }
 
-impl Rank {
-    pub(crate) fn begin_transaction(&mut self, task: Task, mut proposal: Proposal) {
+impl Transactions {
+    pub fn begin_transaction(&mut self, cx: &mut Context, task: Task, mut proposal: Proposal) {
         let awaited: Vec<_> = proposal.plan.remote.keys().copied().collect();
-        let down: Vec<_> = awaited.iter().copied().filter(|&rank| !self.reach(rank)).collect();
+        let down: Vec<_> = awaited.iter().copied().filter(|&rank| !self.reach(cx, rank)).collect();
         if let Some(&rank) = down.first() {
-            return self.await_peer(rank, task);
+            return self.await_peer(cx, rank, task);
         }
-        if task.remote.sources.iter().any(|&(rank, conn)| self.dial_peer(rank) != Some(conn)) {
+        if task.remote.sources.iter().any(|&(rank, conn)| self.dial_peer(cx, rank) != Some(conn)) {
             // Rough counts are not checked again. Only a vote by the holder that gave them shows that they were real.
             mark!("rank: fetches again what a former holder may have told it");
-            return self.retry(task);
+            return cx.retry(task);
         }
         let locks = proposal.plan.locks();
-        if let Some(resource) =
-            self.locks.gated(locks.iter().map(|&(resource, _)| resource), self.now.instant)
+        if let Some(resource) = self.locks.gated(locks.iter().map(|&(resource, _)| resource), cx.now.instant)
         {
-            return self.tasks.park(Wait::Unlock(resource), task);
+            return cx.tasks.park(Wait::Unlock(resource), task);
         }
-        let mut chore_bytes = 0;
-        if matches!(task.goal, Goal::Chore(_)) {
-            if self.txns.chore_bytes >= CHORE_BYTES_AT_ONCE {
-                return self.retry(task);
+        let mut background_bytes = 0;
+        if matches!(task.goal, Goal::Background(_)) {
+            if self.background_bytes >= BACKGROUND_BYTES_AT_ONCE {
+                return cx.retry(task);
             }
-            chore_bytes = proposal.plan.remote.values().map(|part| part.bytes).sum();
+            background_bytes = proposal.plan.remote.values().map(|part| part.bytes).sum();
         }
-        self.txns.chore_bytes += chore_bytes;
+        self.background_bytes += background_bytes;
 
-        let txn = TxnId { coordinator: self.id, epoch: self.epoch, serial: self.txns.next_serial() };
+        let txn = TxnId { coordinator: cx.id, epoch: cx.epoch, serial: self.next_serial() };
         self.locks.take((task.born, txn), &locks);
         for (&rank, part) in &mut proposal.plan.remote {
             self.send_to_peer(
+                cx,
                 rank,
                 PeerMessage::Prepare {
                     txn,
                     tenant: task.tenant,
                     born: task.born,
-                    part: Box::new(std::mem::take(part)),
+                    share: Box::new(Share {
+                        part: std::mem::take(part),
+                        tombstones: std::mem::take(&mut proposal.tombstones),
+                    }),
                 },
             );
         }
-        self.counters.transactions_total += 1;
-        self.txns.undecided.insert(txn, Undecided { task, proposal, locks, awaited, chore_bytes });
+        cx.counters.transactions_total += 1;
+        self.undecided.insert(txn, Undecided { task, proposal, locks, awaited, background_bytes });
     }
 
-    pub(super) fn vote(&mut self, from: RankId, txn: TxnId, yes: bool) {
-        let Some(undecided) = self.txns.undecided.get_mut(&txn).filter(|txn| txn.awaited.contains(&from))
-        else {
+    pub(super) fn vote(&mut self, cx: &mut Context, from: RankId, txn: TxnId, yes: bool) {
+        let Some(undecided) = self.undecided.get_mut(&txn).filter(|txn| txn.awaited.contains(&from)) else {
             return;
         };
         if !yes {
-            return self.abort(txn);
+            return self.abort(cx, txn);
         }
         undecided.awaited.retain(|&rank| rank != from);
         if undecided.awaited.is_empty() {
-            self.spawn(Goal::Commit(txn));
+            cx.spawn(Goal::Commit(txn));
         }
     }
 
-    pub(crate) fn commit_transaction(&mut self, txn: TxnId) -> Step<()> {
-        let Some(undecided) = self.txns.undecided.get(&txn) else { return Ok(()) };
-        if matches!(&undecided.task.goal, Goal::Change(change) if !self.sessions.contains_key(&change.session))
+    /// Returns the commit point's record, unless it aborts. Once that is durable, `announce_commit` must follow.
+    pub fn decide(&mut self, cx: &mut Context, txn: TxnId) -> Progress<Option<(Goal, Proposal, Rows)>> {
+        let Some(undecided) = self.undecided.get(&txn) else { return Ok(None) };
+        if matches!(&undecided.task.goal, Goal::Change(change) if !cx.db.ledger().sessions.contains_key(&change.session))
         {
             // Its tombstone already says that this request never committed.
-            self.abort(txn);
-            return Ok(());
+            self.abort(cx, txn);
+            return Ok(None);
         }
-        if !undecided.proposal.plan.has_its_blocks(self.db.ledger()) {
-            self.abort(txn);
-            return Ok(());
+        if !has_its_blocks(&undecided.proposal, cx.db.ledger()) {
+            self.abort(cx, txn);
+            return Ok(None);
         }
-        let rows = undecided.proposal.plan.local.rows(&mut self.db)?;
-        self.budget.count(rows.len());
-        let veil = Veil::over(&undecided.proposal.plan, undecided.task.born);
+        let rows = undecided.proposal.plan.local.rows(&mut cx.db)?;
+        cx.budget.count(rows.len());
+        let name_lock = name_locks::needed_for(&undecided.proposal.plan, undecided.task.born);
         // Before the other locks go, or a waiter would lose its place.
-        veil.iter().for_each(|veil| self.draw_veil(txn, veil.clone()));
-        let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(txn) else { return Ok(()) };
+        name_lock.iter().for_each(|name_lock| self.lock_names(txn, name_lock.clone()));
+        let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(cx, txn) else {
+            return Ok(None);
+        };
         refresh_counts(&mut proposal.outcome, &rows);
         let participants = proposal.plan.remote.keys().copied().collect();
         let request = match &task.goal {
             Goal::Change(change) => Some((change.session, change.request.id)),
             _ => None,
         };
-        proposal.plan.edits.push(Edit::Decide { txn, decision: Decision { participants, request, veil } });
-        let seq = self.conclude(task.goal, proposal, rows);
-        self.hold(seq, Held::Decided(txn));
-        Ok(())
+        proposal.edits.push(Edit::Decide { txn, decision: Decision { participants, request, name_lock } });
+        Ok(Some((task.goal, proposal, rows)))
     }
 
-    fn abort(&mut self, txn: TxnId) {
-        let Some(Undecided { task, proposal, .. }) = self.close_transaction(txn) else { return };
+    fn abort(&mut self, cx: &mut Context, txn: TxnId) {
+        let Some(Undecided { task, proposal, .. }) = self.close_transaction(cx, txn) else { return };
         mark!("rank: aborts a transaction, to try it again");
         for &rank in proposal.plan.remote.keys() {
-            self.send_to_peer(rank, PeerMessage::Decide { txn, commit: false });
+            self.send_to_peer(cx, rank, PeerMessage::Decide { txn, commit: false });
         }
-        self.retry(task);
+        cx.retry(task);
     }
 
-    fn close_transaction(&mut self, txn: TxnId) -> Option<Undecided> {
-        let undecided = self.txns.undecided.remove(&txn)?;
-        self.txns.chore_bytes -= undecided.chore_bytes;
-        self.unlock(txn, &undecided.locks);
+    fn close_transaction(&mut self, cx: &mut Context, txn: TxnId) -> Option<Undecided> {
+        let undecided = self.undecided.remove(&txn)?;
+        self.background_bytes -= undecided.background_bytes;
+        self.unlock(cx, txn, &undecided.locks);
         Some(undecided)
     }
 
     /// Its vote may have been lost with the connection.
-    pub(super) fn abort_awaiting(&mut self, rank: RankId) {
-        let stuck = self.txns.undecided.iter().filter(|(_, undecided)| undecided.awaited.contains(&rank));
+    pub(super) fn abort_awaiting(&mut self, cx: &mut Context, rank: RankId) {
+        let stuck = self.undecided.iter().filter(|(_, undecided)| undecided.awaited.contains(&rank));
         for txn in stuck.map(|(&txn, _)| txn).collect::<Vec<_>>() {
             mark!("rank: loses a participant before its vote");
-            self.abort(txn);
+            self.abort(cx, txn);
         }
     }
 
     /// The predecessor may or may not have heard from the participants.
-    pub(crate) fn inherit_decisions(&mut self) {
-        for (txn, decision) in self.db.ledger().decisions.clone() {
-            decision.veil.into_iter().for_each(|veil| self.draw_veil(txn, veil));
-            self.announce_commit(txn);
+    pub fn inherit_decisions(&mut self, cx: &mut Context) {
+        for (txn, decision) in cx.db.ledger().decisions.clone() {
+            decision.name_lock.into_iter().for_each(|name_lock| self.lock_names(txn, name_lock));
+            self.announce_commit(cx, txn);
         }
     }
 
     /// The decision is durable, in this epoch or an earlier one.
-    pub(crate) fn announce_commit(&mut self, txn: TxnId) {
-        let Some(Decision { participants, request, .. }) = self.db.ledger().decisions.get(&txn).cloned()
-        else {
+    pub fn announce_commit(&mut self, cx: &mut Context, txn: TxnId) {
+        let Some(Decision { participants, request, .. }) = cx.db.ledger().decisions.get(&txn).cloned() else {
             return;
         };
         if let Some(request) = request {
-            self.txns.withheld.entry(request).or_default();
+            cx.outbox.keep_withholding(request);
             if Breach::EagerReply.planted() {
-                self.release_result(request);
-                self.lift_veil(txn);
+                self.release_result(cx, request);
+                self.unlock_names(cx, txn);
             }
         }
-        participants.iter().for_each(|&rank| self.tell_commit(rank, txn));
-        self.txns
-            .unfinished
+        participants.iter().for_each(|&rank| self.tell_commit(cx, rank, txn));
+        self.unfinished
             .insert(txn, Unfinished { unapplied: participants.clone(), ranks: participants, request });
     }
 
-    pub(super) fn tell_commit(&mut self, rank: RankId, txn: TxnId) {
-        if self.is_veiled_from(txn, rank) {
+    fn release_result(&mut self, cx: &mut Context, (session, id): (SessionNo, RequestId)) {
+        let conn = cx.outbox.stop_withholding((session, id));
+        let outcome = cx.db.ledger().sessions.get(&session).and_then(|record| record.results.get(&id));
+        if let Some((conn, &outcome)) = conn.zip(outcome) {
+            cx.send_without_lease(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+        }
+    }
+
+    pub(super) fn tell_commit(&mut self, cx: &mut Context, rank: RankId, txn: TxnId) {
+        if self.must_not_tell(txn, rank) {
             return mark!("rank: keeps a commit from a participant until a link is counted");
         }
-        self.send_to_peer(rank, PeerMessage::Decide { txn, commit: true });
+        self.send_to_peer(cx, rank, PeerMessage::Decide { txn, commit: true });
     }
 
-    pub(super) fn repeat_commit(&mut self, txn: TxnId) {
-        let unapplied = self.txns.unfinished.get(&txn).map(|it| it.unapplied.clone());
-        unapplied.into_iter().flatten().for_each(|rank| self.tell_commit(rank, txn));
+    pub(super) fn repeat_commit(&mut self, cx: &mut Context, txn: TxnId) {
+        let unapplied = self.unfinished.get(&txn).map(|it| it.unapplied.clone());
+        unapplied.into_iter().flatten().for_each(|rank| self.tell_commit(cx, rank, txn));
     }
 
-    pub(super) fn participant_applied(&mut self, from: RankId, txn: TxnId) {
-        let Some(Unfinished { unapplied, request, .. }) = self.txns.unfinished.get_mut(&txn) else { return };
+    pub(super) fn participant_applied(&mut self, cx: &mut Context, from: RankId, txn: TxnId) {
+        let Some(Unfinished { unapplied, request, .. }) = self.unfinished.get_mut(&txn) else { return };
         unapplied.retain(|&rank| rank != from);
         if let Some(request) = request.take_if(|_| unapplied.is_empty()) {
-            self.release_result(request);
+            self.release_result(cx, request);
         }
-        if !self.is_veiled_from(txn, from) {
-            self.lift_veil(txn);
+        if !self.must_not_tell(txn, from) {
+            self.unlock_names(cx, txn);
         }
     }
 
-    pub(super) fn participant_finished(&mut self, from: RankId, txn: TxnId) {
-        self.participant_applied(from, txn);
-        let Some(unfinished) = self.txns.unfinished.get_mut(&txn) else { return };
+    pub(super) fn participant_finished(&mut self, cx: &mut Context, from: RankId, txn: TxnId) {
+        self.participant_applied(cx, from, txn);
+        let Some(unfinished) = self.unfinished.get_mut(&txn) else { return };
         unfinished.ranks.retain(|&rank| rank != from);
         if unfinished.ranks.is_empty() {
-            self.txns.unfinished.remove(&txn);
-            self.edit_ledger(Edit::Forget { txn });
+            self.unfinished.remove(&txn);
+            cx.edit_ledger(Edit::Forget { txn });
         }
     }
 
     /// Says "abort" only of what can never commit: a transaction of this epoch or a sealed one, that is
     /// neither open nor in the journal.
-    pub(super) fn tell_outcome(&mut self, asker: RankId, conn: Conn, txn: TxnId) {
-        let commit = self.txns.unfinished.contains_key(&txn) && !self.is_veiled_from(txn, asker);
-        let open = self.txns.undecided.contains_key(&txn) || self.db.ledger().decisions.contains_key(&txn);
-        if commit || (!open && txn.coordinator == self.id && txn.epoch <= self.epoch) {
-            if txn.epoch < self.epoch {
+    pub(super) fn tell_outcome(&mut self, cx: &mut Context, asker: RankId, conn: Conn, txn: TxnId) {
+        let commit = self.unfinished.contains_key(&txn) && !self.must_not_tell(txn, asker);
+        let open = self.undecided.contains_key(&txn) || cx.db.ledger().decisions.contains_key(&txn);
+        if commit || (!open && txn.coordinator == cx.id && txn.epoch <= cx.epoch) {
+            if txn.epoch < cx.epoch {
                 mark!("rank: settles a predecessor's transaction");
             }
-            self.send_without_lease(conn, PeerMessage::Decide { txn, commit });
+            cx.send_without_lease(conn, PeerMessage::Decide { txn, commit });
         }
     }
 }

@@ -1,14 +1,18 @@
 //! Reading another rank's rows. It takes no lock, so a task that waits for a dead peer blocks nobody.
 
-use rankfs_database::Value;
-use rankfs_proto::{Ino, RankId, machine::Conn};
-
-use super::PeerMessage;
-use crate::{
-    Rank,
-    namespace::{RemoteRows, Step, View},
+use rankfs_database::{Seq, Value};
+use rankfs_namespace::{
+    RemoteRows, Step, View,
     rows::{self, Key, Place, Shadow},
-    tasks::Task,
+};
+use rankfs_proto::{Ino, RankId};
+
+use super::{PeerMessage, Transactions};
+use crate::{
+    coherence::Coherence,
+    context::Context,
+    host::{Actor, operate},
+    tasks::{PeerRead, Progress, Task},
 };
 
 pub struct Fetch {
@@ -17,17 +21,10 @@ pub struct Fetch {
     keys: Vec<Key>,
 }
 
-pub struct PeerRead {
-    pub conn: Conn,
-    pub id: u64,
-    pub keys: Vec<Key>,
-    pub ancestors: bool,
-}
-
-impl Rank {
-    pub(crate) fn fetch(&mut self, rank: RankId, mut task: Task) {
-        let Some(conn) = self.dial_peer(rank).filter(|_| self.peers.is_up(rank)) else {
-            return self.await_peer(rank, task);
+impl Transactions {
+    pub fn fetch(&mut self, cx: &mut Context, rank: RankId, mut task: Task) {
+        let Some(conn) = self.dial_peer(cx, rank).filter(|_| self.peers.is_up(rank)) else {
+            return self.await_peer(cx, rank, task);
         };
         task.remote.sources.push((rank, conn));
         let mut keys = Vec::new();
@@ -35,8 +32,8 @@ impl Rank {
             keys.extend((*owner == rank).then(|| key.clone()));
             *owner != rank
         });
-        let id = self.txns.next_serial();
-        self.send_without_lease(
+        let id = self.next_serial();
+        cx.send_without_lease(
             conn,
             PeerMessage::Read {
                 id,
@@ -45,75 +42,93 @@ impl Rank {
                 ancestors: std::mem::take(&mut task.remote.climbs),
             },
         );
-        self.txns.fetches.insert(id, Fetch { rank, task, keys });
+        self.fetches.insert(id, Fetch { rank, task, keys });
     }
 
     pub(super) fn fetched(
         &mut self,
+        cx: &mut Context,
         id: u64,
         values: Vec<Option<Value>>,
         ancestors: Vec<(Key, Option<Value>)>,
     ) {
-        let Some(Fetch { rank, mut task, keys }) = self.txns.fetches.remove(&id) else { return };
+        let Some(Fetch { rank, mut task, keys }) = self.fetches.remove(&id) else { return };
         task.remote.fetched.extend(keys.into_iter().map(|key| (rank, key)).zip(values));
         for (key, value) in ancestors {
             task.remote.fetched.entry((rank, key)).or_insert(value);
         }
-        self.tasks.push(task);
+        cx.tasks.push(task);
     }
 
-    pub(super) fn abandon_fetches(&mut self, rank: RankId) {
-        let lost = self.txns.fetches.iter().filter(|(_, fetch)| fetch.rank == rank);
+    pub(super) fn abandon_fetches(&mut self, cx: &mut Context, rank: RankId) {
+        let lost = self.fetches.iter().filter(|(_, fetch)| fetch.rank == rank);
         for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.fetched(id, Vec::new(), Vec::new());
+            self.fetched(cx, id, Vec::new(), Vec::new());
         }
     }
 
-    pub(crate) fn serve_rows(&mut self, read: &PeerRead, remote: &mut RemoteRows) -> Step<()> {
-        if !self.links.contains_key(&read.conn) {
+    pub fn serve_rows(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        read: &PeerRead,
+        remote: &mut RemoteRows,
+    ) -> Progress<()> {
+        if cx.outbox.link(read.conn).is_none() {
             return Ok(());
         }
-        let mut view = self.view(None, remote);
-        let (mut values, mut depends_on) = (Vec::new(), 0);
-        read.keys.iter().for_each(|key| view.prefetch(view.rank, key.clone()));
-        for key in &read.keys {
-            // The peer asks again for the rest.
-            if !values.is_empty() && view.budget.spent_in_task() > view.budget.limits().task / 2 {
-                break;
-            }
-            if let Key::Counts(ino) = *key {
-                view.require_current_counts(ino)?;
-            }
-            values.push(view.peek_raw(view.rank, key)?);
-            // Counts are either checked again when it prepares, or known to be rough.
-            let hidden_until = std::mem::take(&mut view.plan.depends_on);
-            depends_on =
-                if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };
-        }
-        let mut ancestors = Vec::new();
-        if let Some(&Key::Inode(dir)) =
-            read.keys.iter().find(|key| read.ancestors && matches!(key, Key::Inode(_)))
-        {
-            // Whatever stops this early, the peer asks for the rest if it needs it.
-            _ = read_ancestors(&mut view, dir, &mut ancestors);
-        }
-        drop(view);
+        let durable = cx.db.durable();
+        let (found, _) =
+            operate((cx, coherence, &self.locks), Actor::Rank, remote, |view| read_rows(view, read, durable));
+        let (rows, mut depends_on) = found?;
         if read.keys.iter().any(|key| matches!(key, Key::Session(..))) {
             // No vote will confirm what a test of a file lock is told, and a successor may be serving already.
-            depends_on = self.db.commit([], []);
+            depends_on = cx.db.commit([], []);
         }
-        self.send_after(depends_on, read.conn, PeerMessage::Rows { id: read.id, values, ancestors });
+        cx.send_after(depends_on, read.conn, rows);
         Ok(())
     }
 }
 
+/// The answer, and the record that it must wait for.
+fn read_rows(view: &mut View, read: &PeerRead, durable: Seq) -> Step<(PeerMessage, Seq)> {
+    let (mut values, mut depends_on) = (Vec::new(), 0);
+    read.keys.iter().for_each(|key| view.prefetch(view.rank, key.clone()));
+    for key in &read.keys {
+        // The peer asks again for the rest.
+        if !values.is_empty() && view.budget.spent_in_task() > view.budget.limits().task / 2 {
+            break;
+        }
+        if let Key::Counts(ino) = *key {
+            view.require_current_counts(ino)?;
+        }
+        values.push(view.peek_raw(view.rank, key)?);
+        // Counts are either checked again when it prepares, or known to be rough.
+        let hidden_until = std::mem::take(&mut view.plan.depends_on);
+        depends_on = if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };
+    }
+    let mut ancestors = Vec::new();
+    if let Some(&Key::Inode(dir)) =
+        read.keys.iter().find(|key| read.ancestors && matches!(key, Key::Inode(_)))
+    {
+        // Whatever stops this early, the peer asks for the rest if it needs it.
+        _ = read_ancestors(view, dir, durable, &mut ancestors);
+    }
+    Ok((PeerMessage::Rows { id: read.id, values, ancestors }, depends_on))
+}
+
 /// The durable rows that a walk up from `dir` reads on this rank, which would otherwise be a round trip each.
-fn read_ancestors(view: &mut View, mut dir: Ino, found: &mut Vec<(Key, Option<Value>)>) -> Step<()> {
+fn read_ancestors(
+    view: &mut View,
+    mut dir: Ino,
+    durable: Seq,
+    found: &mut Vec<(Key, Option<Value>)>,
+) -> Step<()> {
     // The peer reads each of them several times, and within one step.
     while view.budget.spent_in_task() < view.budget.step() / 4 {
         let (inode, shadow) = (Key::Inode(dir), Key::Shadow(dir));
         let (place, copy) = (view.peek_raw(view.rank, &inode)?, view.peek_raw(view.rank, &shadow)?);
-        if view.plan.depends_on > view.db.durable() {
+        if view.plan.depends_on > durable {
             break;
         }
         let parent = match place.as_deref().and_then(rows::decode) {

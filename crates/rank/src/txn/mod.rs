@@ -5,53 +5,31 @@
 //! that it does not remember, it never committed.
 //!
 //! Locked names keep readers waiting, but counts do not: they show the old value until the outcome has come.
-//! So the client hears of a commit only once every participant has applied it (`replies.rs`), and nobody
-//! sees its names before a file's link count has changed with them (`veil.rs`).
+//! So the client hears of a commit only once every participant has applied it, and nobody
+//! sees its names before a file's link count has changed with them (`name_locks.rs`).
 
 mod coordinator;
 mod fetch;
-mod locks;
+mod name_locks;
 mod participant;
 mod peers;
 mod priority;
-mod replies;
-mod veil;
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt::Debug};
 
 use rankfs_database::Value;
-use rankfs_proto::{Epoch, Message, RankId, Resource, Timestamp, machine::Conn, session::RequestId};
+use rankfs_namespace::{Mode, rows::Key};
+use rankfs_proto::{Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach};
 use serde::{Deserialize, Serialize};
 
-pub use coordinator::Decision;
-pub use fetch::PeerRead;
-pub use locks::{Locks, Pending};
-pub use participant::Prepared;
-pub use peers::Peers;
-
+use self::peers::Peers;
 use crate::{
-    Rank,
-    namespace::{Mode, Part},
-    rows::{Key, SessionNo},
-    sessions::Tenant,
-    tasks::{Goal, Task, Wait},
+    accounts::Tenant,
+    context::Context,
+    ledger::{NameLock, Share},
+    locks::Locks,
+    tasks::{Goal, PeerRead, Task, Wait},
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TxnId {
-    pub coordinator: RankId,
-    pub epoch: Epoch,
-    pub serial: u64,
-}
-
-impl fmt::Display for TxnId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.coordinator, self.epoch, self.serial)
-    }
-}
-
-/// When the operation was first tried. Clocks that disagree cost fairness, nothing more.
-pub type Age = (Timestamp, TxnId);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -75,7 +53,7 @@ pub enum PeerMessage {
         txn: TxnId,
         tenant: Tenant,
         born: Timestamp,
-        part: Box<Part>,
+        share: Box<Share>,
     },
     Vote {
         txn: TxnId,
@@ -115,26 +93,92 @@ impl From<PeerMessage> for Message {
     }
 }
 
-#[derive(Default)]
 pub struct Transactions {
+    peers: Peers,
+    locks: Locks,
     last_serial: u64,
     fetches: BTreeMap<u64, fetch::Fetch>,
     /// As coordinator, waiting for votes.
     undecided: BTreeMap<TxnId, coordinator::Undecided>,
-    /// What those of them that are chores have sent.
-    chore_bytes: usize,
+    /// What those of them that are background work have sent.
+    background_bytes: usize,
     /// As coordinator, durably committed.
     unfinished: BTreeMap<TxnId, coordinator::Unfinished>,
     /// As coordinator, committed and not to be seen yet.
-    veils: BTreeMap<TxnId, veil::Veil>,
-    /// As coordinator, the results that must not be told yet, and where to tell each.
-    withheld: BTreeMap<(SessionNo, RequestId), Option<Conn>>,
+    name_locks: BTreeMap<TxnId, NameLock>,
     /// As participant, not yet voted on.
     incoming: BTreeMap<TxnId, participant::Incoming>,
-    pub priorities: priority::Priorities,
+    priorities: priority::Priorities,
 }
 
 impl Transactions {
+    /// It numbers the connections that it dials from `first_dial` up.
+    pub fn new(first_dial: u64) -> Transactions {
+        Transactions {
+            peers: Peers::new(first_dial),
+            locks: Locks::default(),
+            last_serial: 0,
+            fetches: BTreeMap::new(),
+            undecided: BTreeMap::new(),
+            background_bytes: 0,
+            unfinished: BTreeMap::new(),
+            name_locks: BTreeMap::new(),
+            incoming: BTreeMap::new(),
+            priorities: Default::default(),
+        }
+    }
+
+    /// Takes up what a predecessor left open, before anything is served.
+    pub fn resolve(&mut self, cx: &mut Context) {
+        mark!("rank: enters resolve");
+        self.restore_locks(cx);
+        if Breach::NoResolve.planted() {
+            let prepared: Vec<_> = cx.db.ledger().prepared.keys().copied().collect();
+            prepared.into_iter().for_each(|txn| cx.spawn(Goal::Finish { txn, commit: false }));
+        }
+        self.inherit_decisions(cx);
+        self.remind(cx, None);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.give_up_slow_prepares(cx);
+        self.check_peers(cx);
+        self.locks.sweep(cx.now.instant);
+        self.priorities.sweep(cx.now.instant, cx.db.durable());
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    /// The task is about to wait. A stream of newcomers must not keep it from the lock that it needs.
+    pub fn keep_place(&mut self, cx: &mut Context, task: &mut Task, wait: Wait) {
+        match (wait, task.queued_for) {
+            (Wait::Unlock(resource), _) => {
+                task.queued_for = Some(resource);
+                if let Some(again) = self.locks.close_gate(resource, cx.now.instant) {
+                    cx.tasks.wake_at(again, wait);
+                }
+            }
+            (Wait::Block(_), Some(resource)) => {
+                if let Some(lapses) = self.locks.reserve(resource, cx.now.instant) {
+                    mark!("rank: keeps a lock free for a waiter that needs a block");
+                    task.reserved = true;
+                    cx.tasks.wake_at(lapses, Wait::Unlock(resource));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The task is about to run, so its lock need no longer be kept free for it.
+    pub fn take_place(&mut self, cx: &mut Context, task: &mut Task) {
+        if let Some(resource) = task.queued_for.filter(|_| std::mem::take(&mut task.reserved)) {
+            self.locks.end_reservation(resource);
+            cx.tasks.wake(Wait::Unlock(resource));
+        }
+    }
+
     fn next_serial(&mut self) -> u64 {
         self.last_serial += 1;
         self.last_serial
@@ -147,67 +191,57 @@ impl Transactions {
     }
 
     /// For each commit whose names are still locked, the rank that they wait for.
-    pub fn veiled_until(&self) -> impl Iterator<Item = (TxnId, RankId)> {
-        self.veils.iter().map(|(&txn, veil)| (txn, veil.until))
+    pub fn names_locked_until(&self) -> impl Iterator<Item = (TxnId, RankId)> {
+        self.name_locks.iter().map(|(&txn, name_lock)| (txn, name_lock.until))
     }
 
     pub fn is_idle(&self) -> bool {
         self.undecided.is_empty() && self.incoming.is_empty()
     }
-}
 
-impl Rank {
-    pub(crate) fn peer_message(&mut self, from: RankId, conn: Conn, message: PeerMessage) {
-        self.heard_from_peer(from, conn);
+    pub fn peer_message(&mut self, cx: &mut Context, from: RankId, conn: Conn, message: PeerMessage) {
+        self.heard_from_peer(cx, from, conn);
         match message {
-            PeerMessage::Ping => self.send_sign_of_life(conn, PeerMessage::Pong),
-            PeerMessage::Pong => {}
-            PeerMessage::Load { requests_per_s, moving } => {
-                self.chores.balancer.peer_load(from, requests_per_s, moving, self.now.instant)
-            }
+            PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
+            PeerMessage::Pong | PeerMessage::Load { .. } => {}
             PeerMessage::Read { id, tenant, keys, ancestors } => {
-                self.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
+                cx.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
             }
-            PeerMessage::Rows { id, values, ancestors } => self.fetched(id, values, ancestors),
-            PeerMessage::Prepare { txn, tenant, born, part } => {
-                self.accept_prepare(conn, tenant, txn, born, *part)
+            PeerMessage::Rows { id, values, ancestors } => self.fetched(cx, id, values, ancestors),
+            PeerMessage::Prepare { txn, tenant, born, share } => {
+                self.accept_prepare(cx, conn, tenant, txn, born, *share)
             }
-            PeerMessage::Vote { txn, yes } => self.vote(from, txn, yes),
-            PeerMessage::Decide { txn, commit } => self.decided(txn, commit),
-            PeerMessage::Applied { txn } => self.participant_applied(from, txn),
-            PeerMessage::Finished { txn } => self.participant_finished(from, txn),
-            PeerMessage::Ask { txn } => self.tell_outcome(from, conn, txn),
+            PeerMessage::Vote { txn, yes } => self.vote(cx, from, txn, yes),
+            PeerMessage::Decide { txn, commit } => self.decided(cx, txn, commit),
+            PeerMessage::Applied { txn } => self.participant_applied(cx, from, txn),
+            PeerMessage::Finished { txn } => self.participant_finished(cx, from, txn),
+            PeerMessage::Ask { txn } => self.tell_outcome(cx, from, conn, txn),
         }
     }
 
     /// Repeats what may have been lost on the way to `peer`, or to all. Nothing else is needed to recover.
-    pub(crate) fn remind(&mut self, peer: Option<RankId>) {
+    pub fn remind(&mut self, cx: &mut Context, peer: Option<RankId>) {
         let concerned = |rank| peer.is_none_or(|peer| peer == rank);
-        let txns = self.db.ledger().prepared.keys().copied();
+        let txns = cx.db.ledger().prepared.keys().copied();
         for txn in txns.filter(|txn| concerned(txn.coordinator)).collect::<Vec<_>>() {
-            if self.has_retired(txn.coordinator) {
-                self.decided(txn, false);
+            if cx.has_retired(txn.coordinator) {
+                self.decided(cx, txn, false);
             } else {
-                self.send_to_peer(txn.coordinator, PeerMessage::Ask { txn });
+                self.send_to_peer(cx, txn.coordinator, PeerMessage::Ask { txn });
             }
         }
         let unfinished =
-            self.txns.unfinished.iter().flat_map(|(&txn, it)| it.ranks.iter().map(move |&rank| (txn, rank)));
+            self.unfinished.iter().flat_map(|(&txn, it)| it.ranks.iter().map(move |&rank| (txn, rank)));
         for (txn, rank) in unfinished.filter(|&(_, rank)| concerned(rank)).collect::<Vec<_>>() {
-            if self.has_retired(rank) {
-                self.participant_finished(rank, txn);
+            if cx.has_retired(rank) {
+                self.participant_finished(cx, rank, txn);
             } else {
-                self.tell_commit(rank, txn);
+                self.tell_commit(cx, rank, txn);
             }
         }
     }
 
-    fn unlock(&mut self, txn: TxnId, locks: &[(Resource, Mode)]) {
-        self.locks.release(txn, locks, self.now.instant, |resource| self.tasks.wake(Wait::Unlock(resource)));
-    }
-
-    /// A rank retires only with no transaction prepared and no decision to remember.
-    fn has_retired(&self, rank: RankId) -> bool {
-        self.map.resolve(rank) != rank
+    fn unlock(&mut self, cx: &mut Context, txn: TxnId, locks: &[(Resource, Mode)]) {
+        self.locks.release(txn, locks, cx.now.instant, |resource| cx.tasks.wake(Wait::Unlock(resource)));
     }
 }

@@ -2,17 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankfs_proto::{
-    Epoch, Identity, Instant, RankId, Role,
-    control::Control,
-    machine::{Conn, Effect},
-    mark,
-};
+use rankfs_proto::{Epoch, Identity, Instant, RankId, Role, control::Control, machine::Conn, mark};
 
-use super::PeerMessage;
+use super::{PeerMessage, Transactions};
 use crate::{
-    Rank,
-    rank::Link,
+    context::Context,
+    outbox::Link,
     tasks::{Task, Wait},
 };
 
@@ -42,108 +37,117 @@ impl Peers {
     }
 }
 
-impl Rank {
+impl Transactions {
     /// Whether the peer is there now. If not, `Wait::Peer` ends when it is.
-    pub(crate) fn reach(&mut self, rank: RankId) -> bool {
-        self.dial_peer(rank);
+    pub fn reach(&mut self, cx: &mut Context, rank: RankId) -> bool {
+        self.dial_peer(cx, rank);
         self.peers.is_up(rank)
     }
 
     /// Runs the task afresh when the peer is there. A retired one never will be: only stale rows can name it.
-    pub(super) fn await_peer(&mut self, rank: RankId, mut task: Task) {
-        if self.has_retired(rank) {
-            return self.retry(task);
+    pub(super) fn await_peer(&mut self, cx: &mut Context, rank: RankId, mut task: Task) {
+        if cx.has_retired(rank) {
+            return cx.retry(task);
         }
         task.remote = Default::default();
-        self.tasks.park(Wait::Peer(rank), task);
+        cx.tasks.park(Wait::Peer(rank), task);
     }
 
     /// A message to a peer that is down is dropped: `remind` repeats those that matter.
-    pub(crate) fn send_to_peer(&mut self, rank: RankId, message: PeerMessage) {
-        let Some(conn) = self.dial_peer(rank) else { return };
+    pub fn send_to_peer(&mut self, cx: &mut Context, rank: RankId, message: PeerMessage) {
+        let Some(conn) = self.dial_peer(cx, rank) else { return };
         match message {
             // A peer's locks should not wait for this rank's store any longer than they must.
-            PeerMessage::Decide { .. } | PeerMessage::Ask { .. } => self.send_without_lease(conn, message),
-            _ => self.send(conn, message),
+            PeerMessage::Decide { .. } | PeerMessage::Ask { .. } => cx.send_without_lease(conn, message),
+            _ => cx.send(conn, message),
         }
     }
 
-    pub(super) fn dial_peer(&mut self, rank: RankId) -> Option<Conn> {
+    pub(super) fn dial_peer(&mut self, cx: &mut Context, rank: RankId) -> Option<Conn> {
         if let Some(peer) = self.peers.dialed.get(&rank) {
             return peer.conn;
         }
-        let slot = self.map.ranks.get(usize::from(rank)).filter(|_| !self.has_retired(rank))?;
+        let slot = cx.map.ranks.get(usize::from(rank)).filter(|_| !cx.has_retired(rank))?;
         let (epoch, address) = (slot.epoch, slot.holder.as_ref()?.address.clone());
         let conn = Conn::Dialed(self.peers.next_dial);
         self.peers.next_dial += 1;
-        self.peers.dialed.insert(rank, Peer { conn: Some(conn), up: false, heard: self.now.instant });
-        self.links.insert(conn, Link::Peer(rank, epoch));
-        self.out.push(Effect::Dial { conn, address, role: Role::Server });
-        self.send_without_lease(
+        self.peers.dialed.insert(rank, Peer { conn: Some(conn), up: false, heard: cx.now.instant });
+        cx.outbox.dial(conn, address, Link::Peer(rank, epoch));
+        cx.send_without_lease(
             conn,
-            Control::PeerHello { from: self.id, from_epoch: self.epoch, to: rank, to_epoch: epoch },
+            Control::PeerHello { from: cx.id, from_epoch: cx.epoch, to: rank, to_epoch: epoch },
         );
-        self.send_sign_of_life(conn, PeerMessage::Ping);
+        cx.outbox.send_at_once(conn, PeerMessage::Ping);
         Some(conn)
     }
 
-    pub(crate) fn peer_hello(
+    pub fn peer_hello(
         &mut self,
+        cx: &mut Context,
         conn: Conn,
         identity: &Identity,
         from: (RankId, Epoch),
         to: (RankId, Epoch),
     ) {
-        let allowed = identity.role == Role::Server && !self.map.revoked.contains(&identity.name);
-        if allowed && to == (self.id, self.epoch) && !self.is_deposed(from.0, from.1) {
-            self.links.insert(conn, Link::Peer(from.0, from.1));
+        let allowed = identity.role == Role::Server && !cx.map.revoked.contains(&identity.name);
+        if allowed && to == (cx.id, cx.epoch) && !self.is_deposed(cx, from.0, from.1) {
+            cx.outbox.set_link(conn, Link::Peer(from.0, from.1));
         } else {
-            self.close(conn);
+            self.close(cx, conn);
         }
     }
 
-    fn is_deposed(&self, rank: RankId, epoch: Epoch) -> bool {
-        self.has_retired(rank) || self.map.ranks.get(usize::from(rank)).is_some_and(|slot| epoch < slot.epoch)
+    pub fn close(&mut self, cx: &mut Context, conn: Conn) {
+        if let Some(Link::Peer(rank, _)) = cx.outbox.close(conn) {
+            self.peer_lost(cx, rank, conn);
+        }
     }
 
-    pub(super) fn heard_from_peer(&mut self, rank: RankId, conn: Conn) {
+    pub fn is_up(&self, rank: RankId) -> bool {
+        self.peers.is_up(rank)
+    }
+
+    fn is_deposed(&self, cx: &Context, rank: RankId, epoch: Epoch) -> bool {
+        cx.has_retired(rank) || cx.map.ranks.get(usize::from(rank)).is_some_and(|slot| epoch < slot.epoch)
+    }
+
+    pub(super) fn heard_from_peer(&mut self, cx: &mut Context, rank: RankId, conn: Conn) {
         let Some(peer) = self.peers.dialed.get_mut(&rank).filter(|peer| peer.conn == Some(conn)) else {
             return;
         };
-        peer.heard = self.now.instant;
+        peer.heard = cx.now.instant;
         if !std::mem::replace(&mut peer.up, true) {
-            self.remind(Some(rank));
-            self.tasks.wake(Wait::Peer(rank));
+            self.remind(cx, Some(rank));
+            cx.tasks.wake(Wait::Peer(rank));
         }
     }
 
-    pub(crate) fn peer_lost(&mut self, rank: RankId, conn: Conn) {
+    pub fn peer_lost(&mut self, cx: &mut Context, rank: RankId, conn: Conn) {
         let Some(peer) = self.peers.dialed.get_mut(&rank).filter(|peer| peer.conn == Some(conn)) else {
             return;
         };
         (peer.conn, peer.up) = (None, false);
-        self.abort_awaiting(rank);
-        self.abandon_fetches(rank);
+        self.abort_awaiting(cx, rank);
+        self.abandon_fetches(cx, rank);
     }
 
     /// Drops every connection with a deposed holder, and turns to its successor.
-    pub(crate) fn follow_map(&mut self) {
-        let stale = self
-            .links
-            .iter()
-            .filter(|(_, link)| matches!(**link, Link::Peer(rank, epoch) if self.is_deposed(rank, epoch)));
-        for conn in stale.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+    pub fn follow_map(&mut self, cx: &mut Context) {
+        let stale = cx.outbox.links().filter(
+            |(_, link)| matches!(**link, Link::Peer(rank, epoch) if self.is_deposed(cx, rank, epoch)),
+        );
+        for conn in stale.map(|(conn, _)| conn).collect::<Vec<_>>() {
             mark!("rank: drops a deposed peer");
-            self.close(conn);
+            self.close(cx, conn);
         }
         self.peers.dialed.retain(|_, peer| peer.conn.is_some());
-        (0..self.map.ranks.len() as RankId).for_each(|rank| self.tasks.wake(Wait::Peer(rank)));
-        self.remind(None);
+        (0..cx.map.ranks.len() as RankId).for_each(|rank| cx.tasks.wake(Wait::Peer(rank)));
+        self.remind(cx, None);
     }
 
     /// Keeps the connections honest, and lets failed ones be dialed again.
-    pub(crate) fn check_peers(&mut self) {
-        let now = self.now.instant;
+    pub fn check_peers(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
         let peers: Vec<_> = self
             .peers
             .dialed
@@ -154,17 +158,17 @@ impl Rank {
             match conn {
                 None => {
                     self.peers.dialed.remove(&rank);
-                    self.tasks.wake(Wait::Peer(rank));
+                    cx.tasks.wake(Wait::Peer(rank));
                 }
-                Some(conn) if silence >= GIVE_UP_AFTER => self.close(conn),
-                Some(conn) if up && silence >= PING_AFTER => self.send_sign_of_life(conn, PeerMessage::Ping),
+                Some(conn) if silence >= GIVE_UP_AFTER => self.close(cx, conn),
+                Some(conn) if up && silence >= PING_AFTER => cx.outbox.send_at_once(conn, PeerMessage::Ping),
                 Some(_) => {}
             }
         }
     }
 
-    pub(crate) fn lacks_a_peer(&mut self) -> bool {
-        let id = self.id;
-        self.map.clone().serving().any(|rank| rank != id && !self.reach(rank))
+    pub fn lacks_a_peer(&mut self, cx: &mut Context) -> bool {
+        let id = cx.id;
+        cx.map.clone().serving().any(|rank| rank != id && !self.reach(cx, rank))
     }
 }

@@ -7,13 +7,14 @@
 use std::time::Duration;
 
 use rankfs_database::Seq;
+use rankfs_namespace::{Mode, Plan};
 use rankfs_proto::{Instant, Resource, Timestamp, mark};
 use rustc_hash::FxHashMap;
 
+use super::Transactions;
 use crate::{
-    Rank,
-    namespace::{Mode, Plan, Step},
-    tasks::Wait,
+    context::Context,
+    tasks::{Progress, Wait},
 };
 
 /// How long others wait for an attempt that may never come, once the rows that it must read are durable.
@@ -59,20 +60,20 @@ impl Priorities {
     }
 }
 
-impl Rank {
+impl Transactions {
     /// Waits if the plan changes a resource that is held for another operation. `born` is given for a transaction,
     /// which passes if it is the older, so that two cannot hold each other up.
-    pub(crate) fn give_way(&mut self, plan: &Plan, born: Option<Timestamp>) -> Step<()> {
-        if self.txns.priorities.0.is_empty() {
+    pub fn give_way(&mut self, cx: &mut Context, plan: &Plan, born: Option<Timestamp>) -> Progress<()> {
+        if self.priorities.0.is_empty() {
             return Ok(());
         }
         for claim in plan.claims.iter().filter(|claim| claim.mode != Mode::Shared) {
-            if let Some(loser) = self.txns.priorities.0.get(&claim.resource)
-                && self.now.instant < loser.held_until
+            if let Some(loser) = self.priorities.0.get(&claim.resource)
+                && cx.now.instant < loser.held_until
                 && born.is_none_or(|born| born > loser.born)
             {
                 mark!("rank: a change gives way to a transaction that keeps losing");
-                self.tasks.wake_at(loser.held_until, Wait::Unlock(claim.resource));
+                cx.tasks.wake_at(loser.held_until, Wait::Unlock(claim.resource));
                 return Err(Wait::Unlock(claim.resource).into());
             }
         }

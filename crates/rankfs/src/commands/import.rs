@@ -13,9 +13,9 @@ use rankfs_admin::{
     import::{Archive, FIND_FORMAT, Imported, Source, import},
     output::say,
 };
+use rankfs_namespace::import::MAX_INODES;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::RankId;
-use rankfs_rank::import::MAX_INODES;
 
 use super::session;
 

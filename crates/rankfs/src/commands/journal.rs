@@ -9,9 +9,10 @@ use rankfs_database::{
     Failure,
     inspect::{Inspector, Record},
 };
+use rankfs_namespace::rows::Key;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{RankId, ids::MAX_RANKS};
-use rankfs_rank::{Edit, Ledger, rows::Key};
+use rankfs_rank::{Edit, Ledger};
 use rankfs_store::SharedStore;
 
 #[derive(clap::Subcommand)]

@@ -4,11 +4,10 @@
 use std::process::Command;
 
 use rankfs_database::Value;
+use rankfs_namespace::rows::{Key, StoredCounts, encode};
+use rankfs_proto::TxnId;
 use rankfs_proto::{Counts, Entry, Handle, Kind, Name, Role, Timestamp, control::Control, ops::Change};
-use rankfs_rank::{
-    PeerMessage, TxnId,
-    rows::{Key, StoredCounts, encode},
-};
+use rankfs_rank::PeerMessage;
 use rankfs_testbed::Plan;
 
 use crate::harness::{BINARY, Harness, PATIENCE, Raw, eventually, small_plan};
@@ -27,10 +26,10 @@ async fn prepare(cluster: &Harness, writes: Vec<(Key, Option<Value>)>) -> (Raw, 
         txn,
         tenant: Default::default(),
         born: Timestamp::default(),
-        part: Box::default(),
+        share: Box::default(),
     };
-    if let PeerMessage::Prepare { part, .. } = &mut message {
-        part.writes.extend(writes);
+    if let PeerMessage::Prepare { share, .. } = &mut message {
+        share.part.writes.extend(writes);
     }
     peer.send(message);
     eventually("the rank has prepared", async || prepared(cluster).await).await;

@@ -5,13 +5,13 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::machine::{Call, Read, Value};
+use rankfs_namespace::rows::{Key, Place, decode};
 use rankfs_proto::{
     Handle, Ino, Kind, Name, RankId,
     content::Data,
     control::Service,
     ops::{Answer, Query},
 };
-use rankfs_rank::rows::{Key, Place, decode};
 use rankfs_store::Store;
 
 use super::{history::ClientId, linearize};
@@ -139,7 +139,7 @@ pub fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String
     let all =
         stored.iter().flat_map(|(rank, rows)| rows.iter().map(|(key, value)| (*rank, &key[..], &value[..])));
     let mut found: Vec<_> =
-        rankfs_rank::audit::check(all.clone(), cluster.map()).iter().map(ToString::to_string).collect();
+        rankfs_namespace::audit::check(all.clone(), cluster.map()).iter().map(ToString::to_string).collect();
     found.extend(
         missing_shadows(all.clone())
             .iter()

@@ -90,7 +90,9 @@ impl Watcher for Wiretap {
     fn sent(&mut self, _: Instant, route: Route, message: &Message) {
         self.largest_message = self.largest_message.max(match message {
             Message::Peer(bytes) => bytes.len(),
-            Message::ToClient(answer @ ToClient::Answer { .. }) => rankfs_rank::rows::encode(answer).len(),
+            Message::ToClient(answer @ ToClient::Answer { .. }) => {
+                rankfs_namespace::rows::encode(answer).len()
+            }
             _ => 0,
         });
         match message {

@@ -106,8 +106,12 @@ impl Cluster {
         let limits = self.shape.limits;
         promise!(peaks.overruns == 0, "a task of rank {rank} did not keep within its budget, {limits:?}");
         let largest = peaks.record_bytes.max(self.world.watcher.largest_message);
-        promise!(largest <= limits.task_bytes(), "a record or a message of {largest} bytes was written");
-        promise!(peaks.turn <= limits.turn + limits.task, "rank {rank} did {} work in one turn", peaks.turn);
+        promise!(largest <= limits.work.task_bytes(), "a record or a message of {largest} bytes was written");
+        promise!(
+            peaks.turn <= limits.work.turn + limits.work.task,
+            "rank {rank} did {} work in one turn",
+            peaks.turn
+        );
     }
 
     fn notice_evictions(&mut self, node: NodeId, rank: RankId, epoch: Epoch) {

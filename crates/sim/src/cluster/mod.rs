@@ -116,7 +116,7 @@ impl Cluster {
             holders,
             open,
         };
-        cluster.history.longest_walk = cluster.shape.limits.depth();
+        cluster.history.longest_walk = cluster.shape.limits.work.depth();
         cluster.monitors.clone().into_iter().for_each(|monitor| cluster.boot(monitor));
         for _ in 0..usize::from(cluster.shape.ranks) + cluster.shape.standbys {
             cluster.add_server();

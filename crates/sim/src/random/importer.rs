@@ -8,13 +8,13 @@ use rankfs_client::{
     machine::{Call, Notice, Read, SessionId, Ticket, Value},
 };
 use rankfs_database::{Loaded, Loader, Reservation, Tuning};
+use rankfs_namespace::{
+    import::{Reply, Request},
+    rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, decode, encode},
+};
 use rankfs_proto::{
     Attr, Caller, Counts, Handle, Ino, Instant, Kind, Name, RankId,
     ops::{Answer, Outcome},
-};
-use rankfs_rank::{
-    import::{Reply, Request},
-    rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, decode, encode},
 };
 
 use crate::{

@@ -3,6 +3,7 @@
 
 use futures::FutureExt;
 use rankfs_client::machine::{Read, Value};
+use rankfs_namespace::{TaskName, WorkLimits};
 use rankfs_proto::{
     Errno, Handle, Kind, RankId,
     control::{Action, RankStatus},
@@ -11,7 +12,7 @@ use rankfs_proto::{
 };
 use rankfs_rank::{
     Limits,
-    quarantine::{self, Running, TaskName},
+    quarantine::{self, Running},
     server::Server,
 };
 use rankfs_sim::{
@@ -77,7 +78,7 @@ fn a_rename_waits_for_shadows_that_are_cast_in_steps() {
 fn a_directory_cannot_be_renamed_into_a_place_that_is_too_deep_but_can_be_renamed_out_of_one() {
     let mut scene = tiny_scene(1);
     let top = scene.dirs[0];
-    let deepest = deep_directory(&mut scene, top, Limits::tiny().depth() - 1);
+    let deepest = deep_directory(&mut scene, top, WorkLimits::tiny().depth() - 1);
     let too_deep = deep_directory(&mut scene, deepest, 1);
     for (dir, name) in [(top, "x"), (too_deep, "y")] {
         scene.by(A).make(dir, name, Kind::Directory);
@@ -154,7 +155,7 @@ fn a_file_that_is_written_without_pause_can_be_linked_from_another_rank() {
 
 #[test]
 fn many_dead_clients_are_evicted_a_few_at_a_time() {
-    let limits = Limits { turn: 4, ..Limits::tiny() };
+    let limits = Limits { work: WorkLimits { turn: 4, ..WorkLimits::tiny() }, ..Limits::tiny() };
     let mut scene = Scene::with(Shape { limits, ..Shape::new(1, 0) }, 0);
     let dir = scene.dirs[0];
     let clients: Vec<_> = (0..15).map(|_| scene.add_client(0)).collect();
@@ -167,14 +168,14 @@ fn many_dead_clients_are_evicted_a_few_at_a_time() {
         most_at_once = most_at_once.max(total - std::mem::replace(&mut evicted, total));
         total == 15
     });
-    assert!(most_at_once <= limits.turn as u64, "{most_at_once} were evicted in one turn");
+    assert!(most_at_once <= limits.work.turn as u64, "{most_at_once} were evicted in one turn");
     cuts.into_iter().for_each(|cut| scene.lift(cut));
     scene.end();
 }
 
 #[test]
 fn the_list_of_clients_comes_in_pages_that_miss_nobody() {
-    let limits = Limits { turn: 4, ..Limits::tiny() };
+    let limits = Limits { work: WorkLimits { turn: 4, ..WorkLimits::tiny() }, ..Limits::tiny() };
     let mut scene = Scene::with(Shape { limits, ..Shape::new(1, 0) }, 0);
     let dir = scene.dirs[0];
     for _ in 0..9 {

@@ -157,7 +157,7 @@ fn a_try_that_lands_after_its_blocks_deletion_is_swept_up() {
 #[test]
 fn files_beyond_a_tasks_budget_are_purged_in_steps_and_through_a_takeover() {
     let mut scene = Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(1, 1) }, 0);
-    let (dir, chunks) = (scene.dirs[0], Limits::tiny().task as u32);
+    let (dir, chunks) = (scene.dirs[0], Limits::tiny().work.task as u32);
     let files = ["a", "b"].map(|name| make_file(&mut scene, dir, name, chunks).0);
     make_file(&mut scene, dir, "kept", 2);
     ["a", "b"].into_iter().for_each(|name| _ = scene.by(A).change(unlink(dir, name)));

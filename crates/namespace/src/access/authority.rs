@@ -1,0 +1,81 @@
+//! The limits of a credential's role, of reading only, and of root squash.
+
+use rankfs_proto::{
+    Caller, Errno, Handle, Identity, Role,
+    control::RankMap,
+    ops::{Change, Query, SetAttr},
+    probe::Breach,
+    seal::SealStep,
+    token::{Access, ClusterKey, OpenToken},
+};
+
+use crate::{
+    stop::{Step, require},
+    view::View,
+};
+
+/// Why this credential can have no session, if so.
+pub fn refusal(identity: &Identity, map: &RankMap) -> Option<&'static str> {
+    if !matches!(identity.role, Role::Client | Role::Admin) {
+        Some("only a client's or an administrator's credential can open a session")
+    } else if map.revoked.contains(&identity.name) {
+        Some("this credential has been revoked: ask the administrator for a new one")
+    } else {
+        None
+    }
+}
+
+/// Leaves of a caller only what the credential may claim. From here on its token can be believed.
+pub fn vet(identity: &Identity, key: &ClusterKey, caller: &mut Caller) {
+    if identity.root_squash {
+        *caller = caller.squashed();
+    }
+    let is_forged =
+        |token: &mut OpenToken| *token != key.open_token(&identity.name, token.file, token.access);
+    caller.token.take_if(|token| is_forged(token) && !Breach::UncheckedTokens.planted());
+}
+
+/// The file that a change needs to be open, and for what.
+pub fn needs(change: &Change) -> Option<(Handle, Access)> {
+    match *change {
+        Change::Seal { node: file, step: SealStep::OpenForWriting }
+        | Change::Write { file, .. }
+        | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => Some((file, Access::Write)),
+        Change::Lock { file, .. } => Some((file, Access::Read)),
+        _ => None,
+    }
+}
+
+/// Whether the credential could open the file when it was given its token, or can now.
+pub fn check_opened(
+    view: &mut View,
+    identity: &Identity,
+    caller: &Caller,
+    file: Handle,
+    wanted: Access,
+) -> Step<()> {
+    let proven = caller.token.is_some_and(|token| token.file == file.ino && token.access >= wanted);
+    if proven || !identity.root_squash {
+        return Ok(());
+    }
+    require(Access::to(Some(view.node(file)?.core()), true) >= wanted, Errno::Denied)
+}
+
+pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
+    require(!(identity.read_only && matches!(query, Query::Writers { .. })), Errno::NotPermitted)?;
+    require(
+        identity.role == Role::Admin
+            || !matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
+        Errno::NotPermitted,
+    )
+}
+
+pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {
+    match change {
+        Change::Move { .. } | Change::Spread { .. } | Change::Seal { step: SealStep::MakePermanent, .. } => {
+            require(identity.role == Role::Admin, Errno::NotPermitted)
+        }
+        Change::Lock { .. } => Ok(()),
+        _ => require(!identity.read_only, Errno::ReadOnly),
+    }
+}

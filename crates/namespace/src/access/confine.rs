@@ -1,0 +1,138 @@
+//! Keeps a credential inside its path. Handles are just numbers that anyone can guess, so each request is
+//! judged by where its inodes are now, which shadows let a rank see without asking the ranks above it.
+//! A file that the credential has found inside stays open to it through its token, wherever it goes.
+
+use rankfs_proto::{
+    Caller, Errno, Handle, Identity, Kind,
+    ops::{Change, Query},
+};
+
+use crate::{
+    stop::{Step, Stop, require},
+    view::{Plan, View, shadows},
+};
+
+enum Position<'a> {
+    Inside,
+    /// Above the credential's directory. This name is the next step towards it.
+    OnTheWay(&'a [u8]),
+    Outside,
+}
+
+pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query: &Query) -> Step<()> {
+    let Some(path) = &identity.path else { return Ok(()) };
+    let here = |ino| Handle { ino, rank: view.rank };
+    match *query {
+        Query::Lookup { dir, ref name, .. } | Query::Shadow { dir, ref name } => {
+            let dir = here(dir);
+            if matches!(query, Query::Lookup { .. }) {
+                view.home(dir.ino)?;
+            } else if !shadows::has(view, dir.ino)? {
+                return Ok(());
+            }
+            match position(view, path, dir)? {
+                Position::OnTheWay(next) if **name == *next => require_no_file(view, query),
+                Position::OnTheWay(_) => require(name.is_empty(), Errno::Denied),
+                position => require(matches!(position, Position::Inside), Errno::Denied),
+            }
+        }
+        Query::GetAttr { node, .. } if view.home(node)?.is_directory() => {
+            let position = position(view, path, Handle { ino: node, rank: view.rank })?;
+            require(!matches!(position, Position::Outside), Errno::Denied)
+        }
+        Query::GetAttr { node, .. }
+        | Query::Parent { dir: node }
+        | Query::Directory { dir: node, .. }
+        | Query::List { dir: node, .. }
+        | Query::Sealed { dir: node, .. }
+        | Query::ReadLink { node }
+        | Query::GetXattr { node, .. }
+        | Query::ListXattrs { node }
+        | Query::Extents { file: node, .. }
+        | Query::TestLock { file: node, .. } => {
+            let node = view.home(node)?.handle();
+            if has_token(caller, node) { Ok(()) } else { require_inside(view, path, node) }
+        }
+        Query::Writers { seal, .. } => require_inside(view, path, seal.top),
+        Query::Usage => Ok(()),
+        Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
+    }
+}
+
+/// Only a directory leads towards the path. Anything else that has the name would be shown with a token.
+fn require_no_file(view: &mut View, query: &Query) -> Step<()> {
+    let Query::Lookup { dir, name, .. } = query else { return Ok(()) };
+    let dir = view.home(*dir)?;
+    require(view.entry(&dir, name)?.is_none_or(|entry| entry.kind == Kind::Directory), Errno::Denied)
+}
+
+/// Returns the rows that the verdict rests on. They are not in the view's plan, because the directories above
+/// would cost the change its early reply.
+pub fn check_change(
+    view: &mut View,
+    identity: &Identity,
+    caller: &Caller,
+    change: &Change,
+) -> Step<Option<Plan>> {
+    if identity.path.is_none() {
+        return Ok(None);
+    }
+    let by_token = judge_change(view, identity, caller, change)?;
+    let fresh = Plan { earns_no_grant: by_token, safe_only: by_token, ..Plan::default() };
+    Ok(Some(std::mem::replace(&mut view.plan, fresh)).filter(|_| !by_token))
+}
+
+/// A change at one rank is made in the turn in which it was judged. A transaction commits later, so it must keep
+/// the directories above from leaving the path until then.
+pub fn hold_to(grounds: Plan, plan: &mut Plan) {
+    if !plan.remote.is_empty() {
+        plan.claims.extend(grounds.claims);
+        for (rank, part) in grounds.remote {
+            plan.remote.entry(rank).or_default().reads.extend(part.reads);
+        }
+    }
+}
+
+/// Returns whether the change is to a file whose own directory is outside, where the credential gets no grant.
+fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
+    let Some(path) = &identity.path else { return Ok(false) };
+    let home = match *change {
+        Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => return Ok(false),
+        Change::Write { file, .. } => file,
+        _ => view.home(change.home().ino)?.handle(),
+    };
+    if let Some(other) = change.other().filter(|&other| !has_token(caller, other)) {
+        require_inside(view, path, other)?;
+    }
+    match require_inside(view, path, home) {
+        Err(Stop::Fail(Errno::Denied)) if has_token(caller, home) => Ok(true),
+        inside => inside.map(|()| false),
+    }
+}
+
+/// No directory ever has one.
+fn has_token(caller: &Caller, node: Handle) -> bool {
+    caller.token.is_some_and(|token| token.file == node.ino)
+}
+
+/// A file is inside if the directory where it was made, or last renamed to, is.
+fn require_inside(view: &mut View, path: &str, node: Handle) -> Step<()> {
+    let node = view.node(node)?;
+    let dir = if node.is_directory() { node.handle() } else { node.parent() };
+    require(matches!(position(view, path, dir)?, Position::Inside), Errno::Denied)
+}
+
+fn position<'a>(view: &mut View, path: &'a str, dir: Handle) -> Step<Position<'a>> {
+    let mut names = match shadows::path(view, dir) {
+        Err(Stop::Fail(_)) => return Ok(Position::Outside),
+        names => names?.into_iter(),
+    };
+    for wanted in path.split('/').filter(|part| !part.is_empty()) {
+        match names.next() {
+            None => return Ok(Position::OnTheWay(wanted.as_bytes())),
+            Some(name) if *name != *wanted.as_bytes() => return Ok(Position::Outside),
+            Some(_) => {}
+        }
+    }
+    Ok(Position::Inside)
+}

@@ -1,0 +1,4 @@
+//! What a credential allows, whatever user its client claims to act for.
+
+pub mod authority;
+pub mod confine;

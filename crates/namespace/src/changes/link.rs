@@ -1,0 +1,31 @@
+//! link. It takes no exclusive lock on the file, so every rank can link a hot one at once.
+
+use rankfs_proto::{Caller, Errno, Handle, Ino, Name, ops::Outcome};
+
+use crate::{
+    stop::{Step, require},
+    view::View,
+};
+
+/// Far enough below the counter's end for all the links that can be in flight.
+const MAX_LINKS: u32 = 1 << 30;
+
+pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Name) -> Step<Outcome> {
+    view.plan.safe_only = true;
+    let dir = view.home(dir)?;
+    dir.check_search(caller, name)?;
+    require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
+    dir.check_add(caller)?;
+    view.prefetch_remote_counts(file);
+    let file = view.node(file)?;
+    require(!file.is_directory(), Errno::NotPermitted)?;
+    if !(1..MAX_LINKS).contains(&view.rough_counts(&file)?.links) {
+        let unlinked = view.exact_counts(&file)?.links == 0;
+        return Err(if unlinked { Errno::NotFound } else { Errno::TooManyLinks }.into());
+    }
+
+    view.count_links(&file, 1)?;
+    view.set_entry(&dir, name, Some(file.entry()))?;
+    view.count_entries(&dir, 1, 0)?;
+    Ok(Outcome::Node(view.attr(&file)?))
+}

@@ -1,0 +1,58 @@
+//! The operations that change the namespace, one to a module.
+
+mod blocks;
+mod link;
+mod lock;
+mod make;
+mod placement;
+mod rename;
+mod rmdir;
+mod seal;
+mod setattr;
+mod unlink;
+mod write;
+mod xattr;
+
+use rankfs_proto::{
+    Caller, Ino,
+    block::Place,
+    ops::{Change, Outcome},
+};
+
+use crate::{rows::SessionNo, stop::Step, view::View};
+pub use xattr::{Xattrs, check_namespace};
+
+/// Who asks for a change.
+pub struct Author<'a> {
+    pub caller: &'a Caller,
+    pub session: SessionNo,
+    pub client: u64,
+    /// Where its blocks are stored.
+    pub place: Place,
+    /// The number for the inode that this request makes, if it makes one.
+    pub new_ino: Ino,
+}
+
+pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
+    let caller = author.caller;
+    match change {
+        Change::Make { dir, name, node } => make::make(view, author, dir.ino, name, node),
+        Change::Unlink { dir, name } => unlink::unlink(view, caller, dir.ino, name),
+        Change::Rmdir { dir, name } => rmdir::rmdir(view, caller, dir.ino, name),
+        Change::Rename { from_dir, from_name, to_dir, to_name, mode } => {
+            rename::rename(view, caller, (from_dir.ino, from_name), (*to_dir, to_name), *mode)
+        }
+        Change::Link { file, dir, name } => link::link(view, caller, *file, dir.ino, name),
+        Change::SetAttr { node, set } => setattr::setattr(view, author, node.ino, set),
+        Change::SetXattr { node, name, value, mode } => {
+            xattr::set_xattr(view, caller, node.ino, name, value.as_ref(), *mode)
+        }
+        Change::Write { file, write } => write::write(view, author, *file, write),
+        Change::ReleaseBlocks { ids, .. } => Ok(blocks::release(view, author, ids)),
+        Change::ReserveBlocks { .. } => unreachable!("it needs no rows, and is made without them"),
+        Change::Lock { file, lock } => lock::lock(view, author, file.ino, lock),
+        Change::Move { dir, to, pinned } => placement::start_move(view, dir.ino, *to, *pinned),
+        Change::Seal { node, step } => seal::seal(view, author, node.ino, step),
+        Change::Spread { dir, on } => placement::spread(view, dir.ino, *on),
+    }
+}

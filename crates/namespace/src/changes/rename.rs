@@ -1,0 +1,153 @@
+//! rename, with its no-replace and exchange forms.
+
+use rankfs_proto::{
+    Caller, Errno, Handle, Ino, Name,
+    access::WRITE,
+    mark,
+    ops::{Outcome, RenameMode},
+};
+
+use super::rmdir::remove_empty;
+use crate::{
+    rows::Key,
+    stop::{Step, require},
+    view::{Node, View, shadows},
+};
+
+pub fn rename(
+    view: &mut View,
+    caller: &Caller,
+    (from_dir, from_name): (Ino, &Name),
+    (to_dir, to_name): (Handle, &Name),
+    mode: RenameMode,
+) -> Step<Outcome> {
+    let from = view.home(from_dir)?;
+    from.check_search(caller, from_name)?;
+    let to = if to_dir.ino == from.ino {
+        from.clone()
+    } else {
+        view.prefetch(view.map.resolve(to_dir.rank), Key::Entry(to_dir.ino, to_name.clone()));
+        view.node(to_dir)?
+    };
+    to.check_search(caller, to_name)?;
+    let source = view.child(&from, from_name)?.ok_or(Errno::NotFound)?;
+    let target = view.child(&to, to_name)?;
+    let exchange = mode == RenameMode::Exchange;
+    require(target.is_none() || mode != RenameMode::NoReplace, Errno::Exists)?;
+    require(target.is_some() || !exchange, Errno::NotFound)?;
+
+    check_not_above(view, &source, &from, &to, Errno::Invalid)?;
+    if let Some(target) = &target {
+        check_not_above(view, target, &to, &from, if exchange { Errno::Invalid } else { Errno::NotEmpty })?;
+        if target.ino == source.ino {
+            return Ok(Outcome::Done);
+        }
+    }
+    check_permissions(caller, (&from, &source), (&to, target.as_ref()), exchange)?;
+
+    match target {
+        Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
+        target => replace(view, (&from, from_name, source), (&to, to_name, target))?,
+    }
+    Ok(Outcome::Done)
+}
+
+fn swap(
+    view: &mut View,
+    (from, from_name, source): (&Node, &Name, Node),
+    (to, to_name, target): (&Node, &Name, Node),
+) -> Step<()> {
+    let links = parent_links(&source) - parent_links(&target);
+    // Both old shadow names go before either new one is written, since each is the other's.
+    shadows::unname(view, &source)?;
+    shadows::unname(view, &target)?;
+    arrive(view, target, from, from_name)?;
+    view.count_entries(from, 0, -links)?;
+    arrive(view, source, to, to_name)?;
+    view.count_entries(to, 0, links)
+}
+
+fn replace(
+    view: &mut View,
+    (from, from_name, source): (&Node, &Name, Node),
+    (to, to_name, target): (&Node, &Name, Option<Node>),
+) -> Step<()> {
+    let (moved, displaced) = (parent_links(&source), target.as_ref().map_or(0, parent_links));
+    let gained = i32::from(target.is_none());
+    shadows::unname(view, &source)?;
+    match target {
+        Some(target) if target.is_directory() => remove_empty(view, target)?,
+        Some(target) => view.count_links(&target, -1)?,
+        None => {}
+    }
+    view.set_entry(from, from_name, None)?;
+    view.count_entries(from, -1, -moved)?;
+    arrive(view, source, to, to_name)?;
+    view.count_entries(to, gained, moved - displaced)
+}
+
+/// What a node adds to its parent's link count: a directory's `..`.
+fn parent_links(node: &Node) -> i32 {
+    i32::from(node.is_directory())
+}
+
+/// Fails if `node`, a child of `parent`, is `dir` or lies above it. What this reads stays locked until the
+/// rename commits, so of two moves that would together close a loop, one sees the other.
+fn check_not_above(view: &mut View, node: &Node, parent: &Node, dir: &Node, errno: Errno) -> Step<()> {
+    view.plan.safe_only |= node.is_directory();
+    if !node.is_directory() || parent.ino == dir.ino || dir.directory()?.removed {
+        return Ok(());
+    }
+    let mut above = false;
+    shadows::climb(view, dir.handle(), |ino, _| {
+        above = ino == node.ino;
+        !above && ino != parent.ino
+    })?;
+    if above {
+        mark!("rank: refuses a rename that would make a cycle");
+    }
+    require(!above, errno)
+}
+
+fn check_permissions(
+    caller: &Caller,
+    (from, source): (&Node, &Node),
+    (to, target): (&Node, Option<&Node>),
+    exchange: bool,
+) -> Step<()> {
+    from.check_remove(caller, source)?;
+    match target {
+        None => to.check_add(caller)?,
+        Some(target) => {
+            to.check_remove(caller, target)?;
+            if !exchange {
+                require(target.is_directory() || !source.is_directory(), Errno::NotDirectory)?;
+                require(source.is_directory() || !target.is_directory(), Errno::IsDirectory)?;
+            }
+        }
+    }
+    // A directory that changes parents has its `..` rewritten.
+    let moved = [Some(source), target.filter(|_| exchange)].into_iter().flatten();
+    for dir in moved.filter(|node| node.is_directory() && from.ino != to.ino) {
+        caller.may(WRITE, dir.core())?;
+    }
+    Ok(())
+}
+
+/// Gives `node` its new name. A directory stays on its rank, and a file follows its name if it can.
+fn arrive(view: &mut View, mut node: Node, dir: &Node, name: &Name) -> Step<()> {
+    if node.is_directory() {
+        // Casting shadows for the other half of an exchange may have changed it.
+        node = view.node(node.handle())?;
+        node.directory_mut()?.name = name.clone();
+        shadows::settle(view, &mut node, dir.handle())?;
+    } else {
+        if node.inode.parent != dir.ino {
+            node.set_parent(dir.handle());
+            view.save(&node)?;
+        }
+        view.move_with_name(&mut node, dir.rank)?;
+    }
+    view.count_links(&node, 0)?;
+    view.set_entry(dir, name, Some(node.entry()))
+}

@@ -1,0 +1,28 @@
+//! rmdir.
+
+use rankfs_proto::{Caller, Errno, Ino, Name, ops::Outcome};
+
+use crate::{
+    stop::{Step, require},
+    view::{Node, View},
+};
+
+pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Outcome> {
+    let dir = view.home(dir)?;
+    dir.check_search(caller, name)?;
+    let victim = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
+    dir.check_remove(caller, &victim)?;
+
+    remove_empty(view, victim)?;
+    view.set_entry(&dir, name, None)?;
+    view.count_entries(&dir, -1, -1)?;
+    Ok(Outcome::Done)
+}
+
+/// Ends a directory that is about to lose its name.
+pub fn remove_empty(view: &mut View, mut dir: Node) -> Step<()> {
+    dir.directory()?;
+    view.unmark(&mut dir)?;
+    require(view.exact_counts(&dir)?.entries == 0, Errno::NotEmpty)?;
+    view.end_directory(dir)
+}

@@ -1,0 +1,110 @@
+//! chmod, chown, truncate and utimes.
+
+use rankfs_proto::{
+    Caller, Core, Errno, Ino, Kind,
+    access::WRITE,
+    attr::{SET_GID, SET_UID},
+    content::{MAX_FILE_BYTES, Room},
+    ops::{Outcome, SetAttr, SetTime},
+};
+
+use super::{Author, xattr::drop_capabilities};
+use crate::{
+    stop::{Step, require},
+    view::{Adjust, Node, View},
+};
+
+pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Step<Outcome> {
+    let caller = author.caller;
+    let mut node = view.home(ino)?;
+    view.unmark(&mut node)?;
+    if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+        node.check_not_permanent()?;
+    }
+    let old = *node.core();
+    check_times(caller, &old, set)?;
+    require(set.if_version.is_none_or(|version| version == old.version), Errno::Again)?;
+    if let Some(size) = set.size {
+        if size == 0 { node.check_regular() } else { node.check_has_contents() }?;
+        if !set.opened {
+            caller.may(WRITE, &old)?;
+        }
+        truncate(view, author, &mut node, size)?;
+        drop_privileges(view, caller, &mut node)?;
+    }
+    if set.uid.is_some() || set.gid.is_some() {
+        chown(view, caller, &mut node, set)?;
+    }
+    let core = &mut node.inode.core;
+    if let Some(mode) = set.mode {
+        require(caller.owns(&old), Errno::NotPermitted)?;
+        require(core.kind != Kind::Symlink, Errno::Unsupported)?;
+        let foreign_group = !caller.is_root() && !caller.in_group(core.gid);
+        core.mode = mode & 0o7777 & !if foreign_group { SET_GID } else { 0 };
+    }
+
+    if *core != old {
+        view.save(&node)?;
+    }
+    if node.is_directory() && matches!(set.mtime, Some(SetTime::To(_))) {
+        // A transaction that comes before this, but is applied after it, would move the time again.
+        view.exact_counts(&node)?;
+    }
+    let mtime = set.mtime.or(set.size.map(|_| SetTime::Now));
+    view.adjust(node.rank, Adjust { mtime, atime: set.atime, ..Adjust::touch(ino, view.time) })?;
+    Ok(Outcome::Node(view.attr(&node)?))
+}
+
+fn check_times(caller: &Caller, core: &Core, set: &SetAttr) -> Step<()> {
+    for time in [set.atime, set.mtime].into_iter().flatten() {
+        match time {
+            SetTime::To(time) => {
+                require(time.nanos < 1_000_000_000, Errno::Invalid)?;
+                require(caller.owns(core), Errno::NotPermitted)?;
+            }
+            SetTime::Now if caller.owns(core) || set.opened => {}
+            // Whoever may write can set both times to the present, but only one of them by truncating.
+            SetTime::Now => {
+                require(set.atime == set.mtime || set.size.is_some(), Errno::NotPermitted)?;
+                caller.may(WRITE, core)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn chown(view: &mut View, caller: &Caller, node: &mut Node, set: &SetAttr) -> Step<()> {
+    let core = &mut node.inode.core;
+    let (uid, gid) = (set.uid.unwrap_or(core.uid), set.gid.unwrap_or(core.gid));
+    let owner_may = caller.uid == core.uid && uid == core.uid && (gid == core.gid || caller.in_group(gid));
+    require(caller.is_root() || owner_may, Errno::NotPermitted)?;
+    if core.kind != Kind::Directory {
+        drop_set_id(caller, core);
+        drop_capabilities(view, node)?;
+    }
+    (node.inode.core.uid, node.inode.core.gid) = (uid, gid);
+    Ok(())
+}
+
+/// Set-gid without group execute grants nothing, so those who could have set it leave it alone.
+fn drop_set_id(caller: &Caller, core: &mut Core) {
+    let keeps_set_gid = core.mode & 0o010 == 0 && (caller.is_root() || caller.in_group(core.gid));
+    core.mode &= !(SET_UID | if keeps_set_gid { 0 } else { SET_GID });
+}
+
+/// For a file whose bytes change. Says whether it had any to lose.
+pub fn drop_privileges(view: &mut View, caller: &Caller, file: &mut Node) -> Step<bool> {
+    let mode = file.core().mode;
+    if !caller.is_root() {
+        drop_set_id(caller, &mut file.inode.core);
+    }
+    Ok(drop_capabilities(view, file)? || file.core().mode != mode)
+}
+
+fn truncate(view: &mut View, author: &Author, file: &mut Node, size: u64) -> Step<()> {
+    require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
+    file.inode.core.version += 1;
+    view.erase(file, author.client, size..u64::MAX, Room::MOST)?;
+    file.inode.core.size = size;
+    Ok(())
+}

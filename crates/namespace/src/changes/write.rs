@@ -1,0 +1,242 @@
+//! Making written bytes visible. The blocks are already in the data pool; this only names them, and gives them
+//! their place and their order.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rankfs_proto::{
+    Errno, Handle,
+    content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN, MAX_FILE_BYTES, Room, by_chunk, within},
+    mark,
+    ops::{Outcome, SetTime, Write, WriteKind},
+    probe::Breach,
+};
+
+use super::{Author, blocks, setattr::drop_privileges};
+use crate::{
+    rows::{Key, Origin},
+    stop::{Step, require},
+    view::{Adjust, Node, View, blocks_in},
+};
+
+/// Extents by the chunk that they lie in, in the order of writing.
+type ByChunk = BTreeMap<u64, Vec<Extent>>;
+
+pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> Step<Outcome> {
+    // Only this rank knows that the blocks are the session's, so it runs the write wherever the file is.
+    let mut file = if blocks_in(&write.extents).is_empty() {
+        view.home(file.ino)?
+    } else {
+        view.prefetch_remote_counts(file);
+        view.node(file)?
+    };
+    file.check_has_contents()?;
+    // Nothing shows that a compaction holds the same bytes, so it is no exception.
+    if !Breach::WriteThroughSeal.planted() {
+        view.unmark(&mut file)?;
+    }
+    require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
+    require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
+    require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
+
+    if file.rank != view.rank {
+        // The times in the reply follow from the old ones, so nobody may set those before the write commits.
+        view.exact_counts(&file)?;
+    }
+
+    file.inode.core.version += 1;
+    match &write.kind {
+        WriteKind::Place => place(view, author, &mut file, write)?,
+        WriteKind::Append => append(view, author, &mut file, write)?,
+        WriteKind::Erase(bytes) => {
+            require(write.extents.is_empty(), Errno::Invalid)?;
+            view.erase(
+                &mut file,
+                author.client,
+                bytes.start.min(MAX_FILE_BYTES)..bytes.end.min(MAX_FILE_BYTES),
+                write.room,
+            )?;
+        }
+        WriteKind::Compact { read } => compact(view, author, &file, &write.extents, read)?,
+    }
+    file.inode.core.size = file.core().size.max(write.min_size);
+
+    // Nothing shows that a compaction holds the same bytes, so it may no more keep privileges than a write may.
+    let had_privileges = drop_privileges(view, author.caller, &mut file)?;
+    match (&write.kind, write.mtime) {
+        (WriteKind::Compact { .. }, None) => require(!had_privileges, Errno::NotPermitted)?,
+        (_, Some(SetTime::To(time))) => view.adjust(file.rank, Adjust::written(file.ino, time, view.time))?,
+        _ => view
+            .adjust(file.rank, Adjust { mtime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) })?,
+    }
+    view.save(&file)?;
+    Ok(Outcome::Node(view.attr(&file)?))
+}
+
+fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+    let chunks = sort_into_chunks(view, file, write.extents.iter().cloned())?;
+    take_blocks(view, author, chunks.values())?;
+    let seen = write.seen.map(|seen| Origin::new(seen.version.min(file.core().version), author.client));
+    let late = seen.filter(|_| write.seen.is_some_and(|seen| seen.late));
+    // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
+    let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
+    let (may_grow, mut size) =
+        (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
+    let mut changed = Vec::new();
+    for (nth, (index, offered)) in chunks.into_iter().enumerate() {
+        check_work(view, nth)?;
+        let open = view.open_chunk(file, index)?;
+        let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
+        let superseded = write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index);
+        let hidden = superseded.flat_map(|(bytes, version)| {
+            let later = changed_since(Origin::new(*version, author.client));
+            later.map(|later| later.start.max(bytes.start)..later.end.min(bytes.end))
+        });
+        let wanted = outside(&offered, hidden.collect());
+        let filled = wanted.iter().filter(|extent| may_grow && !matches!(extent.data, Data::Hole { .. }));
+        size = filled.map(Extent::end).fold(size, u64::max);
+        let laid = outside(&wanted, seen.into_iter().flat_map(changed_since).collect());
+        if laid != wanted {
+            require(late.is_some(), Errno::Again)?;
+            mark!("contents: the rank lays a late write beneath a later one");
+        }
+        changed.push((open, offered, laid));
+    }
+    for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
+        check_work(view, nth)?;
+        // A hole beyond the end changes nothing.
+        let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
+        laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
+        open.lay(&offered, laid, write.room)?;
+        view.save_chunk(file, open)?;
+    }
+    file.inode.core.size = size;
+    Ok(())
+}
+
+/// A write to many crowded chunks is refused before it reaches the task's limit, and its client sends it in parts.
+/// One chunk always fits.
+fn check_work(view: &mut View, chunks_done: usize) -> Step<()> {
+    let budget = &view.budget;
+    let fits = chunks_done == 0 || budget.is_repeating() || budget.spent_in_task() < budget.limits().task / 2;
+    view.plan.safe_only |= !fits;
+    require(fits, Errno::TooBig)
+}
+
+/// The parts of the extents that lie in none of these ranges.
+fn outside(extents: &[Extent], mut ranges: Vec<Range<u64>>) -> Vec<Extent> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    let (mut gaps, mut from) = (Vec::new(), 0);
+    for range in ranges {
+        gaps.extend((from < range.start).then_some(from..range.start));
+        from = from.max(range.end);
+    }
+    gaps.push(from..u64::MAX);
+    extents.iter().flat_map(|extent| gaps.iter().filter_map(|gap| extent.clip(gap.start, gap.end))).collect()
+}
+
+fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+    // Each block is one extent, so it reaches two chunks at most.
+    take_blocks(view, author, write.extents.chunks(1))?;
+    if let Some(seen) = write.seen
+        && file
+            .inode
+            .cuts
+            .truncated_since(Origin::new(seen.version, author.client))
+            .is_some_and(|size| size <= seen.size)
+    {
+        require(seen.late, Errno::Again)?;
+        mark!("contents: a late append was truncated away");
+        blocks_in(&write.extents).iter().for_each(|block| view.part(file.rank).free(block));
+        return Ok(());
+    }
+    let (mut parts, mut shared, mut end) = (Vec::new(), Vec::new(), file.core().size);
+    for extent in &write.extents {
+        let is_next = extent.offset == end - file.core().size && !matches!(extent.data, Data::Hole { .. });
+        require(is_next && (1..=CHUNK_BYTES).contains(&extent.length()), Errno::Invalid)?;
+        let extent = Extent { offset: end, data: extent.data.clone() };
+        if end / CHUNK_BYTES != (extent.end() - 1) / CHUNK_BYTES {
+            shared.extend(blocks_in(std::slice::from_ref(&extent)));
+        }
+        parts.extend(by_chunk(end..extent.end()).filter_map(|part| extent.clip(part.start, part.end)));
+        end = extent.end();
+    }
+    for (index, offered) in sort_into_chunks(view, file, parts)? {
+        let mut open = view.open_chunk(file, index)?;
+        let own = blocks_in(&offered);
+        open.chunk
+            .shared
+            .extend(shared.iter().filter(|block| own.contains(block)).map(|block| block.name.id));
+        open.chunk.note_change(
+            offered[0].offset..offered[offered.len() - 1].end(),
+            Origin::new(file.core().version, author.client),
+        );
+        open.lay(&offered, offered.clone(), write.room)?;
+        view.save_chunk(file, open)?;
+    }
+    file.inode.core.size = end;
+    Ok(())
+}
+
+fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: &[Extent]) -> Step<()> {
+    let mut chunks = sort_into_chunks(view, file, new.iter().cloned())?;
+    take_blocks(view, author, chunks.values())?;
+    let (index, offered) = chunks.pop_first().filter(|_| chunks.is_empty()).ok_or(Errno::Invalid)?;
+    let mut open = view.open_chunk(file, index)?;
+    let mut laid = Vec::new();
+    for extent in &offered {
+        let span = extent.offset..extent.end().min(file.core().size);
+        let changed = differences(&open.chunk.extents, read, span.clone());
+        if !changed.is_empty() {
+            mark!("contents: a compaction spares what was written meanwhile");
+        }
+        laid.extend(outside(extent.clip(span.start, span.end).as_slice(), changed));
+    }
+    open.lay(&offered, laid, Room::MOST)?;
+    view.save_chunk(file, open)
+}
+
+/// Where in `span` the extents and the gaps of `now` are not those of `before`, in order. A block never changes,
+/// so the same place in the same block means the same bytes.
+fn differences(now: &[Extent], before: &[Extent], span: Range<u64>) -> Vec<Range<u64>> {
+    let (mut stretches, mut at) = (Vec::new(), span.start);
+    for extent in within(now, span.clone()) {
+        stretches.extend([at..extent.offset, extent.offset..extent.end()]);
+        at = extent.end();
+    }
+    stretches.push(at..span.end);
+    stretches.retain(|stretch| !within(now, stretch.clone()).eq(within(before, stretch.clone())));
+    stretches
+}
+
+/// It also starts to fetch those chunks, if they are on another rank.
+fn sort_into_chunks(
+    view: &mut View,
+    file: &Node,
+    extents: impl IntoIterator<Item = Extent>,
+) -> Step<ByChunk> {
+    let mut chunks = ByChunk::new();
+    for extent in extents {
+        require(extent.end() <= MAX_FILE_BYTES, Errno::FileTooBig)?;
+        let index = extent.offset / CHUNK_BYTES;
+        require(extent.length() > 0 && extent.end() <= (index + 1) * CHUNK_BYTES, Errno::Invalid)?;
+        let chunk = chunks.entry(index).or_default();
+        chunk.push(extent);
+        require(chunk.len() <= Room::MOST.extents.into(), Errno::Fragmented)?;
+        require(chunks.len() <= MAX_CHUNKS_WRITTEN, Errno::TooBig)?;
+    }
+    if file.rank != view.rank {
+        chunks.keys().for_each(|&index| view.prefetch(file.rank, Key::Chunk(file.ino, index)));
+    }
+    Ok(chunks)
+}
+
+/// No block may be in two of the lists.
+fn take_blocks(
+    view: &mut View,
+    author: &Author,
+    lists: impl Iterator<Item = impl AsRef<[Extent]>>,
+) -> Step<()> {
+    let blocks: Vec<_> = lists.flat_map(|extents| blocks_in(extents.as_ref())).collect();
+    blocks::take(view, author, &blocks)
+}

@@ -1,0 +1,19 @@
+//! The steps of the work that a rank finds for itself. Each is bounded, and commits like a client's change.
+
+mod cast;
+mod dismantle;
+mod evacuate;
+mod export;
+mod purge;
+mod survey;
+mod unshadow;
+
+pub use self::{
+    cast::Cast,
+    dismantle::dismantle,
+    evacuate::{evacuate, pass_on_watched},
+    export::{export, gather, sweep},
+    purge::Purging,
+    survey::Survey,
+    unshadow::unshadow,
+};

@@ -1,0 +1,186 @@
+//! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rankfs_database::Key as RawKey;
+use rankfs_proto::{Errno, Handle, Ino, RankId, control::Service, mark, probe::Breach};
+
+use crate::{
+    rows::{self, Dismantle, Key, Place, Purge, Stamp, Table},
+    stop::Step,
+    view::{Node, TaskName, View, blocks_in},
+};
+
+/// A small file's purge costs about half of this. Reading gets half of a step, since deleting costs as much again.
+const WORK_PER_ITEM: usize = 32;
+
+/// Part of the queue, to be worked off in as many steps as that takes.
+pub struct Purging {
+    items: Vec<Item>,
+    /// What the last step got done: so many items, and the rest of the next.
+    progress: (usize, Option<Purge>),
+}
+
+struct Item {
+    key: Key,
+    purge: Purge,
+    /// Some client has the inode open.
+    held: bool,
+}
+
+impl Purging {
+    /// None if nothing is queued.
+    pub fn new(queued: impl Iterator<Item = (Key, Purge)>, holds: impl Fn(Ino) -> bool) -> Option<Purging> {
+        let item = |(key, purge)| {
+            let held = matches!(purge, Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Tree(Handle { ino, .. }) if holds(ino));
+            Item { key, purge, held }
+        };
+        let items: Vec<_> = queued.map(item).collect();
+        (!items.is_empty()).then_some(Purging { items, progress: (0, None) })
+    }
+
+    /// Moves on to what the step that has just ended left undone, and says whether there is any.
+    pub fn advance(&mut self) -> bool {
+        let (done, rest) = std::mem::take(&mut self.progress);
+        self.items.drain(..done);
+        if let Some(rest) = rest {
+            self.items[0].purge = rest;
+        }
+        !self.items.is_empty()
+    }
+
+    /// What cannot go yet is queued again, for a later round.
+    pub fn run(&mut self, view: &mut View, draining: bool) -> Step<()> {
+        let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
+        let mut orphans = load_orphans(view, items)?;
+        for (done, Item { key, purge, held }) in items.iter().enumerate() {
+            let rest = match *purge {
+                // A rank that is draining passes its stubs to its heir.
+                Purge::Stub(..) if draining => None,
+                Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
+                    if !view.host.begin(TaskName("the purge of", Some(ino))) =>
+                {
+                    view.plan.local.purges.push(purge.clone());
+                    None
+                }
+                _ if *held && !(matches!(purge, Purge::Tree(_)) && Breach::HeldTreeGoes.planted()) => {
+                    mark!("rank: keeps an inode or a stub that is still open");
+                    view.plan.local.purges.push(purge.clone());
+                    None
+                }
+                Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp).map(|()| None)?,
+                Purge::Orphan(ino) => {
+                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
+                }
+                Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
+                Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
+                Purge::Tree(top) => {
+                    view.put(view.rank, Key::Dismantle(top.ino), &Dismantle::at(top.rank)).map(|()| None)?
+                }
+                Purge::Blocks(_) => None,
+            };
+            view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;
+            self.progress = (done + usize::from(rest.is_none()), rest);
+            if self.progress.1.is_some() || view.budget.spent_in_task() >= view.budget.step() / 2 {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// It starts on every row that the step will need, so that the step waits for them once and not for each in turn.
+fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
+    for item in items.iter().filter(|item| !item.held) {
+        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = item.purge {
+            view.prefetch_rows_of(ino);
+        }
+    }
+    let mut orphans = BTreeMap::new();
+    for item in items.iter().filter(|item| !item.held) {
+        if let Purge::Orphan(ino) = item.purge
+            && let Some(orphan) = view.local(ino)?
+        {
+            former_ranks(view, &orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+            orphans.insert(ino, orphan);
+        }
+    }
+    Ok(orphans)
+}
+
+fn former_ranks(view: &View, node: &Node) -> BTreeSet<RankId> {
+    node.inode
+        .came_from
+        .iter()
+        .map(|&rank| view.map.resolve(rank))
+        .filter(|&rank| rank != view.rank)
+        .collect()
+}
+
+fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
+    match view.get(view.rank, Key::Inode(ino))? {
+        Some(Place::Moved { expires, .. }) if expires == Some(stamp) => {
+            view.delete(view.rank, Key::Inode(ino))
+        }
+        _ => {
+            mark!("rank: spares a stub that is newer than its purge");
+            Ok(())
+        }
+    }
+}
+
+/// Has each former rank drop the orphan's stub once its own clients let go, and says whether any stub is left.
+/// They are all pointed straight here in the same step, so that no rank's going breaks another's trail.
+fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
+    let (here, key) = (view.rank, Key::Inode(orphan.ino));
+    let mut stubs = Vec::new();
+    for rank in former_ranks(view, orphan) {
+        if let Some(Place::Moved { to, expires }) = view.peek(rank, &key)? {
+            stubs.push((rank, expires.is_some() && view.map.resolve(to) == here));
+        }
+    }
+    // A rank that is draining passes its stub to its heir first.
+    if stubs.iter().all(|&(rank, _)| view.map.service(rank) == Some(Service::Serving)) {
+        let stamp = (here, view.host.last_record());
+        for &(rank, _) in stubs.iter().filter(|(_, expiring)| !expiring) {
+            view.rely_on(rank, key.clone())?;
+            view.put(rank, key.clone(), &Place::Moved { to: here, expires: Some(stamp) })?;
+            view.part(rank).purges.push(Purge::Stub(orphan.ino, stamp));
+        }
+    }
+    Ok(!stubs.is_empty())
+}
+
+/// The inode goes in the first step, so that no old handle ever reads a file that has lost some of its rows.
+fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
+    if view.exact_counts(orphan)?.links > 0 {
+        return Ok(None);
+    }
+    // A client that opened it on another rank may have no session here.
+    if orphan.inode.leaving_for.is_some() || expire_stubs(view, orphan)? {
+        view.plan.local.purges.push(Purge::Orphan(orphan.ino));
+        return Ok(None);
+    }
+    view.plan.local.inodes_added -= 1;
+    view.delete(view.rank, Key::Inode(orphan.ino))?;
+    view.delete(view.rank, Key::Counts(orphan.ino))?;
+    purge_rows(view, orphan.ino, &Key::Target(orphan.ino).encode())
+}
+
+/// Deletes as many of a dead inode's rows as there is room for, and frees their blocks. Returns what is left.
+fn purge_rows(view: &mut View, ino: Ino, from: &RawKey) -> Step<Option<Purge>> {
+    // Such steps follow each other for minutes, and a request waits for several in a row. So each is only a turn long.
+    let work = (view.budget.spent_in_task() + view.budget.limits().turn / 2).min(view.budget.step() / 2);
+    let scanned = view.scan_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, work)?;
+    for (key, value) in scanned.rows {
+        if let Key::Chunk(..) = key {
+            let rows::Chunk { extents, .. } = rows::decode(&value).ok_or(Errno::Io)?;
+            blocks_in(&extents).iter().for_each(|block| view.plan.local.free(block));
+        }
+        view.delete(view.rank, key)?;
+    }
+    if scanned.resume.is_some() {
+        mark!("rank: purges a file in several steps");
+    }
+    Ok(scanned.resume.map(|next| Purge::Remains(ino, next)))
+}

@@ -1,0 +1,80 @@
+//! getattr and extended attributes.
+
+use rankfs_proto::{
+    Caller, Entry, Errno, Ino, Kind, Name, Resource,
+    access::READ,
+    ops::{self, Answer, Leased},
+};
+
+use crate::{
+    changes::{Xattrs, check_namespace},
+    rows::{Key, StoredCounts},
+    stop::{Obstacle, Step, Stop},
+    view::{Node, View},
+};
+
+/// An inode's attributes, read and not yet leased.
+pub struct Stat {
+    node: Node,
+    counts: Option<StoredCounts>,
+}
+
+impl Stat {
+    fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
+        let counts = counts.then(|| view.stored_counts(node.handle())).transpose()?;
+        Ok(Stat { counts, node })
+    }
+
+    pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {
+        if view.map.resolve(entry.handle.rank) != view.rank {
+            return Ok(None);
+        }
+        view.local(entry.handle.ino)?.map(|node| Stat::of(view, node, counts)).transpose()
+    }
+
+    /// For a step along a path. A file is about to be opened or looked at, so its counts come too if they
+    /// can be had at once and kept.
+    pub fn for_step(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
+        match Stat::if_local(view, entry, entry.kind != Kind::Directory) {
+            Ok(Some(Stat { node, counts })) => {
+                Ok(Some(Stat { node, counts: counts.filter(|counts| counts.are_steady(false)) }))
+            }
+            Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Stat::if_local(view, entry, false),
+            other => other,
+        }
+    }
+
+    pub fn lease(self, view: &mut View, worth_a_grant: bool) -> ops::Node {
+        let (ino, scope, core) = (self.node.ino, self.node.scope(), *self.node.core());
+        let counts = self.counts.map(|stored| {
+            let value = stored.into();
+            match stored.are_steady(self.node.is_directory()) {
+                true => view.lease_if(worth_a_grant, Resource::counts(ino), scope, value),
+                false => Leased { value, cacheable: false },
+            }
+        });
+        ops::Node { core: view.lease_if(worth_a_grant, Resource::core(ino), scope, core), counts }
+    }
+}
+
+pub fn getattr(view: &mut View, ino: Ino, counts: bool) -> Step<Answer> {
+    let node = view.home(ino)?;
+    Ok(Answer::Node(Stat::of(view, node, counts)?.lease(view, true)))
+}
+
+pub fn get_xattr(view: &mut View, caller: &Caller, ino: Ino, name: &Name) -> Step<Answer> {
+    let node = view.home(ino)?;
+    // First, so that a client can say the same from `has_xattrs` alone.
+    let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.ok_or(Errno::NoAttribute)?;
+    check_namespace(caller, node.core(), name, READ)?;
+    let value = xattrs.remove(name).ok_or(Errno::NoAttribute)?;
+    Ok(Answer::Bytes(view.lease(Resource::core(ino), node.scope(), value)))
+}
+
+pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {
+    let node = view.home(ino)?;
+    let xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
+    Ok(Answer::Names(
+        xattrs.into_keys().filter(|name| caller.is_root() || !name.starts_with(b"trusted.")).collect(),
+    ))
+}

@@ -1,0 +1,52 @@
+//! The operations that read. Each reads everything first and leases last, when it is sure to answer.
+
+mod attributes;
+mod contents;
+mod directory;
+mod list;
+mod lookup;
+mod sealed;
+
+use rankfs_proto::{
+    Caller, Errno, Identity,
+    ops::{Answer, Query},
+    token::Access,
+};
+
+pub use self::sealed::{ReadyPages, find_writer};
+use crate::{access::authority, stop::Step, view::View};
+
+/// Who asks.
+pub struct Reader<'a> {
+    pub identity: &'a Identity,
+    pub caller: &'a Caller,
+    pub client: u64,
+}
+
+/// Questions about the rank itself are not for this function, and are invalid here.
+pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Query) -> Step<Answer> {
+    let caller = reader.caller;
+    match query {
+        Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
+        Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
+        Query::Parent { dir } => lookup::parent(view, *dir),
+        Query::List { dir, after, limit, attrs } => list::list(view, caller, *dir, after, *limit, *attrs),
+        Query::Directory { dir, limit } => {
+            Ok(Answer::Directory(directory::lease_whole(view, caller, *dir, *limit)?))
+        }
+        Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
+        Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
+        Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
+        Query::ReadLink { node } => contents::readlink(view, *node),
+        Query::Extents { file, first_chunk } => {
+            let handle = view.home(*file)?.handle();
+            authority::check_opened(view, reader.identity, caller, handle, Access::Read)?;
+            contents::extents(view, *file, *first_chunk)
+        }
+        Query::TestLock { file, lock } => contents::test_lock(view, reader.client, *file, lock),
+        Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
+        Query::Writers { .. } | Query::Usage | Query::Rows { .. } | Query::Import(_) | Query::Manage(_) => {
+            Err(Errno::Invalid.into())
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! A file's chunks: reading, storing and cutting them, and freeing the blocks that they stop using.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rankfs_proto::{
+    Errno, Ino,
+    block::Block,
+    content::{CHUNK_BYTES, Data, Extent, Room, by_chunk, inline_bytes},
+    mark,
+};
+
+use super::{Node, View};
+use crate::{
+    rows::{self, Chunk, Key, Origin, Purge},
+    stop::{Step, Stop, require},
+};
+
+/// A point read can skip tables by their filters, and a scan cannot.
+const MAX_POINT_READS: u64 = 4;
+/// What one answer describes, unless its first two chunks alone are more.
+const MAX_CHUNKS_ANSWERED: usize = 256;
+const MAX_WORK_ANSWERED: usize = 1024;
+
+/// Stored rows, dead or alive, and the chunk to go on from.
+type Found = (Vec<(u64, Chunk)>, Option<u64>);
+
+/// A chunk that is being changed.
+pub struct OpenChunk {
+    pub index: u64,
+    pub chunk: Chunk,
+    /// The blocks that it had or was given, each of which is freed unless it ends up in use.
+    blocks: BTreeSet<Block>,
+    /// Whether there is a row to replace.
+    is_stored: bool,
+}
+
+impl OpenChunk {
+    fn new(file: &Node, index: u64, stored: Option<Chunk>) -> OpenChunk {
+        let is_stored = stored.is_some();
+        let chunk = stored.unwrap_or_default();
+        let mut open = OpenChunk { index, blocks: blocks_in(&chunk.extents), chunk, is_stored };
+        if file.inode.cuts.has_killed(index, &open.chunk) {
+            open.clear();
+        }
+        open
+    }
+
+    fn clear(&mut self) {
+        let shared = std::mem::take(&mut self.chunk.shared);
+        self.chunk = Chunk::default();
+        self.chunk.shared = shared;
+    }
+
+    /// The blocks of `offered` become the chunk's, and `laid`, which are parts of those, are laid over it.
+    pub fn lay(&mut self, offered: &[Extent], laid: Vec<Extent>, room: Room) -> Step<()> {
+        let extents = &mut self.chunk.extents;
+        let before = (extents.len(), inline_bytes(extents));
+        self.blocks.extend(blocks_in(offered));
+        laid.into_iter().for_each(|extent| extent.lay_over(extents));
+        // A late write may be cut into more parts than its writer could know, so what counts for it is the room
+        // that there was before.
+        let count = extents.len().min(before.0 + 2 * offered.len());
+        let has_room = count <= before.0.max(room.extents.min(Room::MOST.extents).into())
+            && inline_bytes(extents) <= before.1.max(room.inline_bytes.min(Room::MOST.inline_bytes) as usize);
+        require(has_room, Errno::Fragmented)
+    }
+}
+
+impl View<'_> {
+    /// A local file's extents from chunk `first` on, and the chunk where they stop.
+    pub fn extents(&mut self, file: &Node, first: u64) -> Step<(Vec<Extent>, Option<u64>)> {
+        let end = file.core().size.div_ceil(CHUNK_BYTES);
+        let rest = first.saturating_add(2).min(end);
+        let (mut chunks, _) = self.find_chunks(file, first..rest, 0)?;
+        let work = MAX_WORK_ANSWERED.min(self.budget.limits().task / 2);
+        let (more, next) = self.find_chunks(file, rest.max(first)..end, work)?;
+        chunks.extend(more);
+        chunks.retain(|(index, chunk)| !file.inode.cuts.has_killed(*index, chunk));
+        Ok((chunks.into_iter().flat_map(|(_, chunk)| chunk.extents).collect(), next))
+    }
+
+    /// The file's inode, which the caller has read, covers them.
+    fn find_chunks(&mut self, file: &Node, range: Range<u64>, work: usize) -> Step<Found> {
+        let (key, mut chunks) = (|index| Key::Chunk(file.ino, index), Vec::new());
+        if range.end.saturating_sub(range.start) <= MAX_POINT_READS {
+            for index in range {
+                chunks.extend(self.peek(self.rank, &key(index))?.map(|chunk| (index, chunk)));
+            }
+            return Ok((chunks, None));
+        }
+        let (from, to) = (key(range.start).encode(), key(range.end).encode());
+        let scanned = self.scan_within(&from, &to, MAX_CHUNKS_ANSWERED, work)?;
+        for (key, value) in scanned.rows {
+            let (Key::Chunk(_, index), Some(chunk)) = (key, rows::decode(&value)) else {
+                return Err(Errno::Io.into());
+            };
+            chunks.push((index, chunk));
+        }
+        // A scan may go on from just after a key, or from the beginning of one.
+        let next = scanned.resume.map(|mut resume| {
+            let is_after = resume.len() > from.len();
+            resume.resize(from.len(), 0);
+            match Key::decode(&resume) {
+                Some(Key::Chunk(_, index)) => index + u64::from(is_after),
+                other => unreachable!("{other:?} lies between two chunks of a file"),
+            }
+        });
+        Ok((chunks, next.filter(|&next| next < range.end)))
+    }
+
+    pub fn open_chunk(&mut self, file: &Node, index: u64) -> Step<OpenChunk> {
+        let may_exist = index * CHUNK_BYTES < file.core().size || file.inode.cuts.unswept().is_some();
+        let stored = if may_exist { self.get(file.rank, Key::Chunk(file.ino, index))? } else { None };
+        Ok(OpenChunk::new(file, index, stored))
+    }
+
+    /// Stores a chunk at the file's version, and frees the blocks that nothing uses any more.
+    pub fn save_chunk(&mut self, file: &Node, open: OpenChunk) -> Step<()> {
+        let OpenChunk { index, mut chunk, blocks, is_stored } = open;
+        let used = blocks_in(&chunk.extents);
+        for block in blocks.difference(&used) {
+            if !(chunk.shared.contains(&block.name.id) && self.is_used_beside(file, index, block)?) {
+                self.part(file.rank).free(block);
+            }
+        }
+        chunk.shared.retain(|&id| used.iter().any(|block| block.name.id == id));
+        chunk.version = file.core().version;
+        if chunk.is_empty() && !is_stored {
+            return Ok(());
+        }
+        self.write(file.rank, Key::Chunk(file.ino, index), (!chunk.is_empty()).then(|| rows::encode(&chunk)))
+    }
+
+    /// A dead row counts too, since sweeping it will free the block.
+    fn is_used_beside(&mut self, file: &Node, index: u64, block: &Block) -> Step<bool> {
+        for neighbour in index.checked_sub(1).into_iter().chain([index + 1]) {
+            let chunk: Option<Chunk> = self.get(file.rank, Key::Chunk(file.ino, neighbour))?;
+            if chunk.is_some_and(|chunk| chunk.shared.contains(&block.name.id)) {
+                mark!("contents: the rank keeps a block that the next chunk shares");
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes bytes of a local file read as zeros, at its current version. It truncates if they have no end.
+    pub fn erase(&mut self, file: &mut Node, client: u64, bytes: Range<u64>, room: Room) -> Step<()> {
+        let (size, origin) = (file.core().size, Origin::erasure(file.core().version, client));
+        let whole = bytes.start.next_multiple_of(CHUNK_BYTES)..bytes.end - bytes.end % CHUNK_BYTES;
+        let edges = [bytes.start..whole.start.min(bytes.end), whole.end.max(whole.start)..bytes.end];
+        // Bytes beyond the end are recorded too, since a late write may yet come for them. No chunk is stored
+        // after the last, so there a cut must do it.
+        let (cut, noted_to) =
+            if bytes.end > size.next_multiple_of(CHUNK_BYTES) { (bytes, size) } else { (whole, bytes.end) };
+        for edge in edges.into_iter().flat_map(|edge| by_chunk(edge.start..edge.end.min(noted_to))) {
+            let mut open = self.open_chunk(file, edge.start / CHUNK_BYTES)?;
+            let hole =
+                Extent { offset: edge.start, data: Data::Hole { length: (edge.end - edge.start) as u32 } };
+            open.lay(std::slice::from_ref(&hole), hole.clip(0, size).into_iter().collect(), room)?;
+            open.chunk.note_change(edge, origin);
+            self.save_chunk(file, open)?;
+        }
+        if cut.is_empty() {
+            return Ok(());
+        }
+        // Only an earlier cut can have left rows beyond the end.
+        let was_swept = file.inode.cuts.unswept().is_none();
+        let rows_end = if was_swept { size.div_ceil(CHUNK_BYTES) } else { u64::MAX };
+        require(file.inode.cuts.add(cut, origin), Errno::Again)?;
+        self.sweep(file, rows_end)?;
+        if was_swept && file.inode.cuts.unswept().is_some() {
+            mark!("contents: the rank leaves cut chunks to be swept later");
+            self.plan.local.purges.push(Purge::Cut(file.ino));
+        }
+        Ok(())
+    }
+
+    /// One step of a [`Purge::Cut`]. Says whether more is left.
+    pub fn sweep_cuts(&mut self, ino: Ino) -> Step<bool> {
+        let mut file = match self.home(ino) {
+            Ok(file) if file.inode.cuts.unswept().is_some() => file,
+            Ok(_) | Err(Stop::Fail(Errno::Stale)) => return Ok(false),
+            Err(Stop::Moved(rank)) => {
+                self.part(rank).purges.push(Purge::Cut(ino));
+                return Ok(false);
+            }
+            Err(stop) => return Err(stop),
+        };
+        self.sweep(&mut file, u64::MAX)?;
+        self.save(&file)?;
+        Ok(file.inode.cuts.unswept().is_some())
+    }
+
+    /// Deletes as many dead rows of the newest cut as there is room for. None is stored from `rows_end` on.
+    fn sweep(&mut self, file: &mut Node, rows_end: u64) -> Step<()> {
+        let Some(range) = file.inode.cuts.unswept() else { return Ok(()) };
+        // Deleting costs as much as reading, and a shared block costs two more reads.
+        let work = MAX_WORK_ANSWERED.min(self.budget.limits().step / 4);
+        let (chunks, next) = self.find_chunks(file, range.start..range.end.min(rows_end), work)?;
+        for (index, chunk) in chunks {
+            if file.inode.cuts.has_killed(index, &chunk) {
+                self.save_chunk(file, OpenChunk::new(file, index, Some(chunk)))?;
+            }
+        }
+        file.inode.cuts.note_swept(next);
+        Ok(())
+    }
+}
+
+pub fn blocks_in(extents: &[Extent]) -> BTreeSet<Block> {
+    let block = |extent: &Extent| match extent.data {
+        Data::Block { block, .. } => Some(block),
+        Data::Inline(_) | Data::Hole { .. } => None,
+    };
+    extents.iter().filter_map(block).collect()
+}

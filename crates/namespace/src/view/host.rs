@@ -1,0 +1,161 @@
+//! All that an operation needs of the server that runs it.
+
+use std::fmt::{self, Debug};
+
+use rankfs_database::{Cold, Key as RawKey, Seq};
+use rankfs_proto::{BlockId, Ino, Name, Resource};
+
+use super::Mode;
+use crate::{rows::Key, stop::Step};
+
+pub trait Host {
+    // The rank's own rows.
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Cold>;
+
+    /// Visits rows in order until `visit` says to stop or a block is cold. Returns where to go on, if any are left.
+    fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<Option<RawKey>, Cold>;
+
+    /// The number of the last record that changed them.
+    fn last_record(&self) -> Seq;
+
+    // Other operations that are not over yet.
+
+    fn lock_holders(&self, resource: Resource) -> Holders;
+
+    /// The record that must be durable before this operation's author learns anything of the resource.
+    fn hidden_until(&self, resource: Resource) -> Seq;
+
+    /// Whether any changes may have been lost that have yet to be sent again.
+    fn awaits_writers(&self) -> bool;
+
+    /// Waits if such a change may lie in this area.
+    fn wait_for_writers(&self, area: Area) -> Step<()>;
+
+    /// Whether the area is kept for this operation's author.
+    fn is_granted(&self, area: Area) -> bool;
+
+    /// Whether parts of the directory are kept for different authors.
+    fn is_shared(&self, dir: Ino) -> bool;
+
+    // Clients' caches.
+
+    /// Whether the author may cache the resource, which it is told of as of record `seen`.
+    /// If it is `worth_a_grant`, a refusal may lead to a yes next time.
+    fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool;
+
+    /// Whether [`Host::lease`] is likely to say yes, for an answer that is dear to work out.
+    fn would_lease(&mut self, resource: Resource, scope: Ino) -> bool;
+
+    /// Whether nobody has anything of the directory cached. If somebody has, it sets about changing that.
+    fn vacate(&mut self, dir: Ino) -> bool;
+
+    // The rest.
+
+    /// Whether the id is reserved for the author.
+    fn is_reserved(&self, block: BlockId) -> bool;
+
+    /// Says which background task is running now. False if that one must be left out.
+    fn begin(&self, task: TaskName) -> bool;
+}
+
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+
+/// How many hold a lock on one resource, in each [`Mode`].
+#[derive(Clone, Copy, Default)]
+pub struct Holders(pub [u32; Mode::ALL.len()]);
+
+impl Holders {
+    pub fn count(self, mode: Mode) -> usize {
+        self.0[mode as usize] as usize
+    }
+
+    pub fn conflict_with(self, wanted: Mode) -> bool {
+        Mode::ALL.into_iter().any(|mode| self.count(mode) > 0 && mode.conflicts_with(wanted))
+    }
+
+    pub fn any(self) -> bool {
+        self.conflict_with(Mode::Exclusive)
+    }
+
+    pub fn may_change_it(self) -> bool {
+        self.conflict_with(Mode::Shared)
+    }
+}
+
+/// What open transactions may yet do to an inode's counts. Each is a shared lock on a resource of its own.
+#[derive(Clone, Copy)]
+pub enum Pending {
+    Link,
+    Unlink,
+    /// A predecessor may have applied it and told the coordinator so, and then lost the record.
+    MaybeAnswered,
+}
+
+impl Pending {
+    pub fn lock(self, ino: Ino) -> (Resource, Mode) {
+        (Resource::name(ino, &[b'/', self as u8]), Mode::Shared)
+    }
+}
+
+/// A part of the namespace that one author can have to itself.
+#[derive(Clone, Copy)]
+pub enum Area<'a> {
+    In(Ino, Portion<'a>),
+    /// A directory's own name and permissions.
+    Step {
+        parent: Ino,
+        dir: Ino,
+    },
+    /// An inode that has no row.
+    Unmade(Ino),
+}
+
+/// What of a directory a row belongs to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Portion<'a> {
+    Name(&'a Name),
+    File(Ino),
+    /// What every sharer may do at once: check the directory's permissions, and count its names.
+    Common,
+    Whole,
+}
+
+impl Portion<'_> {
+    pub fn written(key: &Key, dir: Option<Ino>) -> Portion<'_> {
+        match *key {
+            Key::Entry(_, ref name) => Portion::Name(name),
+            Key::Inode(ino)
+            | Key::Counts(ino)
+            | Key::Target(ino)
+            | Key::Xattrs(ino)
+            | Key::Marks(ino)
+            | Key::Locks(ino)
+            | Key::Lock(ino, _)
+            | Key::Chunk(ino, _)
+                if Some(ino) != dir =>
+            {
+                Portion::File(ino)
+            }
+            _ => Portion::Whole,
+        }
+    }
+
+    pub fn read(key: &Key, dir: Option<Ino>) -> Portion<'_> {
+        match Portion::written(key, dir) {
+            Portion::Whole if !matches!(key, Key::Counts(_)) => Portion::Common,
+            portion => portion,
+        }
+    }
+}
+
+/// What a background task is called. Every holder gives the same work the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskName(pub &'static str, pub Option<Ino>);
+
+impl fmt::Display for TaskName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)?;
+        self.1.map_or(Ok(()), |ino| write!(f, " inode {ino}"))
+    }
+}

@@ -1,0 +1,142 @@
+//! Finding hot subtrees, and moving some to cooler ranks.
+//!
+//! Each rank decides for itself from the loads that its peers report. It is damped: a rank gives work away
+//! only after two periods well above the mean, never more than its excess, and all rest while anything moves.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_namespace::maintenance::Survey;
+use rankfs_proto::{Ino, Instant, RankId, control::HotSubtree};
+
+use super::Background;
+use crate::{
+    context::Context,
+    tasks::{Goal, Work},
+    txn::{PeerMessage, Transactions},
+};
+
+const PERIOD: Duration = Duration::from_secs(2);
+const REST: Duration = Duration::from_secs(6);
+/// A rank below either bound is left as it is.
+const BUSY_REQUESTS_PER_S: u64 = 2000;
+const HOT_PERCENT_OF_MEAN: u64 = 125;
+const SAMPLES: usize = 1024;
+
+#[derive(Default)]
+pub struct Balancer {
+    /// The directory of every `1 << thinning`th request of this period.
+    samples: Vec<Ino>,
+    thinning: u32,
+    requests: u64,
+    period_began: Instant,
+    loads: BTreeMap<RankId, (u64, Instant)>,
+    hot_periods: u32,
+    rests_until: Instant,
+    /// A migration from this rank got somewhere in this period.
+    pub(super) moved: bool,
+    pub(super) surveying: bool,
+    pub hottest: Vec<HotSubtree>,
+}
+
+impl Balancer {
+    pub(super) fn new(now: Instant) -> Balancer {
+        Balancer { period_began: now, rests_until: now + REST, ..Balancer::default() }
+    }
+
+    pub fn count(&mut self, dir: Option<Ino>) {
+        self.requests += 1;
+        // Scrambled, or a client that repeats a cycle of requests would always be sampled at the same one.
+        let lot = self.requests.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if lot.leading_zeros() >= self.thinning {
+            self.samples.extend(dir);
+        }
+        if self.samples.len() >= 2 * SAMPLES {
+            self.samples = self.samples.iter().copied().step_by(2).collect();
+            self.thinning += 1;
+        }
+    }
+
+    /// While anything moves, the loads are not what they will be: the first to receive some would seem hot.
+    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, moving: bool, now: Instant) {
+        if moving {
+            self.rests_until = now + REST;
+        }
+        self.loads.insert(rank, (requests_per_s, now + 2 * PERIOD));
+    }
+}
+
+impl Background {
+    pub(super) fn balance(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        let (now, balancer) = (cx.now.instant, &mut self.balancer);
+        if now < balancer.period_began + PERIOD {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut balancer.period_began, now);
+        let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
+        let samples = std::mem::take(&mut balancer.samples);
+        balancer.thinning = 0;
+        let moving = std::mem::take(&mut balancer.moved);
+        let offers =
+            if cx.map.balancer { self.share_load(cx, txns, requests_per_s, moving) } else { Vec::new() };
+        let balancer = &mut self.balancer;
+        if samples.is_empty() {
+            balancer.hottest.clear();
+        } else if !std::mem::replace(&mut balancer.surveying, true) {
+            cx.spawn(Goal::background(Work::Survey(Survey::new(samples, requests_per_s, offers)), None));
+        }
+    }
+
+    fn share_load(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        own: u64,
+        moving: bool,
+    ) -> Vec<(RankId, u64)> {
+        let (now, serving) = (cx.now.instant, cx.map.serving().collect::<Vec<_>>());
+        for &rank in &serving {
+            if rank != cx.id {
+                txns.send_to_peer(cx, rank, PeerMessage::Load { requests_per_s: own, moving });
+            }
+        }
+        let balancer = &mut self.balancer;
+        balancer.peer_load(cx.id, own, moving, now);
+        // While a rank is silent, the others' loads are not what they will be.
+        let fresh =
+            |rank| balancer.loads.get(rank).filter(|(_, until)| now < *until).map(|&(load, _)| (*rank, load));
+        let loads =
+            serving.iter().map(fresh).collect::<Option<Vec<_>>>().filter(|_| serving.contains(&cx.id));
+        let offers = loads.map_or(Vec::new(), |loads| offers(own, &loads));
+        balancer.hot_periods =
+            if offers.is_empty() || now < balancer.rests_until { 0 } else { balancer.hot_periods + 1 };
+        if balancer.hot_periods < 2 {
+            return Vec::new();
+        }
+        balancer.rests_until = now + REST;
+        offers
+    }
+}
+
+/// Every hot rank fills its own share of each cool rank's shortfall, so together they do not overfill it.
+fn offers(own: u64, loads: &[(RankId, u64)]) -> Vec<(RankId, u64)> {
+    let mean = loads.iter().map(|&(_, load)| load).sum::<u64>() / loads.len() as u64;
+    if own < BUSY_REQUESTS_PER_S || own * 100 < mean * HOT_PERCENT_OF_MEAN {
+        return Vec::new();
+    }
+    let excess: u64 = loads.iter().map(|&(_, load)| load.saturating_sub(mean)).sum();
+    let cool = loads.iter().filter(|&&(_, load)| load < mean);
+    cool.map(|&(rank, load)| (rank, (mean - load) * (own - mean) / excess)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_rank_well_above_the_mean_gives_work_away() {
+        assert_eq!(offers(9000, &[(0, 9000), (1, 0), (2, 0)]), [(1, 3000), (2, 3000)]);
+        assert_eq!(offers(9000, &[(0, 9000), (1, 9000), (2, 0)]), [(2, 3000)]);
+        assert_eq!(offers(9000, &[(0, 9000), (1, 7000)]), []);
+        assert_eq!(offers(900, &[(0, 900), (1, 0)]), []);
+    }
+}

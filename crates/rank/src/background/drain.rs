@@ -1,0 +1,203 @@
+//! Emptying a rank so that it can retire. Afterwards every handle that names it means its heir.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rankfs_database::Key as RawKey;
+use rankfs_namespace::rows::{self, Key, Place, SessionNo};
+use rankfs_proto::{Ino, Instant, mark, session::ToClient};
+
+use super::{Background, STUCK_AFTER, row_scan::RowScan};
+use crate::{
+    context::Context,
+    ledger::{Ledger, Tombstone},
+    sessions::Sessions,
+    tasks::Work,
+    txn::Transactions,
+};
+
+const ROWS_PER_STEP: usize = 128;
+const TOMBSTONES_PER_STEP: usize = 16;
+const REST: Duration = Duration::from_millis(200);
+/// A client that has nothing to stay for leaves sooner than this.
+const LINGERING: Duration = Duration::from_secs(2);
+
+/// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// An imported tree must get its name before any of it moves. No new one is taken in.
+    Imports,
+    /// Directories leave by migration, and take most files along.
+    Directories,
+    /// Files with several names, or none.
+    Files,
+    /// From here on the rank is closed. It copies its stubs to the heir, and asks its clients to leave.
+    Stubs,
+    Leftovers,
+    Drained,
+}
+
+pub struct Drain {
+    pub(super) scan: RowScan,
+    stage: Stage,
+    /// Nothing was written during this pass.
+    quiet_since: rankfs_database::Seq,
+    reopen: bool,
+    /// When it last moved anything, or reached a stage for the first time.
+    pub(super) progressed_at: Option<Instant>,
+    furthest: Option<Stage>,
+    last_pass_ended: Instant,
+    /// When its clients were first asked to leave.
+    closed_at: Option<Instant>,
+    /// The tombstones that the heir has been sent. A successor sends them all again.
+    bequeathed: BTreeSet<SessionNo>,
+}
+
+impl Drain {
+    pub(super) fn new(now: Instant) -> Drain {
+        let scan = RowScan::new(RawKey::new(), RawKey::from_slice(&[u8::MAX]), now);
+        Drain {
+            scan,
+            stage: Stage::Imports,
+            quiet_since: 0,
+            reopen: false,
+            progressed_at: None,
+            furthest: None,
+            last_pass_ended: now,
+            closed_at: None,
+            bequeathed: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.stage >= Stage::Stubs
+    }
+
+    /// Notes what a row means for this stage, and returns its inode if that is to be evacuated.
+    fn inspect(&mut self, key: &Key, value: &[u8]) -> Option<Ino> {
+        match (key, self.stage) {
+            (Key::Arrival(_), _) => self.scan.noticed(),
+            (_, Stage::Imports) => {}
+            (Key::Inode(ino), stage) => match rows::decode(value)? {
+                Place::Moved { .. } => return (stage == Stage::Stubs).then_some(*ino),
+                Place::Here(_) if self.is_closed() => self.reopen = true,
+                Place::Here(inode) => {
+                    return (stage == Stage::Files || inode.directory.is_some()).then_some(*ino);
+                }
+            },
+            (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, Stage::Leftovers) => {
+                self.scan.noticed()
+            }
+            (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, _) => {}
+            (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
+                self.scan.noticed()
+            }
+            _ => self.reopen |= self.is_closed(),
+        }
+        None
+    }
+}
+
+impl Background {
+    /// It holds nothing that anyone needs, durably, and takes nothing on.
+    pub fn is_drained(&self) -> bool {
+        self.drain.stage == Stage::Drained
+    }
+
+    /// The clients that keep an empty rank from retiring, in words. It cannot see their locks, which have moved.
+    pub fn drain_waits_for(&self, cx: &Context) -> Option<String> {
+        self.drain.closed_at.filter(|&at| cx.now.instant - at >= LINGERING)?;
+        let oldest = cx.name_of(*cx.db.ledger().sessions.keys().min()?);
+        let others = match cx.db.ledger().sessions.len() - 1 {
+            0 => String::new(),
+            others => format!(" and {others} more"),
+        };
+        Some(format!("{oldest}{others} to leave, which none does while it holds a file lock taken there"))
+    }
+
+    /// Says so if pass after pass has changed nothing, and no client is to blame.
+    pub fn stuck_drain(&self, cx: &Context) -> Option<String> {
+        let drain = &self.drain;
+        let stalled = drain.last_pass_ended - drain.progressed_at?;
+        let left = match drain.stage {
+            Stage::Imports => "an import to finish",
+            Stage::Directories => "directories to move",
+            Stage::Files | Stage::Stubs => "files, shadows or transactions to go",
+            Stage::Leftovers => "deleted files or transactions to go",
+            Stage::Drained => return None,
+        };
+        (stalled >= STUCK_AFTER && self.drain_waits_for(cx).is_none()).then(|| {
+            format!("the drain has made no progress for {} s, and waits for {left}", stalled.as_secs())
+        })
+    }
+
+    /// For a migration that set out for this rank before the drain. Its directory cannot change until it
+    /// has arrived or the rank has retired, and a client's file lock can put that off for ever.
+    pub fn reopen_for_migration(&mut self) {
+        if self.is_closed() && !self.is_drained() {
+            (self.drain.stage, self.drain.reopen) = (Stage::Directories, true);
+        }
+    }
+
+    pub(super) fn drain(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions) {
+        if cx.heir().is_none() || self.is_drained() {
+            return;
+        }
+        let (now, drain) = (cx.now.instant, &mut self.drain);
+        let Some(rows) = drain.scan.next(&mut cx.db, now, ROWS_PER_STEP) else { return };
+        let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
+        let watched: Vec<_> =
+            rows.into_iter().map(|(key, _)| key).filter(|key| matches!(key, Key::Watched { .. })).collect();
+        if !watched.is_empty() {
+            drain.scan.start(cx, Work::PassOnWatched(watched));
+        }
+        let drain = &mut self.drain;
+        if !inodes.is_empty() {
+            drain.scan.start(cx, Work::Evacuate { inodes, done: 0 });
+        } else if let Some(found) = drain.scan.end_of_pass() {
+            let (drain, tombstones) = (&mut self.drain, cx.db.ledger().tombstones.keys());
+            let owed: Vec<_> = tombstones
+                .copied()
+                .filter(|&no| drain.bequeathed.insert(no))
+                .take(TOMBSTONES_PER_STEP)
+                .collect();
+            if owed.is_empty() {
+                return self.end_drain_pass(cx, sessions, txns, found);
+            }
+            drain.scan.start(cx, Work::Bequeath(owed));
+        }
+    }
+
+    fn end_drain_pass(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions, found: bool) {
+        let settled = txns.is_idle() && cx.db.ledger().open_transactions() == 0;
+        let drain = &mut self.drain;
+        let unchanged = drain.quiet_since == cx.db.submitted() && drain.quiet_since <= cx.db.durable();
+        drain.stage = match drain.stage {
+            _ if std::mem::take(&mut drain.reopen) => Stage::Directories,
+            Stage::Imports if !found => Stage::Directories,
+            Stage::Directories if !found => Stage::Files,
+            Stage::Files if !found && settled => Stage::Stubs,
+            Stage::Stubs => Stage::Leftovers,
+            Stage::Leftovers if !found && settled && unchanged => {
+                mark!("rank: is drained");
+                Stage::Drained
+            }
+            stage => stage,
+        };
+        if drain.furthest < Some(drain.stage) {
+            (drain.furthest, drain.progressed_at) = (Some(drain.stage), Some(cx.now.instant));
+        }
+        drain.last_pass_ended = cx.now.instant;
+        drain.quiet_since = cx.db.submitted();
+        drain.scan.restart(cx.now.instant + REST);
+        self.shadows.hurry(cx.now.instant);
+        drain.closed_at = drain.is_closed().then(|| drain.closed_at.unwrap_or(cx.now.instant));
+        if drain.is_closed() {
+            sessions.tell_all_welcomed(cx, ToClient::Leave);
+        }
+    }
+}
+
+/// An evicted client may come back long after its rank has retired, and must still learn what it lost.
+pub fn tombstones_of(ledger: &Ledger, sessions: &[SessionNo]) -> Vec<Tombstone> {
+    sessions.iter().filter_map(|no| ledger.tombstones.get(no)).cloned().map(Tombstone).collect()
+}

@@ -1,0 +1,327 @@
+//! Work that a rank finds for itself in its own rows. Nothing about it is kept only in memory, so a
+//! successor carries on simply by looking.
+
+mod balance;
+mod census;
+mod drain;
+mod purge;
+mod row_scan;
+mod writers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    time::Duration,
+};
+
+use rankfs_database::Database;
+use rankfs_namespace::{
+    FileLocks, Part, Plan, RemoteRows, TaskName, cost_of_row, import, maintenance,
+    rows::{self, Key, SessionNo, Table},
+};
+use rankfs_proto::{
+    Ino, Instant, RankId, control::HotSubtree, machine::Conn, ops::Outcome, session::ToClient,
+};
+use rankfs_store::SharedStore;
+
+use self::{balance::Balancer, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus};
+use crate::{
+    coherence::Coherence,
+    collector::{Collected, Collector},
+    context::{Context, Proposal},
+    host::{Actor, operate},
+    ledger::{Edits, Ledger},
+    locks::Locks,
+    outbox::RankDone,
+    sessions::Sessions,
+    tasks::{BackgroundTask, DRAIN, Goal, PURGE, Progress, Task, Wait, Work},
+    txn::Transactions,
+};
+
+const ROWS_PER_LOOK: usize = 64;
+/// Most of them are waiting, for clients to empty their caches or for a vote.
+const EXPORTS_AT_ONCE: usize = 1024;
+const EXPORT_REST: Duration = Duration::from_millis(100);
+const SHADOW_REST: Duration = Duration::from_secs(20);
+/// Longer than a dead client's cache lease, which a step may have to wait out.
+pub const STUCK_AFTER: Duration = Duration::from_secs(20);
+
+pub struct Background {
+    exports: RowScan,
+    /// The rows that it found whose tasks are running. It does not wait for those before it goes on.
+    exporting: BTreeSet<Key>,
+    last_pass_found_exports: bool,
+    shadows: RowScan,
+    /// The files whose locks are being swept, and whether that step is done.
+    lock_sweeps: BTreeMap<Ino, bool>,
+    drain: Drain,
+    purge: Purger,
+    collector: Collector,
+    writers: WriterCensus,
+    balancer: Balancer,
+}
+
+impl Background {
+    pub fn new(now: Instant, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
+        Background {
+            exports: RowScan::new(Table::Exports.start(), Table::Exports.end(), now),
+            exporting: BTreeSet::new(),
+            last_pass_found_exports: true,
+            shadows: RowScan::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
+            lock_sweeps: BTreeMap::new(),
+            drain: Drain::new(now),
+            purge: Purger::new(now, epoch),
+            collector: Collector::new(now, data, ledger),
+            balancer: Balancer::new(now),
+            writers: WriterCensus::new(now, epoch),
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.drain.is_closed()
+    }
+
+    pub fn is_migrating(&self) -> bool {
+        self.last_pass_found_exports || !self.exporting.is_empty()
+    }
+
+    pub fn move_ordered(&mut self, now: Instant) {
+        self.last_pass_found_exports = true;
+        // The pass may be beyond its row already.
+        self.exports.noticed();
+        self.exports.hurry(now);
+    }
+
+    pub fn committed(&mut self, work: &Work, plan: &Plan, now: Instant) {
+        // A purge may only be queueing the same items again.
+        if !matches!(work, Work::Purge(_)) || plan.local.inodes_added < 0 {
+            self.drain.progressed_at = Some(now);
+        }
+    }
+
+    pub fn collected(&mut self, now: Instant, db: &mut Database<Ledger>, collected: Collected) {
+        self.drain.progressed_at = Some(now);
+        self.collector.finish(now, db, collected);
+    }
+
+    fn finished(&mut self, work: &Work) {
+        match *work {
+            Work::Export(dir) => self.export_finished(&Key::Export(dir)),
+            Work::Gather(dir) => self.export_finished(&Key::Gather(dir)),
+            Work::Sweep(dir) => self.export_finished(&Key::Sweep(dir)),
+            Work::Attach(dir) => self.export_finished(&Key::Arrival(dir)),
+            Work::Dismantle(dir) => self.export_finished(&Key::Dismantle(dir)),
+            Work::SweepLocks(file) => _ = self.lock_sweeps.insert(file, true),
+            Work::Survey(_) => self.balancer.surveying = false,
+            // The rest say so by dropping their batch.
+            _ => {}
+        }
+    }
+
+    /// A request was made in this directory.
+    pub fn count_request(&mut self, dir: Option<Ino>) {
+        self.balancer.count(dir);
+    }
+
+    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, moving: bool, now: Instant) {
+        self.balancer.peer_load(rank, requests_per_s, moving, now);
+    }
+
+    pub fn hottest(&self) -> &[HotSubtree] {
+        &self.balancer.hottest
+    }
+
+    /// Asks a session again, on its new connection, whatever it has yet to answer.
+    pub fn session_welcomed(&mut self, cx: &mut Context, no: SessionNo, conn: Conn) {
+        if let Some(census) = self.purge.rejoined(no) {
+            cx.send_without_lease(conn, ToClient::Census(census));
+        }
+        if let Some(census) = self.writers.rejoined(no) {
+            cx.send_without_lease(conn, ToClient::WriterCensus(census));
+        }
+    }
+
+    pub fn session_renewed(&mut self, cx: &Context, no: SessionNo) {
+        if self.purge.renewed(no, cx.now.instant) {
+            tracing::warn!("{} will not say what it has open, so purging goes on without it", cx.name_of(no));
+        }
+        self.writers.renewed(no, cx.now.instant);
+    }
+
+    pub fn session_ended(&mut self, no: SessionNo) {
+        self.purge.excuse(no);
+        self.writers.excuse(no);
+    }
+
+    /// A session's answer to the purge's census.
+    pub fn count_open(&mut self, no: SessionNo, census: u64, open: Vec<Ino>) {
+        self.purge.counted(no, census, open);
+    }
+
+    /// The number of the first census of writers that has not begun yet.
+    pub fn next_writer_census(&self) -> u64 {
+        self.writers.next_number()
+    }
+
+    /// An export leaves more of them behind, so another pass follows at once.
+    fn export_finished(&mut self, key: &Key) {
+        self.exporting.remove(key);
+        self.last_pass_found_exports = true;
+        self.balancer.moved = true;
+        self.exports.noticed();
+        self.exports.hurry(Instant(0));
+    }
+
+    /// Returns when there is more to look for.
+    pub fn look(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        sessions: &Sessions,
+        txns: &mut Transactions,
+    ) -> Instant {
+        self.lock_sweeps.retain(|&file, &mut done| {
+            if done {
+                cx.tasks.wake(Wait::LockSweep(file));
+            }
+            !done
+        });
+        if cx.quarantine.begin(TaskName("the search for migrations", None)) {
+            self.look_for_exports(cx);
+        }
+        if cx.quarantine.begin(TaskName("the search for unused shadows", None)) {
+            self.look_for_stale_shadows(cx);
+        }
+        if cx.quarantine.begin(DRAIN) {
+            self.drain(cx, sessions, txns);
+        }
+        if cx.quarantine.begin(PURGE) {
+            self.purge(cx, sessions);
+        }
+        if cx.quarantine.begin(TaskName("the balancer", None)) {
+            self.balance(cx, txns);
+        }
+        let draining = cx.heir().is_some();
+        let collecting = cx.quarantine.begin(TaskName("the deletion of unused blocks", None))
+            && self
+                .collector
+                .poll(cx.now.instant, &mut cx.db, draining, |job| cx.outbox.run(job.map(RankDone::Blocks)));
+        cx.quarantine.end();
+        let vacating_due = coherence.vacate(cx);
+        let Background { exports, shadows, drain, purge, .. } = self;
+        let busy = [&*exports, shadows, &drain.scan, &purge.scan].into_iter().any(RowScan::is_in_stride);
+        if busy || collecting { cx.now.instant } else { vacating_due }
+    }
+
+    /// For a task that is in quarantine.
+    pub fn skip(&mut self, cx: &mut Context, task: Task) {
+        // Its scan would wait for it, and comes round to it again anyway.
+        if !matches!(task.goal, Goal::Background(BackgroundTask { work: Work::Unshadow { .. }, .. })) {
+            cx.tasks.park(Wait::Quarantine, task);
+        }
+    }
+
+    pub fn sweep_locks(&mut self, cx: &mut Context, file: Ino) {
+        if let Entry::Vacant(sweep) = self.lock_sweeps.entry(file) {
+            sweep.insert(false);
+            cx.spawn(Goal::background(Work::SweepLocks(file), None));
+        }
+    }
+
+    fn look_for_exports(&mut self, cx: &mut Context) {
+        let room = ROWS_PER_LOOK.min(EXPORTS_AT_ONCE - self.exporting.len());
+        let Some(rows) = self.exports.next(&mut cx.db, cx.now.instant, room) else {
+            return;
+        };
+        for (key, _) in rows {
+            let Some(work) = Work::for_migration(&key) else { continue };
+            if self.exporting.insert(key) {
+                cx.spawn(Goal::background(work, None));
+            }
+        }
+        if let Some(found) = self.exports.end_of_pass() {
+            self.last_pass_found_exports = found;
+            self.exports.restart(cx.now.instant + if found { Duration::ZERO } else { EXPORT_REST });
+        }
+    }
+
+    fn look_for_stale_shadows(&mut self, cx: &mut Context) {
+        let Some(rows) = self.shadows.next(&mut cx.db, cx.now.instant, ROWS_PER_LOOK) else {
+            return;
+        };
+        for (key, _) in rows {
+            if let Key::Shadow(dir) = key {
+                self.shadows.start(cx, Work::Unshadow { dir, next: None });
+            }
+        }
+        if self.shadows.end_of_pass().is_some() {
+            let rest = if cx.heir().is_some() { EXPORT_REST } else { SHADOW_REST };
+            self.shadows.restart(cx.now.instant + rest);
+        }
+    }
+
+    /// Its step has committed, or had nothing to commit.
+    pub fn step_ended(&mut self, cx: &mut Context, mut task: BackgroundTask) {
+        if task.work.advance() {
+            return cx.spawn(Goal::Background(task));
+        }
+        if let Work::Cast(cast) = &task.work {
+            cx.tasks.wake(Wait::Shadows(cast.dir()));
+        }
+        self.finished(&task.work);
+    }
+
+    pub fn attempt(
+        &mut self,
+        (cx, coherence, locks): (&mut Context, &mut Coherence, &Locks),
+        work: &mut Work,
+        remote: &mut RemoteRows,
+    ) -> Progress<Option<Proposal>> {
+        cx.admit()?;
+        let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());
+        let tombstones = match work {
+            Work::Bequeath(sessions) if heir.is_some() => drain::tombstones_of(cx.db.ledger(), sessions),
+            _ => Vec::new(),
+        };
+        let mut hottest = None;
+        let (ran, plan) = operate((cx, coherence, locks), Actor::Rank, remote, |view| {
+            match work {
+                Work::Survey(survey) => hottest = Some(survey.run(view)?),
+                Work::Export(dir) => maintenance::export(view, *dir, heir.is_some())?,
+                Work::Gather(dir) => maintenance::gather(view, *dir)?,
+                Work::Sweep(dir) => maintenance::sweep(view, *dir)?,
+                Work::Dismantle(dir) => maintenance::dismantle(view, *dir)?,
+                Work::SweepLocks(file) => FileLocks::open(view, *file)?.sweep()?,
+                Work::Attach(dir) => import::attach(view, *dir, published)?,
+                Work::Unshadow { dir, next } => *next = maintenance::unshadow(view, *dir, heir.is_some())?,
+                Work::Cast(cast) => cast.run(view)?,
+                Work::Evacuate { inodes, done } => {
+                    *done = heir
+                        .map_or(Ok(inodes.len()), |heir| maintenance::evacuate(view, inodes, heir, closed))?
+                }
+                Work::Bequeath(_) => {
+                    view.plan.remote.extend(heir.map(|heir| (heir, Part::default())));
+                    view.budget.count(tombstones.iter().map(|it| cost_of_row(rows::encode(it).len())).sum());
+                }
+                Work::PassOnWatched(keys) => {
+                    heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir))?
+                }
+                Work::Purge(purging) => purging.run(view, heir.is_some())?,
+            }
+            // It may have shown each of its items under a name of its own.
+            _ = view.host.begin(work.name());
+            view.count_plan()
+        });
+        ran?;
+        if let Some(hottest) = hottest {
+            self.balancer.hottest = hottest;
+        }
+        if tombstones.is_empty()
+            && plan.local.changes_nothing()
+            && plan.remote.values().all(Part::changes_nothing)
+        {
+            return Ok(None);
+        }
+        coherence.clear_caches(cx, &plan, None, false)?;
+        Ok(Some(Proposal { plan, edits: Edits::new(), tombstones, outcome: Outcome::Done }))
+    }
+}

@@ -1,0 +1,202 @@
+//! Garbage collection in the data pool: deleting the blocks that files have let go of, and sweeping for uploads
+//! that arrive after their ids were given up.
+//!
+//! The pool is never listed, and nothing is deleted for the lack of a row. Only an id that a durable record has
+//! declared [`Garbage`] is, and no file can ever be given such an id again. So deleting it is safe at any time, any
+//! number of times and by a deposed holder too, and the cost does not depend on how many objects are alive.
+//!
+//! Nothing can stop a frozen client from finishing its upload when it wakes. So the sweep looks for such blocks again
+//! and again, ever more seldom. Its schedule is in the seconds for which the rank has had a holder, which neither a
+//! takeover nor a jump of the wall clock upsets.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rankfs_database::{Database, Key as RawKey, Seq};
+use rankfs_namespace::rows::{self, Garbage, Key, LateUpload, Purge, Table};
+use rankfs_proto::{Instant, machine::Job, mark, probe::Breach};
+use rankfs_store::{SharedStore, Store, StoreError};
+
+use crate::ledger::{Edit, Ledger};
+
+/// A reader whose extents have just been replaced gets this long to finish, rather than start again.
+const GRACE: Duration = Duration::from_secs(4);
+/// A job takes on rows until it has this many blocks.
+const BLOCKS_PER_JOB: usize = 256;
+const OPERATIONS_PER_JOB: usize = 32;
+/// There are several, so that one object that hangs does not hold up the rest.
+const DELETING_JOBS: usize = 4;
+const SWEEPING_JOBS: usize = 2;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+const SHORTEST_REST_SECONDS: u32 = 4;
+/// As long as TCP goes on resending.
+const WATCH_IN_FLIGHT_SECONDS: u32 = 1000;
+const WATCH_EVICTED_SECONDS: u32 = 365 * 24 * 3600;
+/// A takeover sets the sweep back by this much at most.
+const JOURNAL_UPTIME_EVERY_SECONDS: u64 = 60;
+
+type Rows = Vec<(Key, Garbage)>;
+
+/// Rows whose blocks were not in the pool, or are no longer.
+pub enum Collected {
+    Deleted(Rows),
+    Swept(Rows),
+}
+
+pub struct Collector {
+    store: SharedStore,
+    freed: Queue,
+    /// What was durable by this record is ripe at this time.
+    ripening: (Seq, Instant),
+    watched: Queue,
+    /// The rank's uptime when this holder began, and that instant.
+    began: (u64, Instant),
+}
+
+/// The rows of a table that are due and that no job has yet. New rows always come after them.
+struct Queue {
+    due: std::ops::Range<RawKey>,
+    idle_jobs: usize,
+}
+
+impl Queue {
+    fn new(table: Table, jobs: usize) -> Queue {
+        Queue { due: table.start()..table.start(), idle_jobs: jobs }
+    }
+
+    /// The next rows, which may be none if there were only tombstones. `None` means that there is nothing to do
+    /// until some event.
+    fn take(&mut self, db: &mut Database<Ledger>) -> Option<Rows> {
+        if self.idle_jobs == 0 || self.due.is_empty() {
+            return None;
+        }
+        let (mut rows, mut blocks) = (Rows::new(), 0);
+        let scanned = db.scan(&self.due.start, &self.due.end, |key, value| {
+            if let (Some(key), Some(Purge::Blocks(garbage))) = (Key::decode(key), rows::decode(value)) {
+                blocks += garbage.ids.len();
+                rows.push((key, garbage));
+            }
+            blocks < BLOCKS_PER_JOB
+        });
+        self.due.start = scanned.ok()?.unwrap_or_else(|| self.due.end.clone());
+        self.idle_jobs -= usize::from(!rows.is_empty());
+        Some(rows)
+    }
+}
+
+impl Collector {
+    pub fn new(now: Instant, store: SharedStore, ledger: &Ledger) -> Collector {
+        Collector {
+            store,
+            freed: Queue::new(Table::Freed, DELETING_JOBS),
+            ripening: (0, now),
+            watched: Queue::new(Table::Watched, SWEEPING_JOBS),
+            began: (ledger.uptime_seconds, now),
+        }
+    }
+
+    fn uptime_seconds(&self, now: Instant) -> u64 {
+        self.began.0 + (now - self.began.1).as_secs()
+    }
+
+    /// Starts what jobs it can, and says whether to call again at once. A rank that is `draining` sweeps nothing:
+    /// its heir takes that over.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        db: &mut Database<Ledger>,
+        draining: bool,
+        mut run: impl FnMut(Job<Collected>),
+    ) -> bool {
+        if self.ripening.1 <= now {
+            let (ripe, _) = std::mem::replace(&mut self.ripening, (db.durable(), now + GRACE));
+            self.freed.due.end = Table::Freed.end_of(ripe);
+        }
+        let uptime = self.uptime_seconds(now);
+        if !draining {
+            self.watched.due.end = Table::Watched.end_of(uptime);
+            if uptime >= db.ledger().uptime_seconds + JOURNAL_UPTIME_EVERY_SECONDS {
+                db.commit_unhurried([], [Edit::Uptime { seconds: uptime }]);
+            }
+        }
+        if db.throttled() {
+            return false;
+        }
+        let (freed, watched) = (self.freed.take(db), self.watched.take(db));
+        let advanced = freed.is_some() || watched.is_some();
+        if let Some(rows) = freed.filter(|rows| !rows.is_empty()) {
+            run(Job::light(delete(self.store.clone(), rows)));
+        }
+        if let Some(rows) = watched.filter(|rows| !rows.is_empty()) {
+            run(Job::light(sweep(self.store.clone(), rows)));
+        }
+        advanced
+    }
+
+    /// Drops a job's rows, and schedules the next look for those that an upload may yet reach.
+    pub fn finish(&mut self, now: Instant, db: &mut Database<Ledger>, collected: Collected) {
+        let (queue, rows, rest): (_, _, fn(&Garbage) -> Option<u32>) = match collected {
+            Collected::Deleted(rows) => (&mut self.freed, rows, rest_before_first_look),
+            Collected::Swept(rows) => (&mut self.watched, rows, rest_before_next_look),
+        };
+        queue.idle_jobs += 1;
+        let (uptime, seq, mut writes) = (self.uptime_seconds(now), db.submitted() + 1, Vec::new());
+        for (at, (key, mut garbage)) in (0..).zip(rows) {
+            writes.push((key.encode(), None));
+            if let Some(rest) = rest(&garbage) {
+                garbage.watched_for += rest;
+                let key = Key::Watched { due: uptime + u64::from(rest), seq, at };
+                writes.push((key.encode(), Some(rows::encode(&Purge::Blocks(garbage)))));
+            }
+        }
+        db.commit(writes, [Edit::Uptime { seconds: uptime }]);
+    }
+}
+
+fn rest_before_first_look(garbage: &Garbage) -> Option<u32> {
+    (garbage.late != LateUpload::Impossible).then_some(1)
+}
+
+/// Every session that writes leaves unused ids when it ends, so those get few looks. Evictions are rare.
+fn rest_before_next_look(&Garbage { late, watched_for, .. }: &Garbage) -> Option<u32> {
+    let rest = match late {
+        _ if Breach::NoSweep.planted() => return None,
+        LateUpload::InFlight if watched_for < WATCH_IN_FLIGHT_SECONDS => watched_for * 3,
+        LateUpload::Evicted if watched_for < WATCH_EVICTED_SECONDS => watched_for / 2,
+        _ => return None,
+    };
+    Some(rest.max(SHORTEST_REST_SECONDS))
+}
+
+/// Leaves to the sweep what may never have been stored, so that no number of unused ids holds up the freeing of space.
+async fn delete(store: SharedStore, rows: Rows) -> Collected {
+    let stored = rows.iter().filter(|(_, garbage)| garbage.late == LateUpload::Impossible);
+    let objects = objects(stored);
+    stream::iter(objects)
+        .for_each_concurrent(OPERATIONS_PER_JOB, |object| delete_object(&*store, object))
+        .await;
+    Collected::Deleted(rows)
+}
+
+async fn sweep(store: SharedStore, rows: Rows) -> Collected {
+    // Nearly all are absent, and asking costs the store much less than deleting does.
+    let look = async |object: String| {
+        if store.guard(&object).await != Err(StoreError::Missing) {
+            mark!("rank: sweeps up a block that no file was given");
+            delete_object(&*store, object).await;
+        }
+    };
+    stream::iter(objects(rows.iter())).for_each_concurrent(OPERATIONS_PER_JOB, look).await;
+    Collected::Swept(rows)
+}
+
+fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage)>) -> Vec<String> {
+    rows.flat_map(|(_, garbage)| garbage.names()).map(|name| name.object()).collect()
+}
+
+async fn delete_object(store: &dyn Store, object: String) {
+    while store.delete(&object).await.is_err() {
+        store.pause(RETRY_AFTER).await;
+    }
+}

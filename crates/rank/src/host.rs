@@ -1,0 +1,124 @@
+//! The rank as the namespace's operations see it.
+
+use rankfs_database::{Cold, Database, Key as RawKey, Seq};
+use rankfs_namespace::{
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, View, Visitor, rows::SessionNo,
+};
+use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
+
+use crate::{
+    coherence::{Coherence, Lessor, Offer},
+    context::Context,
+    ledger::Ledger,
+    locks::Locks,
+    quarantine::Quarantine,
+};
+
+/// On whose behalf an operation runs. A session may see its own early changes.
+pub enum Actor<'a> {
+    Rank,
+    Session(SessionNo),
+    /// It may also cache what it is told.
+    Reader(SessionNo, &'a mut Lessor),
+}
+
+/// Runs an operation, and returns its plan too.
+pub fn operate<T>(
+    (cx, coherence, locks): (&mut Context, &mut Coherence, &Locks),
+    actor: Actor,
+    remote: &mut RemoteRows,
+    operation: impl FnOnce(&mut View) -> T,
+) -> (T, Plan) {
+    let (actor, lessor) = match actor {
+        Actor::Rank => (None, None),
+        Actor::Session(no) => (Some(no), None),
+        Actor::Reader(no, lessor) => (Some(no), Some(lessor)),
+    };
+    let (rank, now, db, quarantine) = (cx.id, cx.now.instant, &mut cx.db, &cx.quarantine);
+    let mut host = RankHost { rank, now, db, quarantine, coherence, locks, actor, lessor };
+    let mut view = View::new((rank, &cx.map), cx.now.wall, &mut host, &mut cx.budget, remote);
+    (operation(&mut view), view.plan)
+}
+
+struct RankHost<'a> {
+    rank: RankId,
+    now: Instant,
+    db: &'a mut Database<Ledger>,
+    quarantine: &'a Quarantine,
+    coherence: &'a mut Coherence,
+    locks: &'a Locks,
+    actor: Option<SessionNo>,
+    lessor: Option<&'a mut Lessor>,
+}
+
+impl Host for RankHost<'_> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Cold> {
+        self.db.get(key)
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<Option<RawKey>, Cold> {
+        self.db.scan(from, to, visit)
+    }
+
+    fn last_record(&self) -> Seq {
+        self.db.submitted()
+    }
+
+    fn lock_holders(&self, resource: Resource) -> Holders {
+        self.locks.holders(resource)
+    }
+
+    fn hidden_until(&self, resource: Resource) -> Seq {
+        self.coherence.hidden_until(resource, self.actor)
+    }
+
+    fn awaits_writers(&self) -> bool {
+        !self.coherence.absent().is_empty()
+    }
+
+    fn wait_for_writers(&self, area: Area) -> Step<()> {
+        if !self.awaits_writers() {
+            return Ok(());
+        }
+        let writer = self.coherence.absent_writer(self.db.ledger(), self.rank, self.actor, area);
+        writer.map_or(Ok(()), |session| Err(Obstacle::Writer(session).into()))
+    }
+
+    fn is_granted(&self, area: Area) -> bool {
+        self.coherence.is_granted(self.db.ledger(), self.rank, self.actor, area)
+    }
+
+    fn is_shared(&self, dir: Ino) -> bool {
+        self.db.ledger().prefix_grants.contains_key(&dir)
+    }
+
+    fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {
+        let Some(lessor) = &mut self.lessor else { return false };
+        let steady = seen <= self.db.durable() && !self.locks.holders(resource).may_change_it();
+        self.coherence.lease(
+            lessor,
+            self.db.ledger(),
+            self.now,
+            Offer { resource, scope, steady, worth_a_grant },
+        )
+    }
+
+    fn would_lease(&mut self, resource: Resource, scope: Ino) -> bool {
+        let Some(lessor) = &mut self.lessor else { return false };
+        let offer = Offer { resource, scope, steady: true, worth_a_grant: true };
+        self.coherence.would_lease(lessor, self.db.ledger(), self.now, offer)
+    }
+
+    fn vacate(&mut self, dir: Ino) -> bool {
+        self.coherence.is_vacant(dir, self.now)
+    }
+
+    fn is_reserved(&self, block: BlockId) -> bool {
+        let record = self.actor.and_then(|no| self.db.ledger().sessions.get(&no));
+        record.is_some_and(|record| record.blocks.contains(block))
+    }
+
+    fn begin(&self, task: TaskName) -> bool {
+        self.quarantine.begin(task)
+    }
+}

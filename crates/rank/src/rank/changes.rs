@@ -1,0 +1,134 @@
+//! From a request for a change to a plan that nothing stands in the way of.
+
+use rankfs_namespace::{
+    Plan, RemoteRows, Step, Stop, View,
+    access::{authority, confine},
+    changes,
+    changes::Author,
+    require,
+};
+use rankfs_proto::{
+    Errno, mark,
+    ops::{Change, Outcome},
+    session::Request,
+};
+
+use super::Rank;
+use crate::{
+    context::Proposal,
+    host::Actor,
+    ledger::{Edit, Edits},
+    tasks::{ChangeTask, Progress},
+};
+
+impl Rank {
+    pub(super) fn attempt_change(
+        &mut self,
+        task: &mut ChangeTask,
+        remote: &mut RemoteRows,
+    ) -> Progress<Option<Proposal>> {
+        let ChangeTask { session: no, ref request, replay, .. } = *task;
+        let ledger = self.cx.db.ledger();
+        let Some(record) = ledger.sessions.get(&no) else { return Ok(None) };
+        let Some(new_ino) =
+            record.new_ino(self.cx.id, request.id).filter(|_| !record.acked.covers(request.id))
+        else {
+            self.sessions.change_ended(no, request.id);
+            return Ok(None);
+        };
+        let author = Author {
+            caller: &request.caller,
+            session: no,
+            client: record.client,
+            place: record.place(),
+            new_ino,
+        };
+        let reservation = match request.change {
+            Change::ReserveBlocks { count, .. } => Some(ledger.reserve_blocks(self.cx.id, no, count)),
+            _ => None,
+        };
+        if replay.is_none() {
+            self.coherence.release(no, &request.released);
+            self.cx.admit()?;
+        }
+
+        let mut edits = Edits::new();
+        let (ran, mut plan) = self.operate(Actor::Session(no), remote, |view| {
+            let mut grounds = None;
+            // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
+            if let Some(time) = replay {
+                view.budget.allow_repetition();
+                view.time = time;
+            } else {
+                grounds = permit(view, task).inspect_err(|_| view.plan.safe_only = true)?;
+            }
+            let outcome = match reservation {
+                Some(reservation) => {
+                    view.plan.safe_only = true;
+                    let (edit, outcome) = reservation?;
+                    edits.push(edit);
+                    view.budget.count(1);
+                    outcome
+                }
+                None => changes::run(view, &author, &request.change)?,
+            };
+            grounds.into_iter().for_each(|grounds| confine::hold_to(grounds, &mut view.plan));
+            view.count_plan().map(|()| outcome)
+        });
+        if let Err(Stop::Wait(obstacle)) = ran
+            && replay.is_some()
+            && self.txns.unlock_names_for_replay(&mut self.cx, obstacle.into())
+        {
+            return Err(Stop::Retry.into());
+        }
+        let outcome = ran.or_else(|stop| {
+            edits.clear();
+            refusal(stop, &mut plan)
+        })?;
+        if replay.is_some() && !self.coherence.within_write_grants(&self.cx, no, &plan) {
+            tracing::warn!(
+                session = no,
+                "a replay lies outside its session's grants, and runs as a new change"
+            );
+            task.replay = None;
+            return Err(Stop::Retry.into());
+        }
+        self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some())?;
+        if replay.is_some() && plan.claims.iter().any(|claim| claim.by_prefix) {
+            mark!("rank: replays a change under a prefix grant");
+        }
+        if !plan.blocks_used.is_empty() {
+            edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
+        }
+        Ok(Some(Proposal { plan, edits, tombstones: Vec::new(), outcome }))
+    }
+}
+
+/// The outcome of a change that stopped for good, whose plan then keeps only what the refusal rests on.
+fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
+    let outcome = match stop {
+        Stop::Fail(errno) => Outcome::Error(errno),
+        Stop::Moved(rank) => Outcome::Moved(rank),
+        Stop::OverBudget => {
+            // Nothing is true or false because of what it read, which could be too much to check.
+            *plan = Plan { safe_only: true, ..Plan::default() };
+            Outcome::Error(Errno::TooBig)
+        }
+        stop => return Err(stop),
+    };
+    plan.keep_only_reads();
+    plan.safe_only |= matches!(outcome, Outcome::Moved(_) | Outcome::Error(Errno::Stale));
+    Ok(outcome)
+}
+
+/// Whether the credential allows the change, and what shows that it is inside the path.
+fn permit(view: &mut View, task: &ChangeTask) -> Step<Option<Plan>> {
+    let ChangeTask { identity, request: Request { caller, change, is_abandoned, .. }, .. } = task;
+    require(!is_abandoned, Errno::Again)?;
+    authority::check_change(identity, change)?;
+    let grounds = confine::check_change(view, identity, caller, change)?;
+    if let Some((file, wanted)) = authority::needs(change) {
+        authority::check_opened(view, identity, caller, file, wanted)?;
+    }
+    Ok(grounds)
+}

@@ -1,0 +1,205 @@
+//! From a plan to a journal record, and to an early reply or a safe one.
+
+use rankfs_database::Seq;
+use rankfs_namespace::{Plan, RemoteRows, Rows, rows::SessionNo};
+use rankfs_proto::{
+    Attr, Ino, Kind, RankId, Resource,
+    machine::Conn,
+    ops::{Change, Outcome},
+    probe::Breach,
+    session::{Request, RequestId, ToClient},
+};
+
+use super::Rank;
+use crate::{
+    context::Proposal,
+    host::Actor,
+    ledger::{Edit, Edits},
+    outbox::Held,
+    sessions::tokens,
+    tasks::{ChangeTask, Goal, Task},
+};
+
+impl Rank {
+    pub(super) fn propose(&mut self, task: Task, proposal: Proposal) {
+        let crosses_ranks = !proposal.plan.remote.is_empty();
+        let is_replay = matches!(&task.goal, Goal::Change(change) if change.replay.is_some());
+        if !is_replay
+            && let Err(interrupt) =
+                self.txns.give_way(&mut self.cx, &proposal.plan, crosses_ranks.then_some(task.born))
+        {
+            return self.suspend(task, interrupt);
+        }
+        if crosses_ranks {
+            return self.txns.begin_transaction(&mut self.cx, task, proposal);
+        }
+        match proposal.plan.local.rows(&mut self.cx.db) {
+            Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
+            Err(cold) => self.suspend(task, cold.into()),
+        }
+    }
+
+    /// Writes the one record that holds a change's effects and its result.
+    pub(super) fn conclude(&mut self, goal: Goal, proposal: Proposal, rows: Rows) -> Seq {
+        let task = match goal {
+            Goal::Change(change) => return self.conclude_change(change, proposal, rows),
+            Goal::Background(task) => task,
+            _ => unreachable!("only changes and background tasks make proposals"),
+        };
+        self.background.committed(&task.work, &proposal.plan, self.cx.now.instant);
+        if let Some(dir) = proposal.plan.vacates {
+            self.cx.counters.directories_exported_total += 1;
+            self.coherence.has_left(dir);
+        }
+        let seq = self.record(&proposal.plan, proposal.edits, rows, None);
+        if task.work.builds_on_its_last_step() {
+            self.cx.hold(seq, Held::Background(Box::new(task)));
+        } else {
+            self.background.step_ended(&mut self.cx, task);
+        }
+        seq
+    }
+
+    /// `early_for` has been told of the change already, and may see it before it is durable.
+    fn record(&mut self, plan: &Plan, edits: Edits, rows: Rows, early_for: Option<SessionNo>) -> Seq {
+        let inodes =
+            (plan.local.inodes_added != 0).then_some(Edit::Inodes { added: plan.local.inodes_added });
+        let seq = self.cx.db.commit_unhurried(rows, edits.into_iter().chain(inodes));
+        if early_for.is_none() {
+            self.cx.db.hurry(seq);
+        }
+        let claims = plan.claims.iter().map(|claim| (claim.resource, claim.mode));
+        self.coherence.wrote(self.cx.now.instant, claims, seq, early_for);
+        seq
+    }
+
+    fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
+        let (
+            ChangeTask { session: no, identity, request, mut charge, .. },
+            Proposal { plan, mut edits, outcome, .. },
+        ) = (task, proposal);
+        let id = request.id;
+        let conn = self.sessions.change_ended(no, id);
+        let journaled = self.sessions.range_journaled(no).max(plan.depends_on) <= self.cx.db.durable();
+        let early = conn.is_some()
+            && journaled
+            && self.coherence.may_reply_early(&self.cx, no, &plan, self.txns.locks());
+
+        let made_directory = directory_made_at(self.cx.id, &request.change, outcome);
+        self.coherence.update_write_grants(&mut self.cx, Some(no), &plan, &mut edits);
+        if let Some(dir) = made_directory {
+            self.coherence.grant_new_directory(&mut self.cx, no, dir, &mut edits);
+        }
+        self.add_result(no, &request, outcome, &mut edits);
+        let scope = plan.claims.first().and_then(|claim| claim.scope);
+        self.tell_background(&request.change, scope);
+        let crosses_ranks = !plan.remote.is_empty();
+        let seq = self.record(&plan, edits, rows, early.then_some(no));
+        if let Some(record) = self.cx.db.ledger().sessions.get(&no) {
+            charge.count_results(record.results.len());
+        }
+        self.cx.accounts.keep_until_durable(seq, charge);
+        if crosses_ranks {
+            self.cx.outbox.withhold((no, id), conn);
+        }
+        let Some(conn) = conn else {
+            self.sessions.replay_next(&mut self.cx, &mut self.coherence, no);
+            return seq;
+        };
+        if crosses_ranks {
+            return seq;
+        }
+
+        // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
+        let cacheable = match (outcome, scope) {
+            (Outcome::Node(attr), Some(scope)) if early || made_directory.is_some() => {
+                self.lease_outcome(no, &request.change, &attr, scope)
+            }
+            _ => false,
+        };
+        if matches!(request.change, Change::Make { .. }) {
+            tokens::send(
+                &mut self.cx,
+                if early { 0 } else { seq },
+                conn,
+                &identity,
+                tokens::shown_by_outcome(&outcome),
+            );
+        }
+        let record = self.cx.db.ledger().sessions.get(&no).filter(|_| early);
+        let receipt =
+            record.map(|record| self.cx.key.receipt(record.token, &request, &outcome, self.cx.now.wall));
+        let reply = ToClient::Reply { id, outcome, early: receipt, cacheable };
+        if Breach::EagerSafe.planted() {
+            self.cx.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+        } else if early {
+            self.reply_early((no, conn), id, seq, reply);
+        } else {
+            self.cx.send_after(seq, conn, reply);
+        }
+        seq
+    }
+
+    fn tell_background(&mut self, change: &Change, scope: Option<Ino>) {
+        if matches!(change, Change::Move { .. }) {
+            self.background.move_ordered(self.cx.now.instant);
+        }
+        self.background.count_request(scope);
+    }
+
+    /// The result goes in the change's own record, with the client's word on which results it no longer needs.
+    fn add_result(&self, session: SessionNo, request: &Request, outcome: Outcome, edits: &mut Edits) {
+        edits.push(Edit::Result { session, request: request.id, outcome });
+        if self
+            .cx
+            .db
+            .ledger()
+            .sessions
+            .get(&session)
+            .is_some_and(|record| record.is_worth_noting(&request.acked))
+        {
+            edits.push(Edit::Ack { session, acked: request.acked.clone() });
+        }
+    }
+
+    /// Replies now, and says that the request is safe once record `seq` is durable.
+    fn reply_early(&mut self, (no, conn): (SessionNo, Conn), id: RequestId, seq: Seq, reply: ToClient) {
+        self.cx.counters.early_replies_total += 1;
+        self.cx.send(conn, reply);
+        self.cx.hold(seq, Held::Safe(conn, id));
+        self.sessions.replied_early(no, seq);
+    }
+
+    /// Lets the author of a change cache what it made. `home` is the scope of the change's home inode.
+    fn lease_outcome(&mut self, session: SessionNo, change: &Change, attr: &Attr, home: Ino) -> bool {
+        let ino = attr.handle.ino;
+        let scope = if attr.core.kind == Kind::Directory { ino } else { home };
+        let name = match change {
+            Change::Make { .. } if scope == ino => Some((Resource::own_names(ino), ino)),
+            Change::Make { dir, name, .. } => Some((Resource::name(dir.ino, name), dir.ino)),
+            _ => None,
+        };
+        let mut lessor = self.coherence.lessor(&self.cx, session);
+        let (leased, _) =
+            self.operate(Actor::Reader(session, &mut lessor), &mut RemoteRows::default(), |view| {
+                let steady = name.is_some()
+                    || view.stored_counts(attr.handle).is_ok_and(|counts| counts.are_steady(scope == ino));
+                let mut resources =
+                    name.into_iter().chain([(Resource::core(ino), scope), (Resource::counts(ino), scope)]);
+                steady && resources.all(|(resource, scope)| view.lease(resource, scope, ()).cacheable)
+            });
+        self.coherence.grant_reads(&mut self.cx, lessor);
+        leased
+    }
+}
+
+fn directory_made_at(rank: RankId, change: &Change, outcome: Outcome) -> Option<Ino> {
+    match (change, outcome) {
+        (Change::Make { node, .. }, Outcome::Node(made))
+            if node.kind == Kind::Directory && made.handle.rank == rank =>
+        {
+            Some(made.handle.ino)
+        }
+        _ => None,
+    }
+}

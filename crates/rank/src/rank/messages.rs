@@ -1,0 +1,138 @@
+//! The part of the rank that each message goes to.
+
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{
+    Identity, Instant, Message,
+    control::Control,
+    machine::Conn,
+    session::{Deferred, Hello, ToRank},
+};
+
+use super::Rank;
+use crate::{accounts::Cost, outbox::Link, sessions::Violation, txn::PeerMessage};
+
+impl Rank {
+    pub(super) fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
+        let Some(link) = self.cx.outbox.link(conn) else { return Ok(()) };
+        let bytes = if let Message::ToRank(message) = &message { message.check() } else { Ok(0) };
+        let bytes = bytes.map_err(|_| Violation("a message with a field that is out of bounds"))?;
+        match (link, message) {
+            (&Link::Client(session), Message::ToRank(message)) => {
+                self.client_message(session, conn, message, bytes)?
+            }
+            (&Link::Peer(rank, _), Message::Peer(bytes)) => {
+                let message = PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?;
+                if let PeerMessage::Load { requests_per_s, moving } = message {
+                    self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant);
+                }
+                self.txns.peer_message(&mut self.cx, rank, conn, message);
+            }
+            (Link::New(identity), Message::ToRank(ToRank::Hello(hello))) => {
+                self.hello(conn, identity.clone(), hello)
+            }
+            (Link::New(identity), Message::Control(control)) => {
+                let Control::PeerHello { from, from_epoch, to, to_epoch } = *control else {
+                    return Err(Violation("a message that is meant for a monitor"));
+                };
+                let identity = identity.clone();
+                self.txns.peer_hello(&mut self.cx, conn, &identity, (from, from_epoch), (to, to_epoch));
+            }
+            (&Link::Ended(tombstone), Message::ToRank(ToRank::Goodbye)) => {
+                self.sessions.erase_tombstone(&mut self.cx, conn, tombstone)
+            }
+            (Link::Ended(_), _) => {}
+            _ => return Err(Violation("a message out of turn")),
+        }
+        Ok(())
+    }
+
+    fn hello(&mut self, conn: Conn, identity: Identity, hello: Hello) {
+        if self.background.is_drained() {
+            return self.sessions.close(&mut self.cx, &mut self.coherence, conn);
+        }
+        self.sessions.hello(&mut self.cx, &mut self.coherence, conn, identity, hello);
+        if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
+            self.takeover.reconnected(no);
+        }
+    }
+
+    /// The message has been checked, and holds `bytes` of memory.
+    fn client_message(
+        &mut self,
+        no: SessionNo,
+        conn: Conn,
+        message: ToRank,
+        bytes: usize,
+    ) -> Result<(), Violation> {
+        let (welcomed, serving) = (self.sessions.is_welcomed_on(no, conn), self.is_serving());
+        let Rank { cx, coherence, sessions, background, takeover, .. } = self;
+        sessions.hear(no, cx.now.instant);
+        match message {
+            ToRank::Query { .. } | ToRank::Change(_) if !welcomed => {
+                return Err(Violation("a request before the welcome"));
+            }
+            ToRank::Query { id, caller, query } => {
+                if let Some(charge) =
+                    sessions.charge_or_defer(cx, no, conn, Deferred::Query(id), Cost::of_query(bytes))
+                {
+                    sessions.accept_query(cx, (no, conn), id, caller, query, charge)?;
+                }
+            }
+            ToRank::Change(request) => {
+                if let Some(charge) = sessions.charge_or_defer(
+                    cx,
+                    no,
+                    conn,
+                    Deferred::Change(request.id),
+                    Cost::of_change(bytes),
+                ) {
+                    sessions.accept_change(cx, (no, conn), request, None, charge)?;
+                }
+            }
+            ToRank::Replay { request, outcome, receipt } => {
+                sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
+            }
+            ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
+            ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
+            ToRank::Renew { sent, acked } => {
+                // Without the holder's lease, a census may still be waiting to go out.
+                if serving && welcomed && cx.has_lease() {
+                    background.session_renewed(cx, no);
+                }
+                sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
+            }
+            ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
+            ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
+            ToRank::Holding { census, open } => background.count_open(no, census, open),
+            ToRank::Writing { census, open } => background.count_writer(cx, sessions, no, census, open),
+            ToRank::Flush => sessions.hurry(cx, no),
+            ToRank::Goodbye => {
+                takeover.reconnected(no);
+                sessions.goodbye(cx, coherence, no, conn);
+                background.session_ended(no);
+            }
+            ToRank::Hello(_) => return Err(Violation("a second hello")),
+        }
+        Ok(())
+    }
+
+    pub(super) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
+        if self.sessions.welcome(&mut self.cx, &mut self.coherence, no, conn, settled) {
+            self.background.session_welcomed(&mut self.cx, no, conn);
+        }
+    }
+
+    pub(super) fn reject(&mut self, conn: Conn, violation: Violation) {
+        violation.report(self.cx.id, conn);
+        let link = self.cx.outbox.close(conn);
+        self.lost(conn, link);
+    }
+
+    pub(super) fn lost(&mut self, conn: Conn, link: Option<Link>) {
+        match link {
+            Some(Link::Client(session)) => self.sessions.detach(&mut self.cx, &mut self.coherence, session),
+            Some(Link::Peer(rank, _)) => self.txns.peer_lost(&mut self.cx, rank, conn),
+            Some(Link::New(_) | Link::Ended(_)) | None => {}
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! A query runs at once, and its answer is held until all that it saw is durable.
+
+use bytes::Bytes;
+use rankfs_namespace::{
+    Plan, RemoteRows, Step, Stop, View,
+    access::{authority, confine},
+    cost_of_row, import, queries,
+    queries::Reader,
+    rows::{self, Key, SessionNo, Table},
+};
+use rankfs_proto::{
+    Errno, Ino, RankId,
+    control::Service,
+    manage::Manage,
+    mark,
+    ops::{Answer, Leased, Query},
+    seal::WriterSearch,
+    session::ToClient,
+};
+
+use super::Rank;
+use crate::{
+    coherence::Lessor,
+    context::Context,
+    host::{Actor, operate},
+    ledger::Edit,
+    sessions::tokens,
+    tasks::{Progress, QueryTask, Work},
+};
+
+impl Rank {
+    pub(super) fn answer(&mut self, task: &QueryTask, remote: &mut RemoteRows) -> Progress<()> {
+        if !self.sessions.is_welcomed_on(task.session, task.conn) {
+            return Ok(());
+        }
+        let mut lessor = self.coherence.lessor(&self.cx, task.session);
+        let (result, plan) = match authority::check_query(&task.identity, &task.query) {
+            Ok(()) => self.run_query(task, &mut lessor, remote),
+            Err(stop) => (Err(stop), Plan::default()),
+        };
+        let answer = match result {
+            Ok(answer) => answer,
+            Err(Stop::Fail(errno)) => Answer::Error(errno),
+            Err(Stop::OverBudget) => Answer::Error(Errno::TooBig),
+            Err(Stop::Moved(rank)) => Answer::Moved(rank),
+            Err(stop) => return Err(stop.into()),
+        };
+        let cx = &mut self.cx;
+        let depends_on = match task.query {
+            Query::Manage(Manage::Evict { .. }) => cx.db.submitted(),
+            _ => plan.depends_on,
+        };
+        self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));
+        if depends_on > cx.db.durable() {
+            mark!("rank: holds an answer that saw an unsafe change");
+            let charge = cx.accounts.charge_answer(&task.charge, bytes_in(&answer)).ok_or(Stop::Retry)?;
+            cx.accounts.keep_until_durable(cx.db.submitted(), charge);
+        }
+        tokens::send(
+            cx,
+            depends_on,
+            task.conn,
+            &task.identity,
+            tokens::shown_by_answer(&task.query, &answer),
+        );
+        cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
+        self.coherence.grant_reads(cx, lessor);
+        self.sessions.query_answered(task.session);
+        Ok(())
+    }
+
+    fn run_query(
+        &mut self,
+        task: &QueryTask,
+        lessor: &mut Lessor,
+        remote: &mut RemoteRows,
+    ) -> (Step<Answer>, Plan) {
+        let QueryTask { session, ref identity, ref caller, ref query, .. } = *task;
+        let after = |depends_on, answer| (answer, Plan { depends_on, ..Plan::default() });
+        let is_confined = identity.path.is_some();
+        let writers = match *query {
+            Query::Manage(request) => return after(0, Ok(self.answer_administrator(session, request))),
+            Query::Usage => return after(self.cx.db.submitted(), self.usage()),
+            Query::Rows { ref from } if !is_confined => {
+                return after(self.cx.db.submitted(), dump_rows(&mut self.cx, from));
+            }
+            Query::Import(ref request) if !is_confined => return self.import(session, request, remote),
+            Query::Writers { seal, search } => {
+                let afresh = WriterSearch {
+                    rank: self.cx.id,
+                    census: self.background.next_writer_census(),
+                    from: Ino(0),
+                };
+                let search = search.filter(|search| search.rank == self.cx.id).unwrap_or(afresh);
+                Some((
+                    seal,
+                    search,
+                    self.background.writers_as_of(&mut self.cx, &self.sessions, search.census),
+                ))
+            }
+            _ => None,
+        };
+        let client = self.cx.db.ledger().sessions.get(&session).map_or(0, |record| record.client);
+        let parts = (&mut self.cx, &mut self.coherence, self.txns.locks());
+        operate(parts, Actor::Reader(session, lessor), remote, |view| {
+            confine::check_query(view, identity, caller, query)?;
+            match writers {
+                Some((seal, search, open)) => queries::find_writer(view, seal, search, open.as_deref()),
+                None => {
+                    queries::run(view, &mut self.ready_pages, &Reader { identity, caller, client }, query)
+                }
+            }
+        })
+    }
+
+    fn usage(&mut self) -> Step<Answer> {
+        let (mut next, mut exporting) = (Some(Table::Exports.start()), false);
+        while let Some(from) = next.take_if(|_| !exporting && self.cx.budget.has_room()) {
+            let scan = |view: &mut View| view.scan(&from, &Table::Exports.end(), 1);
+            let scanned = self.operate(Actor::Rank, &mut RemoteRows::default(), scan).0?;
+            // Whoever waits for the others must not wait for one that will not run.
+            let mut migrations = scanned.rows.iter().filter_map(|(key, _)| Work::for_migration(key));
+            exporting = migrations.any(|work| !self.cx.quarantine.is_set_aside(work.name()));
+            next = scanned.resume;
+        }
+        // A large migration leaves more tombstones than one step can cross.
+        exporting |= next.is_some() && self.background.is_migrating();
+        Ok(Answer::Usage { inodes: self.cx.db.ledger().inodes, exporting })
+    }
+
+    fn import(
+        &mut self,
+        session: SessionNo,
+        request: &[u8],
+        remote: &mut RemoteRows,
+    ) -> (Step<Answer>, Plan) {
+        let (cx, mut plan) = (&mut self.cx, Plan::default());
+        let Some((rank, request)) = rows::decode::<(RankId, import::Request)>(request) else {
+            return (Err(Errno::Invalid.into()), plan);
+        };
+        let until = cx.now.instant + import::RESERVATION_LASTS;
+        let serving = rank == cx.id && cx.map.service(rank) == Some(Service::Serving);
+        let reply = match request {
+            import::Request::Begin { inodes } if serving && inodes <= import::MAX_INODES => {
+                let first = cx.db.ledger().next_imported(cx.id);
+                plan.depends_on = cx.edit_ledger(Edit::ReserveInodes { count: inodes });
+                Ok(import::Reply::Begun { layer: cx.db.reserve_layer(until), first })
+            }
+            import::Request::Begin { .. } => Err(Errno::Invalid.into()),
+            import::Request::Renew(layer) if serving && cx.db.renew_reservation(layer, until) => {
+                Ok(import::Reply::Pending)
+            }
+            import::Request::Renew(_) => Ok(import::Reply::Lost),
+            import::Request::Commit { layer, top } => {
+                if serving {
+                    cx.db.ingest(layer);
+                }
+                let fate;
+                (fate, plan) = self.operate(Actor::Session(session), remote, |view| import::fate(view, top));
+                fate
+            }
+        };
+        let encoded = reply.map(|reply| Bytes::copy_from_slice(&rows::encode(&reply)));
+        (encoded.map(|value| Answer::Bytes(Leased { value, cacheable: false })), plan)
+    }
+}
+
+/// The next of all the rank's rows, for `rankfs check`.
+fn dump_rows(cx: &mut Context, from: &[u8]) -> Step<Answer> {
+    let mut rows = Vec::new();
+    let next = cx.db.scan(from, &[u8::MAX], |key, value| {
+        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        cx.budget.count(cost_of_row(key.len() + value.len()));
+        cx.budget.has_room()
+    })?;
+    if next.is_none() {
+        let ledger = cx.db.ledger();
+        let open = ledger.prepared.keys().chain(ledger.decisions.keys());
+        rows.extend(open.map(|&txn| (Bytes::copy_from_slice(&Key::Transaction(txn).encode()), Bytes::new())));
+    }
+    Ok(Answer::Rows { rows, next: next.map(|key| Bytes::copy_from_slice(&key)) })
+}
+
+/// About how much memory it holds. Numbers take several times more there than on the wire.
+fn bytes_in(answer: &Answer) -> usize {
+    4 * postcard::experimental::serialized_size(answer).unwrap_or_default()
+}

@@ -1,0 +1,128 @@
+//! Running tasks, and putting aside those that must wait.
+
+use rankfs_namespace::{Plan, RemoteRows, Stop, View, maintenance::Cast};
+use rankfs_proto::{mark, probe::Breach};
+
+use super::Rank;
+use crate::{
+    context::Proposal,
+    host::{Actor, operate},
+    outbox::Held,
+    tasks::{Goal, Interrupt, Progress, Task, Wait, Work},
+};
+
+/// A task that has waited for more blocks than this may be losing them as fast as it gets them.
+const USUAL_MISSES: u32 = 32;
+
+impl Rank {
+    pub(super) fn run_tasks(&mut self) {
+        let serving =
+            self.is_serving() && !(Breach::StallWithPeer.planted() && self.txns.lacks_a_peer(&mut self.cx));
+        self.cx.tasks.begin_turn();
+        while !self.cx.budget.turn_is_over() {
+            let Some(task) = self.cx.tasks.pop(serving) else { return };
+            self.cx.budget.begin_task();
+            match &task.goal {
+                Goal::Background(background) if self.cx.quarantine.begin(background.work.name()) => {
+                    self.run(task);
+                    self.cx.quarantine.end();
+                }
+                Goal::Background(_) => self.background.skip(&mut self.cx, task),
+                _ => self.run(task),
+            }
+            self.cx.tasks.charge(self.cx.budget.spent_in_turn());
+        }
+    }
+
+    fn run(&mut self, mut task: Task) {
+        self.txns.take_place(&mut self.cx, &mut task);
+        match self.attempt(&mut task.goal, &mut task.remote) {
+            Ok(Some(proposal)) => self.propose(task, proposal),
+            Ok(None) => {
+                if let Goal::Background(task) = task.goal {
+                    self.background.step_ended(&mut self.cx, task);
+                }
+            }
+            Err(interrupt) => self.suspend(task, interrupt),
+        }
+    }
+
+    fn attempt(&mut self, goal: &mut Goal, remote: &mut RemoteRows) -> Progress<Option<Proposal>> {
+        let serving = self.is_serving();
+        let Rank { cx, coherence, txns, sessions, background, .. } = self;
+        match *goal {
+            Goal::Change(ref mut change) => return self.attempt_change(change, remote),
+            Goal::Background(ref mut task) => {
+                return background.attempt((cx, coherence, txns.locks()), &mut task.work, remote);
+            }
+            Goal::Query(ref query) => self.answer(query, remote)?,
+            Goal::Welcome(no, conn) => {
+                if sessions.settle(cx, coherence, no, conn) {
+                    self.welcome(no, conn, self.cx.now.instant);
+                }
+            }
+            Goal::Evict(no) => {
+                if sessions.evict_if_overdue(cx, coherence, no)? {
+                    background.session_ended(no);
+                }
+            }
+            Goal::PeerRead(ref read) => txns.serve_rows(cx, coherence, read, remote)?,
+            Goal::Prepare(txn) => {
+                if txns.brings_names(txn) && !cx.db.throttled() {
+                    background.reopen_for_migration();
+                }
+                txns.prepare(cx, coherence, txn, background.is_closed())?;
+            }
+            Goal::Commit(txn) => {
+                if let Some((goal, proposal, rows)) = txns.decide(cx, txn)? {
+                    let seq = self.conclude(goal, proposal, rows);
+                    self.cx.hold(seq, Held::Decided(txn));
+                }
+            }
+            Goal::Finish { txn, commit } => txns.finish(cx, coherence, txn, commit, serving)?,
+            Goal::Acknowledge(txn) => txns.acknowledge(cx, txn),
+        }
+        Ok(None)
+    }
+
+    pub(super) fn suspend(&mut self, mut task: Task, interrupt: Interrupt) {
+        let cx = &mut self.cx;
+        match interrupt {
+            Interrupt::Wait(wait) => {
+                match wait {
+                    Wait::Block(block) => {
+                        task.misses = task.misses.saturating_add(1);
+                        if task.misses > USUAL_MISSES {
+                            mark!("rank: a task that keeps missing the cache holds it still");
+                            cx.db.insist(block);
+                        }
+                    }
+                    Wait::LockSweep(file) => self.background.sweep_locks(cx, file),
+                    Wait::Throttle => cx.counters.throttled_total += 1,
+                    _ => {}
+                }
+                self.txns.keep_place(cx, &mut task, wait);
+                cx.tasks.park(wait, task);
+            }
+            Interrupt::Stop(Stop::Fetch(rank)) => self.txns.fetch(cx, rank, task),
+            Interrupt::Stop(Stop::NeedsShadows(dir, ranks)) => {
+                task.remote = RemoteRows::default();
+                cx.tasks.park(Wait::Shadows(dir.ino), task);
+                cx.spawn(Goal::background(Work::Cast(Cast::new(dir, ranks)), None));
+            }
+            Interrupt::Stop(Stop::Yield) => cx.tasks.push(task),
+            // Requests turn a failure into their result. For anything else it came from stale rows, or
+            // from deleted ones that a compaction will drop. If it lasts, the task is reported as stuck.
+            Interrupt::Stop(_) => cx.retry(task),
+        }
+    }
+
+    pub(super) fn operate<T>(
+        &mut self,
+        actor: Actor,
+        remote: &mut RemoteRows,
+        operation: impl FnOnce(&mut View) -> T,
+    ) -> (T, Plan) {
+        operate((&mut self.cx, &mut self.coherence, self.txns.locks()), actor, remote, operation)
+    }
+}

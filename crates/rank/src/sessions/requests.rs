@@ -1,0 +1,149 @@
+//! Taking requests in, and running each change exactly once: a retry finds its result or its task, and only a new
+//! request gets a task.
+
+use rankfs_database::Seq;
+use rankfs_namespace::{access::authority, rows::SessionNo};
+use rankfs_proto::{
+    Caller, Timestamp,
+    machine::Conn,
+    mark,
+    ops::Query,
+    probe::Breach,
+    session::{Deferred, Request, RequestId, ToClient, WINDOW},
+};
+
+use super::{Sessions, Violation, tokens};
+use crate::{
+    accounts::{Charge, Cost},
+    context::Context,
+    ledger::Edit,
+    tasks::{ChangeTask, Goal, QueryTask},
+};
+
+impl Sessions {
+    pub fn accept_query(
+        &mut self,
+        cx: &mut Context,
+        (no, conn): (SessionNo, Conn),
+        id: u64,
+        mut caller: Caller,
+        query: Query,
+        charge: Charge,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        if session.open_queries >= WINDOW {
+            return Err(Violation("more open queries than the window allows"));
+        }
+        session.open_queries += 1;
+        let identity = session.identity.clone();
+        authority::vet(&identity, &cx.key, &mut caller);
+        cx.counters.queries_total += 1;
+        cx.spawn_for(
+            charge.tenant(),
+            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, charge }),
+        );
+        Ok(())
+    }
+
+    /// Takes a request in. The table of results comes before anything else.
+    pub fn accept_change(
+        &mut self,
+        cx: &mut Context,
+        (no, conn): (SessionNo, Conn),
+        mut request: Request,
+        replay: Option<Timestamp>,
+        charge: Charge,
+    ) -> Result<(), Violation> {
+        let (Some(session), Some(record)) = (self.sessions.get_mut(&no), cx.db.ledger().sessions.get(&no))
+        else {
+            return Ok(());
+        };
+        let id = request.id;
+        if !request.acked.admits(id) || session.running.len() as u64 > WINDOW {
+            return Err(Violation("a change outside the window"));
+        }
+        if record.acked.covers(id) {
+            return Ok(());
+        }
+        if cx.outbox.redirect((no, id), conn) {
+            return Ok(());
+        }
+        if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
+            mark!("rank: a retry gets the original result");
+            let (seq, identity) = (cx.db.submitted(), session.identity.clone());
+            cx.accounts.keep_until_durable(seq, charge);
+            tokens::send(cx, seq, conn, &identity, tokens::shown_by_outcome(&outcome));
+            cx.send_after(seq, conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            return Ok(());
+        }
+        if session.running.insert(id, conn).is_some() {
+            mark!("rank: a retry finds the original still running");
+            return Ok(());
+        }
+        let identity = session.identity.clone();
+        if record.new_ino(cx.id, id).is_none() {
+            session.range_journaled = cx.db.commit([], [Edit::Range { session: no, request: id }]);
+        }
+        authority::vet(&identity, &cx.key, &mut request.caller);
+        cx.counters.changes_total += 1;
+        cx.spawn_for(
+            charge.tenant(),
+            Goal::Change(ChangeTask { session: no, identity, request, replay, charge }),
+        );
+        Ok(())
+    }
+
+    pub fn charge_or_defer(
+        &mut self,
+        cx: &mut Context,
+        no: SessionNo,
+        conn: Conn,
+        request: Deferred,
+        cost: Cost,
+    ) -> Option<Charge> {
+        let results = cx.db.ledger().sessions.get(&no)?.results.len();
+        let charge = cx.accounts.charge_request(&self.sessions.get(&no)?.account, cost, results);
+        if charge.is_none() {
+            mark!("rank: has no room for a request");
+            cx.send(conn, ToClient::Busy(request));
+        }
+        charge
+    }
+
+    pub fn query_answered(&mut self, no: SessionNo) {
+        self.sessions
+            .entry(no)
+            .and_modify(|session| session.open_queries = session.open_queries.saturating_sub(1));
+    }
+
+    /// The change is no longer running. Returns the connection that waits for its result, if any does.
+    pub fn change_ended(&mut self, no: SessionNo, id: RequestId) -> Option<Conn> {
+        let session = self.sessions.get_mut(&no)?;
+        session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn))
+    }
+
+    /// The record that gave the session its newest range of inode numbers.
+    pub fn range_journaled(&self, no: SessionNo) -> Seq {
+        self.sessions.get(&no).map_or(0, |session| session.range_journaled)
+    }
+
+    pub fn replied_early(&mut self, no: SessionNo, seq: Seq) {
+        self.sessions.entry(no).and_modify(|session| session.last_early = seq);
+    }
+
+    /// Its client is waiting for its early replies to be safe.
+    pub fn hurry(&mut self, cx: &mut Context, no: SessionNo) {
+        cx.db.hurry(self.sessions.get(&no).map_or(0, |session| session.last_early));
+    }
+
+    /// Whether anybody still waits for the task.
+    pub fn is_awaited(&self, goal: &Goal) -> bool {
+        match goal {
+            Goal::Query(query) => {
+                self.sessions.get(&query.session).is_some_and(|it| it.conn == Some(query.conn))
+            }
+            Goal::Change(change) => self.sessions.contains_key(&change.session),
+            _ => true,
+        }
+    }
+}

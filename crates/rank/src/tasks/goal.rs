@@ -1,0 +1,54 @@
+//! What a task is to do.
+
+use std::sync::Arc;
+
+use rankfs_namespace::rows::{Key, SessionNo};
+use rankfs_proto::{Caller, Identity, Timestamp, TxnId, machine::Conn, ops::Query, session::Request};
+
+use super::{BackgroundTask, Batch, Work};
+use crate::accounts::Charge;
+
+pub enum Goal {
+    Query(QueryTask),
+    Change(ChangeTask),
+    Welcome(SessionNo, Conn),
+    Evict(SessionNo),
+    Background(BackgroundTask),
+    PeerRead(PeerRead),
+    Prepare(TxnId),
+    Commit(TxnId),
+    Finish { txn: TxnId, commit: bool },
+    Acknowledge(TxnId),
+}
+
+pub struct QueryTask {
+    pub session: SessionNo,
+    pub conn: Conn,
+    pub identity: Arc<Identity>,
+    pub id: u64,
+    pub caller: Caller,
+    pub query: Query,
+    pub charge: Charge,
+}
+
+pub struct ChangeTask {
+    pub session: SessionNo,
+    pub identity: Arc<Identity>,
+    pub request: Request,
+    /// The time in the early reply that a predecessor gave.
+    pub replay: Option<Timestamp>,
+    pub charge: Charge,
+}
+
+pub struct PeerRead {
+    pub conn: Conn,
+    pub id: u64,
+    pub keys: Vec<Key>,
+    pub ancestors: bool,
+}
+
+impl Goal {
+    pub fn background(work: Work, batch: Option<Batch>) -> Goal {
+        Goal::Background(BackgroundTask { work, batch })
+    }
+}

@@ -1,0 +1,83 @@
+//! Which ready task runs next. Sessions, peers and migrations get equal shares of a turn's work, if they
+//! want them. A peer holds locks while it waits, and a migration is the way out of an overload, so
+//! neither should have to queue behind thousands of sessions.
+
+use std::collections::VecDeque;
+
+use rankfs_namespace::rows::SessionNo;
+
+use super::{Task, tenants::Tenants};
+use crate::accounts::Tenant;
+
+pub enum Class {
+    /// Here each session of a tenant takes its turn. Background work that can wait counts as one more.
+    Sessions(Tenant, Option<SessionNo>),
+    Peers(Tenant),
+    /// At the head of the peers' class.
+    First,
+    /// Evictions too, since they also free a rank of load.
+    Migration,
+}
+
+/// Places in `ReadyQueue::spent`. The first wins a tie.
+const PEERS: usize = 0;
+const SESSIONS: usize = 1;
+const MIGRATION: usize = 2;
+
+#[derive(Default)]
+pub struct ReadyQueue {
+    first: VecDeque<Task>,
+    peers: Tenants<Task>,
+    sessions: Tenants<Task>,
+    migration: VecDeque<Task>,
+    /// The work that each of those three has done in this turn.
+    spent: [usize; 3],
+    /// Which ran last, and how much of the turn has been charged.
+    last: (usize, usize),
+}
+
+impl ReadyQueue {
+    pub fn push(&mut self, class: Class, task: Task) {
+        match class {
+            Class::Sessions(tenant, session) => self.sessions.push(tenant, session, task),
+            Class::Peers(tenant) => self.peers.push(tenant, None, task),
+            Class::First => self.first.push_front(task),
+            Class::Migration => self.migration.push_back(task),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.first.is_empty()
+            && self.sessions.is_empty()
+            && self.peers.is_empty()
+            && self.migration.is_empty()
+    }
+
+    pub fn begin_turn(&mut self) {
+        (self.spent, self.last) = Default::default();
+    }
+
+    /// Tells it how much the turn has done, now that a task has run.
+    pub fn charge(&mut self, spent: usize) {
+        let work = spent - std::mem::replace(&mut self.last.1, spent);
+        self.spent[self.last.0] += work;
+        self.sessions.charge(work);
+        self.peers.charge(work);
+    }
+
+    pub fn pop(&mut self) -> Option<Task> {
+        let classes = [
+            (PEERS, self.first.is_empty() && self.peers.is_empty()),
+            (SESSIONS, self.sessions.is_empty()),
+            (MIGRATION, self.migration.is_empty()),
+        ];
+        let waiting = classes.into_iter().filter_map(|(class, is_empty)| (!is_empty).then_some(class));
+        let class = waiting.min_by_key(|&class| self.spent[class]);
+        self.last.0 = class.unwrap_or_default();
+        match class? {
+            PEERS => self.first.pop_front().or_else(|| self.peers.pop()),
+            SESSIONS => self.sessions.pop(),
+            _ => self.migration.pop_front(),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Why a task did not run to its end.
+
+use std::hash::Hash;
+
+use rankfs_database::Cold;
+use rankfs_namespace::{Obstacle, Stop, rows::SessionNo};
+use rankfs_proto::{Ino, Instant, RankId, Resource};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Wait {
+    Block(Cold),
+    Unlock(Resource),
+    /// For every client that was told to drop this resource.
+    Revoked(Resource),
+    /// For a session to come back, to empty its cache, or to end.
+    Session(SessionNo),
+    /// For every client to lose its grant in a directory that is to leave.
+    Vacated(Ino),
+    /// For some of a file's locks of ended sessions to be dropped.
+    LockSweep(Ino),
+    /// For a background task to cast the shadows of this directory.
+    Shadows(Ino),
+    Peer(RankId),
+    /// For a background task to be let out of quarantine.
+    Quarantine,
+    Throttle,
+    Until(Instant),
+}
+
+impl From<Obstacle> for Wait {
+    fn from(obstacle: Obstacle) -> Wait {
+        match obstacle {
+            Obstacle::Block(block) => Wait::Block(block),
+            Obstacle::Lock(resource) => Wait::Unlock(resource),
+            Obstacle::Writer(session) => Wait::Session(session),
+            Obstacle::Occupied(dir) => Wait::Vacated(dir),
+            Obstacle::DeadLocks(file) => Wait::LockSweep(file),
+        }
+    }
+}
+
+pub enum Interrupt {
+    Wait(Wait),
+    /// Its operation stopped for some other reason than to wait.
+    Stop(Stop),
+}
+
+pub type Progress<T> = Result<T, Interrupt>;
+
+impl From<Stop> for Interrupt {
+    fn from(stop: Stop) -> Interrupt {
+        match stop {
+            Stop::Wait(obstacle) => Interrupt::Wait(obstacle.into()),
+            stop => Interrupt::Stop(stop),
+        }
+    }
+}
+
+impl From<Wait> for Interrupt {
+    fn from(wait: Wait) -> Interrupt {
+        Interrupt::Wait(wait)
+    }
+}
+
+impl From<Cold> for Interrupt {
+    fn from(block: Cold) -> Interrupt {
+        Interrupt::Wait(Wait::Block(block))
+    }
+}
