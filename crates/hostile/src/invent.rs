@@ -194,7 +194,7 @@ impl Inventor {
     /// It keeps to a few attempts, so that some are published, and leaves its homes open for the other verbs.
     fn seal(&mut self, dir: Handle, node: Handle, name: Name) -> Invention {
         let (serial, at) = (self.number(), self.rng.random_range(0..=MAX_SEALS));
-        let seal = self.seals.get(at).copied().unwrap_or(SealId { top: dir, serial });
+        let seal = self.seals.get(at).copied().unwrap_or(SealId { top: dir, serial, sealer: 0 });
         let is_home = self.targets.homes.iter().any(|home| home.ino == dir.ino);
         let (node, step) = match self.rng.random_range(0..12) {
             0 if !is_home => (dir, SealStep::Begin),

@@ -77,8 +77,10 @@ impl Mount {
         let sealed = Sealed::new(options.sealed && root_reads_all);
         let shared =
             Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions(), sealed));
-        if let Some(top) = top {
-            shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
+        match top {
+            Some(top) => shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?,
+            // In the background, since a mount must not wait for the ranks above its root.
+            None => drop(tokio::spawn(shared.clone().hold_way_to(root))),
         }
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.

@@ -77,6 +77,7 @@ pub struct Call {
 
 impl Call {
     pub fn handle(&self, id: INodeNo) -> Result<Handle> {
+        self.mount.kernel.sealed(id).inspect(|node| self.restore_token(node));
         self.mount.kernel.handle(id)
     }
 }

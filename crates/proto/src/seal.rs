@@ -42,13 +42,16 @@ pub struct SealId {
     pub top: Handle,
     /// Never used twice.
     pub serial: u64,
+    /// The user who began it. Nobody else may go on with it, since its marks say only that this user owns each inode.
+    pub sealer: u32,
 }
 
 /// The first four seal a tree. They fail with `Again` if they find the attempt void, and with `Busy` at a directory
 /// that is sealed already.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealStep {
-    /// Marks the top, which voids any earlier attempt there. The outcome is `Sealing`.
+    /// Marks the top, or joins the attempt that the same user has begun there. Another user's is voided. The outcome
+    /// is `Sealing`.
     Begin,
     /// Marks a directory whose parent is marked.
     Enter(SealId),

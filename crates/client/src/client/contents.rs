@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use rankfs_net::{PerProcess, Threads};
-use rankfs_proto::{Caller, Errno, Handle, Ino, Instant, Now};
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -79,6 +79,10 @@ impl Client {
             shell.contents.client = Arc::downgrade(&self.0);
             shell.contents.machine.open(&mut shell.machine, caller, handle)
         })
+    }
+
+    pub(crate) fn keep_to_sealed(&self, opening: OpeningId, core: Core) {
+        self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
     }
 
     pub(crate) fn close_contents(&self, opening: OpeningId) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankfs_proto::{Caller, Handle, Name, RankId, ops::Change, seal::SealStep};
+use rankfs_proto::{Caller, Handle, Ino, Name, RankId, ops::Change, seal::SealStep, token::OpenToken};
 
 use super::Client;
 use crate::{
@@ -34,6 +34,17 @@ impl Client {
     /// parent's are not, and `Denied` if not everyone may search its parent.
     pub async fn seal_name(&self, caller: &Caller, dir: Handle) -> Result<()> {
         self.seal_step(caller, dir, SealStep::MakePermanent).await
+    }
+
+    /// A limited credential's proof that it has been shown a file. The client forgets those that it has not used
+    /// lately, and gets them again by the next look-up. Whoever keeps a sealed name for good must keep this too.
+    pub fn token(&self, file: Ino) -> Option<OpenToken> {
+        self.0.driver.read(|shell, _| shell.machine.token(file))
+    }
+
+    /// Gives a [token](Client::token) back, before its file is used.
+    pub fn learn_token(&self, token: OpenToken) {
+        self.0.driver.read(|shell, _| shell.machine.learn_token(token));
     }
 
     pub(crate) async fn seal_step(&self, caller: &Caller, node: Handle, step: SealStep) -> Result<()> {

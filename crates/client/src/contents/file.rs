@@ -158,6 +158,8 @@ impl File {
 pub struct Opening {
     pub file: Handle,
     pub caller: Caller,
+    /// The file as it was sealed, if it was opened by a name in a sealed tree.
+    pub sealed: Option<Core>,
     /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it
     /// is closed, and nothing says whose `close` is the one that matters.
     pub failed: Option<Errno>,

@@ -36,7 +36,7 @@ mod uploads;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{SeedableRng, rngs::StdRng};
-use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, Instant, Now, RankId};
+use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId};
 
 use self::{
     backlog::Backlog,
@@ -147,10 +147,16 @@ impl Contents {
             File::new(handle, caller.clone(), Backlog::after(self.retired_serial))
         });
         file.openings.insert(id);
+        let read_ahead = Default::default();
         let opening =
-            Opening { file: handle, caller, failed: None, witnessed: None, read_ahead: <_>::default() };
+            Opening { file: handle, caller, sealed: None, failed: None, witnessed: None, read_ahead };
         self.openings.insert(id, opening);
         id
+    }
+
+    /// From now on the opening shows this version of a sealed file, or fails with `Stale`.
+    pub fn keep_to_sealed(&mut self, id: OpeningId, core: Core) {
+        self.openings.entry(id).and_modify(|opening| opening.sealed = Some(core));
     }
 
     /// Writes that it has not flushed are still committed, as late ones.

@@ -106,8 +106,11 @@ impl Contents {
         opening: OpeningId,
         wanted: Range<u64>,
     ) -> Step<()> {
-        let ino = self.opening(opening)?.file.ino;
-        if run.reading.overlay.is_none() {
+        let (ino, sealed) = self.opening(opening).map(|it| (it.file.ino, it.sealed))?;
+        if sealed.is_some() {
+            // The file can have a backlog, from a writer that was evicted before the seal. The rank will refuse that.
+            run.reading.overlay = Some(Default::default());
+        } else if run.reading.overlay.is_none() {
             run.reading.waits |= self.files[&ino].backlog.has_unplaced();
             if run.reading.waits {
                 self.committed(run)?;
@@ -116,10 +119,16 @@ impl Contents {
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
             run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();
         }
-        let (core, mut extents) = self.committed_extents(client, run, wanted.clone())?;
+        let core = sealed.map_or_else(|| self.core(client, run), Ok)?;
+        let (core, mut extents) = self.committed_extents(run, core, wanted.clone())?;
         let (overlay, written_to) = run.reading.overlay.take().expect("it was just made");
-        // Once it has waited, the overlay has only writes that came after the read began, which may go either way.
-        if core.version > run.reading.overlay_holds_until && !run.reading.waits {
+        if let Some(sealed) = sealed {
+            // Its tree was taken apart while this client was evicted, and it has changed under another name.
+            if core.version != sealed.version {
+                return Err(Errno::Stale.into());
+            }
+        } else if core.version > run.reading.overlay_holds_until && !run.reading.waits {
+            // Once it has waited, the overlay has only writes that came after the read began, which may go either way.
             mark!("contents: a read waits for a commit that may have been written over");
 
             run.reading.waits = true;
@@ -142,14 +151,14 @@ impl Contents {
         Ok(())
     }
 
-    /// The file as it was at some time during the operation, and its extents in `range` then.
+    /// The file as it was at `core` or later, and its extents in `range` then.
     fn committed_extents(
         &mut self,
-        client: &mut ClientMachine,
         run: &mut Running,
+        core: Core,
         range: Range<u64>,
     ) -> Step<(Core, Vec<Extent>)> {
-        let (file, core) = (run.file(), self.core(client, run)?);
+        let file = run.file();
         if range.start >= core.size {
             return Ok((core, Vec::new()));
         }

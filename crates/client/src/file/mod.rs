@@ -98,13 +98,13 @@ impl Files {
         Ok((file, core))
     }
 
-    /// Opens a file of a sealed tree whose top the client holds, with no request.
+    /// Opens a file of a sealed tree whose top the client holds, with no request. It reads as it was sealed, or fails.
     pub fn open_sealed(&self, caller: &Caller, attr: &Attr, access: Access) -> Result<File> {
         self.may_open(caller, &attr.core, access)?;
         if access.write || access.truncate {
             return Err(Errno::NotPermitted);
         }
-        Ok(self.share(caller, attr.handle, access))
+        Ok(self.share(caller, attr.handle, access).kept_to_sealed(attr.core))
     }
 
     fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {

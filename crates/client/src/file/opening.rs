@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Handle, content::CHUNK_BYTES};
+use rankfs_proto::{Caller, Core, Handle, content::CHUNK_BYTES};
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
@@ -26,6 +26,11 @@ impl File {
         let opening = inode.shared.client.open_contents(caller.clone(), inode.handle);
         let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
         File { inode, caller, locker: Locker::default(), opening, writing }
+    }
+
+    pub(super) fn kept_to_sealed(self, core: Core) -> File {
+        self.client().keep_to_sealed(self.opening, core);
+        self
     }
 
     pub fn handle(&self) -> Handle {

@@ -54,6 +54,7 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
     seal::MAX_WRITERS,
     session::{ToClient, ToRank},
+    token::OpenToken,
 };
 use rustc_hash::FxHashMap;
 
@@ -201,6 +202,15 @@ impl ClientMachine {
                 self.locks.closed(ino);
             }
         }
+    }
+
+    /// The proof that a limited credential has been shown this file, unless that has been forgotten.
+    pub fn token(&self, file: Ino) -> Option<OpenToken> {
+        self.tokens.get(file)
+    }
+
+    pub fn learn_token(&mut self, token: OpenToken) {
+        self.tokens.learn(token);
     }
 
     /// Keeps a file that is held from being sealed, until as many calls of `end_writing`.

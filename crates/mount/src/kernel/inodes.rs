@@ -9,7 +9,7 @@ use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Found, Kernel, Node, SealedNode,
+    Found, Kernel, Node, SealedNode, Tree,
     directories::{Directories, Position},
     helper,
     links::{Links, with_spare_link},
@@ -62,6 +62,8 @@ pub(super) struct Known {
     pub size: Size,
     pub links: Links,
     pub sealed: Option<Arc<SealedNode>>,
+    /// The sealed tree that it is known to lie in.
+    pub tree: Option<Arc<Tree>>,
     lookups: u64,
     renewing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
@@ -196,12 +198,12 @@ impl Inodes {
     }
 
     /// Where the kernel has the directories and sealed files that are wanted.
-    pub fn places(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, Name)> {
+    pub fn places(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, (INodeNo, Name))> {
         let mut ids = Vec::new();
         for shard in &self.shards {
             ids.extend(shard.lock().known.iter().filter(|(_, known)| is_wanted(known)).map(|(id, _)| *id));
         }
-        ids.into_iter().filter_map(|id| self.directories.lock().place(id)).collect()
+        ids.into_iter().filter_map(|id| Some((id, self.directories.lock().place(id)?))).collect()
     }
 
     fn count(
@@ -222,6 +224,7 @@ impl Inodes {
             size: Size::new(core.size),
             links: Links::default(),
             sealed: None,
+            tree: None,
             lookups: 0,
             renewing: None,
         });

@@ -14,31 +14,32 @@ use std::{
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::Held;
-use rankfs_proto::{Attr, Errno, Ino, Kind, Name};
-use rustc_hash::FxHashSet;
+use rankfs_proto::{Attr, Errno, Ino, Kind, Name, token::OpenToken};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Found, Kernel, Node};
+use super::{Found, Kernel, Node, inodes::Known};
 
 /// Beyond this, a removed tree may stay until the machine is short of memory or the mount ends.
-const MAX_ABSENT_NAMES: usize = 16 << 10;
+const MAX_LOOSE_NAMES: usize = 16 << 10;
 
 /// A sealed tree that the kernel has some part of.
 pub struct Tree {
     _top: Held,
-    /// The kernel keeps a directory while it remembers a name as absent from it, and never says that it has stopped.
-    absent: Mutex<FxHashSet<(INodeNo, Name)>>,
+    /// Names that lead to no node of the tree's own: absent ones, pipes, and those in a directory that was entered
+    /// before the seal. The kernel keeps a directory while it remembers any name in it, and never says that it has stopped.
+    loose_names: Mutex<FxHashSet<(INodeNo, Name)>>,
     is_lost: AtomicBool,
 }
 
 impl Tree {
     pub fn new(top: Held) -> Tree {
-        Tree { _top: top, absent: Mutex::default(), is_lost: AtomicBool::new(false) }
+        Tree { _top: top, loose_names: Mutex::default(), is_lost: AtomicBool::new(false) }
     }
 
-    pub fn note_absent(&self, dir: INodeNo, name: Name) {
-        let mut absent = self.absent.lock();
-        if absent.len() < MAX_ABSENT_NAMES {
-            absent.insert((dir, name));
+    pub fn note_loose_name(&self, dir: INodeNo, name: &Name) {
+        let mut names = self.loose_names.lock();
+        if names.len() < MAX_LOOSE_NAMES {
+            names.insert((dir, name.clone()));
         }
     }
 
@@ -57,6 +58,8 @@ pub struct SealedNode {
     /// As at sealing.
     pub attr: Attr,
     pub role: Role,
+    /// For a limited credential. The kernel may never look the name up again, and the client forgets its own copy.
+    pub token: Option<OpenToken>,
     /// For a directory: some positions in its listing, each with the name that comes before it.
     pub bookmarks: Mutex<BTreeMap<u64, Name>>,
 }
@@ -70,8 +73,8 @@ pub enum Role {
 }
 
 impl SealedNode {
-    pub fn new(tree: Arc<Tree>, attr: Attr, role: Role) -> Arc<SealedNode> {
-        Arc::new(SealedNode { tree, attr, role, bookmarks: Mutex::default() })
+    pub fn new(tree: Arc<Tree>, attr: Attr, role: Role, token: Option<OpenToken>) -> Arc<SealedNode> {
+        Arc::new(SealedNode { tree, attr, role, token, bookmarks: Mutex::default() })
     }
 
     pub fn is_name_kept(&self) -> bool {
@@ -90,7 +93,14 @@ impl Kernel {
     }
 
     pub fn note_sealed(&self, id: INodeNo, node: Arc<SealedNode>) {
-        self.inodes.with(id, |known| _ = known.sealed.get_or_insert(node));
+        self.inodes.with(id, |known| {
+            known.tree.get_or_insert_with(|| node.tree.clone());
+            known.sealed.get_or_insert(node);
+        });
+    }
+
+    pub fn tree_of(&self, id: INodeNo) -> Option<Arc<Tree>> {
+        self.inodes.with(id, |known| known.tree.clone())
     }
 
     /// Counts a look-up that is about to be answered. A directory keeps the node id that it had before it was sealed,
@@ -109,11 +119,29 @@ impl Kernel {
     /// This waits for look-ups in the tree, so it must not run on a thread that answers them.
     pub fn drop_names_of(&self, tree: &Arc<Tree>) {
         let Some(notifier) = self.notifier.get() else { return };
-        let absent = mem::take(&mut *tree.absent.lock());
-        let present =
-            self.inodes.places(|known| known.sealed.as_ref().is_some_and(|it| Arc::ptr_eq(&it.tree, tree)));
-        for (dir, name) in present.into_iter().chain(absent) {
+        self.adopt_directories(tree);
+        let loose = mem::take(&mut *tree.loose_names.lock());
+        let own = self.inodes.places(|known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree)));
+        for (dir, name) in own.into_iter().map(|(_, place)| place).chain(loose) {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
+        }
+    }
+
+    /// The kernel may have directories of the tree from before the seal, which no path has led through since. Once
+    /// their parents' names have been dropped, only their own can free what is looked up in them.
+    fn adopt_directories(&self, tree: &Arc<Tree>) {
+        let mut children: FxHashMap<_, Vec<_>> = FxHashMap::default();
+        let is_ordinary = |known: &Known| known.tree.is_none() && known.attr.core.kind == Kind::Directory;
+        for (id, (parent, _)) in self.inodes.places(is_ordinary) {
+            children.entry(parent).or_default().push(id);
+        }
+        let is_inside = |id: &INodeNo| self.tree_of(*id).is_some_and(|it| Arc::ptr_eq(&it, tree));
+        let mut inside: Vec<_> = children.keys().copied().filter(is_inside).collect();
+        while let Some(parent) = inside.pop() {
+            for id in children.remove(&parent).unwrap_or_default() {
+                self.inodes.with(id, |known| known.tree = Some(tree.clone()));
+                inside.push(id);
+            }
         }
     }
 }

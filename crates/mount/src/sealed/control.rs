@@ -72,6 +72,13 @@ impl Call {
         match client.seal(&self.caller, dir, &attempt.progress).await {
             Ok(()) => {
                 attempts.lock().remove(&key);
+                // Whoever is standing in the tree, as after `rankfs seal .`, may never look its top up again.
+                if id != INodeNo::ROOT
+                    && let Ok(core) = client.core(&self.caller, dir).await
+                    && let Ok(top) = self.top_node(dir, core).await
+                {
+                    self.mount.kernel.note_sealed(id, top);
+                }
                 Ok(())
             }
             Err(error) => Err(attempt.failure.lock().insert(error).errno()),

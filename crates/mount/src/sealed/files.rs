@@ -34,6 +34,7 @@ impl RecentFiles {
 impl Call {
     pub fn open_sealed(&self, node: &SealedNode, access: Access) -> Result<File> {
         node.tree.check_not_lost()?;
+        self.restore_token(node);
         self.mount.files.open_sealed(&self.caller, &node.attr, access)
     }
 
@@ -41,6 +42,7 @@ impl Call {
     pub async fn read_unopened(self, id: INodeNo, offset: u64, length: u32) -> Result<Bytes> {
         let node = self.mount.kernel.sealed(id).ok_or(Errno::Stale)?;
         node.tree.check_not_lost()?;
+        self.restore_token(&node);
         let open =
             || self.mount.files.open_sealed(&Caller::root(), &node.attr, Access::from_flags(libc::O_RDONLY));
         let file = self.mount.sealed.recent_files.get(id, open)?;

@@ -16,6 +16,8 @@ mod trees;
 use std::time::Duration;
 
 use fuser::FileHandle;
+use parking_lot::Mutex;
+use rankfs_client::Held;
 
 pub use self::trees::own_mount_top;
 use self::{control::Attempts, files::RecentFiles, trees::Trees};
@@ -29,6 +31,7 @@ pub struct Sealed {
     /// This is a tree's own mount, and the kernel's checks of permissions are all that is needed.
     pub kernel_decides: bool,
     trees: Trees,
+    way_to_root: Mutex<Vec<Held>>,
     recent_files: RecentFiles,
     attempts: Attempts,
 }

@@ -29,14 +29,13 @@ impl Call {
         if let Some(parent) = self.mount.kernel.sealed(dir) {
             return self.find_sealed(dir, &parent, name).await;
         }
+        if let Some(tree) = self.mount.kernel.tree_of(dir) {
+            tree.note_loose_name(dir, &name);
+        }
         let found = self.clone().lookup(dir, name).await?;
         Ok(match found.core.seal {
             Seal::Permanent => Lookup::Permanent(found),
-            Seal::Top => {
-                let tree = self.mount.hold_tree(&self.caller, found.handle).await?;
-                let attr = Attr { handle: found.handle, core: found.core, counts: Counts::default() };
-                Lookup::Sealed(dir, found.name, SealedNode::new(tree, attr, Role::Top))
-            }
+            Seal::Top => Lookup::Sealed(dir, found.name, self.top_node(found.handle, found.core).await?),
             _ => Lookup::Ordinary(found),
         })
     }
@@ -49,15 +48,27 @@ impl Call {
         match self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from) {
             Ok(attr) if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink) => {
                 let role = Role::Fixed { parent: handle.ino, is_name_kept };
-                Ok(Lookup::Sealed(dir, name, SealedNode::new(parent.tree.clone(), attr, role)))
+                let token = self.mount.client.token(attr.handle.ino);
+                Ok(Lookup::Sealed(dir, name, SealedNode::new(parent.tree.clone(), attr, role, token)))
             }
             // The look-up of a pipe or a socket is its only check of permission.
-            Ok(_) => self.lookup(dir, name).await.map(Lookup::Ordinary),
+            Ok(_) => {
+                parent.tree.note_loose_name(dir, &name);
+                self.lookup(dir, name).await.map(Lookup::Ordinary)
+            }
             Err(Errno::NotFound) => {
-                parent.tree.note_absent(dir, name);
+                parent.tree.note_loose_name(dir, &name);
                 if is_name_kept { Ok(Lookup::AbsentForGood) } else { Err(Errno::NotFound) }
             }
             Err(errno) => Err(errno),
+        }
+    }
+
+    /// Must come before the rank is asked about a sealed file. If that was made outside a confined credential's
+    /// path, and linked into the tree, only its token shows that the credential may read it.
+    pub fn restore_token(&self, node: &SealedNode) {
+        if let Some(token) = node.token {
+            self.mount.client.learn_token(token);
         }
     }
 

@@ -8,13 +8,13 @@ use std::{
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::Client;
-use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, seal::Seal};
+use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
 use rustc_hash::FxHashMap;
 
 use crate::{
     Error, Options,
     kernel::{Role, SealedNode, Tree},
-    serve::{Result, Shared},
+    serve::{Call, Result, Shared},
 };
 
 /// This decides only how soon a removed tree's space comes back. The client's cache answers most of these checks.
@@ -43,16 +43,34 @@ pub async fn own_mount_top(client: &Client, options: &Options) -> std::result::R
     Ok(top)
 }
 
+impl Call {
+    /// The node for a tree's top on an ordinary mount. The tree is held for as long as the kernel has it.
+    pub(super) async fn top_node(&self, handle: Handle, core: Core) -> Result<Arc<SealedNode>> {
+        let tree = self.mount.hold_tree(&self.caller, handle).await?;
+        Ok(SealedNode::new(tree, Attr { handle, core, counts: Counts::default() }, Role::Top, None))
+    }
+}
+
 impl Shared {
+    /// For an ordinary mount of a subdirectory. That may lie in a sealed tree, now or later, whose top the kernel will
+    /// never look up. So the mount holds its root and all above that, as far as its credential may see.
+    pub async fn hold_way_to(self: Arc<Self>, root: Handle) {
+        let mut dir = Some(root);
+        while let Some(below_root) = dir.filter(|dir| dir.ino != Ino::ROOT) {
+            self.sealed.way_to_root.lock().push(self.client.hold(below_root.ino));
+            dir = self.client.parent(&Caller::root(), below_root).await.ok().map(|parent| parent.handle);
+        }
+    }
+
     /// Makes the mount's root a node of this tree, which is then held until the mount ends.
     pub async fn seal_root(self: &Arc<Self>, top: Attr) -> Result<()> {
         let role = Role::Fixed { parent: top.handle.ino, is_name_kept: true };
         let tree = self.hold_tree(&Caller::root(), top.handle).await?;
-        self.kernel.note_sealed(INodeNo::ROOT, SealedNode::new(tree, top, role));
+        self.kernel.note_sealed(INodeNo::ROOT, SealedNode::new(tree, top, role, None));
         Ok(())
     }
 
-    pub(super) async fn hold_tree(self: &Arc<Self>, caller: &Caller, top: Handle) -> Result<Arc<Tree>> {
+    async fn hold_tree(self: &Arc<Self>, caller: &Caller, top: Handle) -> Result<Arc<Tree>> {
         if let Some(tree) = self.sealed.trees.0.lock().get(&top.ino).and_then(Weak::upgrade) {
             return Ok(tree);
         }

@@ -29,8 +29,17 @@ pub fn seal(view: &mut View, author: &Author, ino: Ino, step: &SealStep) -> Step
     (view.plan.safe_only, view.plan.earns_no_grant) = (true, true);
     let (caller, mut node) = (author.caller, view.home(ino)?);
     match *step {
+        SealStep::Enter(seal) | SealStep::Mark(seal) | SealStep::Publish(seal)
+            if seal.sealer != caller.uid =>
+        {
+            return Err(Errno::NotPermitted.into());
+        }
         SealStep::Begin => {
-            let seal = SealId { top: node.handle(), serial: author.new_ino.0 };
+            // Every step can be repeated, so jobs that seal one tree at once help each other, and a rerun resumes.
+            let begun = view.marks(&node)?.pop().map(|mark| mark.seal);
+            let own = begun.filter(|seal| seal.top.ino == ino && seal.sealer == caller.uid);
+            let seal =
+                own.unwrap_or(SealId { top: node.handle(), serial: author.new_ino.0, sealer: caller.uid });
             mark_directory(view, caller, &mut node, seal)?;
             return Ok(Outcome::Sealing { seal, marked: 0, complete: false });
         }

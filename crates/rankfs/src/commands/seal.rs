@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use rankfs_admin::subtree::directory;
 use rankfs_client::{Paths, SealProgress, current_user};
@@ -20,7 +20,7 @@ const REDRAWS_PER_LINE: u64 = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A directory in a mount, which needs no credential, or else from the root of the file system (always, with --name)
+    /// A directory in a mount, which needs no credential, or else a path that starts with / at the root of the file system (always, with --name)
     path: PathBuf,
     /// Delete a sealed tree; its space is freed once no mount has it
     #[arg(long, conflicts_with = "name")]
@@ -35,10 +35,17 @@ pub struct Args {
 
 pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> Result<()> {
     let context = || format!("cannot {} {}", if remove { "remove" } else { "seal" }, path.display());
-    if !name && credential.is_none() && rankfs_mount::is_in_a_mount(&path) {
+    // None of this can be undone, so a name that is missing from a mount must not be taken for one in the root.
+    let is_in_a_mount = std::path::absolute(&path)?.ancestors().any(rankfs_mount::is_in_a_mount);
+    if !name && credential.is_none() && is_in_a_mount {
         let done = if remove { remove_through_mount(&path) } else { seal_through_mount(&path).await };
         return done.with_context(context);
     }
+    ensure!(
+        path.is_absolute(),
+        "{}: give its path from the root of the file system, starting with /",
+        context()
+    );
     let credential = credential.as_deref().unwrap_or(if name { "admin" } else { "client" });
     let work = async |paths: &Paths| match (remove, name) {
         (true, _) => remove_tree(paths, &path).await,

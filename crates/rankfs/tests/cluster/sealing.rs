@@ -1,7 +1,7 @@
 //! `rankfs seal` and open files, on real servers.
 
 use rankfs_client::file::{Access, Files};
-use rankfs_proto::Errno;
+use rankfs_proto::{Errno, Handle};
 
 use crate::harness::{Harness, eventually, small_plan};
 
@@ -51,4 +51,35 @@ async fn a_name_is_made_permanent_from_the_root_down() {
     cluster.refuses("fs mv /envs /other", "not permitted");
     cluster.run("fs mkdir /envs/new");
     cluster.run("check");
+}
+
+/// Both need an eviction through a mount. Here the writer is one that the census does not count, and nobody holds the top.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_opening_shows_neither_an_old_writers_bytes_nor_changes_after_its_tree_has_gone() {
+    let cluster = Harness::start(small_plan()).await;
+    let fs = cluster.client().await;
+    let (client, caller, files) = (fs.client(), fs.caller(), Files::new(fs.client().clone()));
+    let [reading, writing] = [libc::O_RDONLY, libc::O_WRONLY].map(Access::from_flags);
+    cluster.run("fs mkdir /env");
+    let top = fs.stat("/env").await.unwrap().handle;
+    let (file, attr) = files.create(caller, (top, b"file"), 0o644, writing, true).await.unwrap();
+    file.write(0, b"sealed").await.unwrap();
+    file.flush().await.unwrap();
+    drop(file);
+    client.link(caller, attr.handle, Handle::ROOT, b"other").await.unwrap();
+    let (uncounted, _) = files.open(caller, attr.handle, reading).await.unwrap();
+    cluster.run("seal /env");
+
+    let sealed = client.sealed_lookup(caller, top, b"file").await.unwrap();
+    uncounted.write(0, b"forged and longer").await.unwrap();
+    assert_eq!(files.open_sealed(caller, &sealed, reading).unwrap().read(0, 99).await.unwrap(), "sealed");
+    files.commit(attr.handle.ino).await;
+    drop(uncounted);
+
+    cluster.run("seal --remove /env");
+    eventually("the file is free", async || files.open(caller, attr.handle, writing).await.is_ok()).await;
+    let (file, _) = files.open(caller, attr.handle, writing).await.unwrap();
+    file.write(0, b"latest").await.unwrap();
+    file.flush().await.unwrap();
+    assert_eq!(files.open_sealed(caller, &sealed, reading).unwrap().read(0, 99).await, Err(Errno::Stale));
 }

@@ -262,6 +262,20 @@ fn a_change_during_the_walk_wins_and_the_void_seal_cannot_be_revived() {
 }
 
 #[test]
+fn sealers_of_one_tree_share_an_attempt_only_if_they_are_one_user() {
+    let (mut scene, tree) = scene_with_tree();
+    scene.by(A).change(chown(tree.top, 7));
+    let roots = mark_all(&mut scene, &tree);
+    assert_eq!(begin(&mut scene, tree.top), roots);
+    // The top's owner must not freeze the files that only root could mark.
+    assert_eq!(change_as(&mut scene, B, user(7), step(tree.top, SealStep::Publish(roots))), REFUSED);
+    let forged = SealStep::Publish(SealId { sealer: 7, ..roots });
+    assert_eq!(change_as(&mut scene, B, user(7), step(tree.top, forged)), Outcome::Error(Errno::Again));
+    assert_eq!(seal(&mut scene, B, user(7), tree.top), Err(SealError::NotOwned("./lib".to_owned())));
+    assert_eq!(end(scene), 0);
+}
+
+#[test]
 fn a_sealer_cannot_skip_a_directory_or_reach_outside_its_tree() {
     let (mut scene, tree) = scene_with_tree();
     let (seal, again, outside) = (begin(&mut scene, tree.top), Outcome::Error(Errno::Again), scene.dirs[1]);

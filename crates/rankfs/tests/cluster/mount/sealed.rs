@@ -7,6 +7,9 @@ use std::{
     process::Stdio,
 };
 
+use rankfs_client::Client;
+use rankfs_mount::{Mount, Options};
+
 use super::{
     Mounts, eventually, noise,
     users::{as_root, as_user},
@@ -214,4 +217,54 @@ fn jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back
     drop(version);
     assert!(job.wait().unwrap().success());
     eventually("the old version's space is free", || mounts.blocks_stored().is_empty());
+}
+
+#[test]
+fn a_name_that_a_mount_lacks_is_not_looked_for_in_the_root() {
+    Mounts::start().sh(&format!(
+        "{REFUSED}; mkdir a/v1 a/data a/one/v1; $RANKFS seal a/v1; $RANKFS seal a/one/v1
+        refused 'starting with /' $RANKFS seal data
+        cd a/one; $RANKFS seal --remove v1
+        refused 'No such file' $RANKFS seal --remove v1; refused 'No such file' $RANKFS seal data
+        refused 'starting with /' $RANKFS seal --name data
+        [[ -e ../v1 ]]; touch ../data/new"
+    ));
+}
+
+#[test]
+fn a_removed_tree_lasts_for_a_mount_of_a_part_of_it_and_for_whoever_sealed_it_from_inside() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir -p part a/one/{mounted,entered,unused}/lib; cd a/one
+        for tree in mounted entered unused; do echo text > $tree/lib/file; ln $tree/lib/file $tree.file; done");
+    mounts.sh("$RANKFS mount -o root=/one/mounted/lib part");
+    let part = OwnMount(mounts.cluster.scratch().join("part"));
+    let entered = mounts.sh(r#"b=$PWD/b; cd a/one/entered/lib; $RANKFS seal ..
+        $RANKFS seal /one/mounted; $RANKFS seal /one/unused
+        for tree in mounted entered unused; do $RANKFS seal --remove /one/$tree; done
+        timeout 60 bash -c "until touch $b/one/unused.file; do sleep 0.1; done"; sleep 0.5; cat file"#);
+    assert_eq!(entered, "text\n");
+    assert_eq!(fs::read(part.0.join("file")).unwrap(), b"text\n");
+    drop(part);
+    eventually("both trees have gone", || {
+        mounts.shell("touch b/one/mounted.file b/one/entered.file").output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn a_confined_mount_can_read_a_sealed_file_long_after_its_look_up() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir -p confined a/packages a/one/env/many; echo text > a/packages/file; ln a/packages/file a/one/env
+        (cd a/one/env/many; seq 2200 | xargs touch); $RANKFS seal a/one/env
+        $RANKFS credential issue tenant --path /one");
+    let (path, mut options) = (mounts.cluster.scratch().join("confined"), Options::new("tenant".into()));
+    options.root = "/one".into();
+    // The mount runs here, since only so can its client's memory for tokens be made small.
+    let forgetful = rankfs_client::Options { cache_entries: 1024, ..Default::default() };
+    let client =
+        mounts.runtime.block_on(Client::connect(mounts.cluster.scratch().join("tenant"), forgetful)).unwrap();
+    mounts.runtime.spawn(mounts.runtime.block_on(Mount::new(client, &path, &options)).unwrap().serve());
+    let _confined = OwnMount(path);
+    let read = mounts
+        .sh("stat confined/env/file > /dev/null; ls confined/env/many > /dev/null; cat confined/env/file");
+    assert_eq!(read, "text\n");
 }
