@@ -6,6 +6,7 @@ use std::{
     collections::BTreeSet,
     fs::File,
     io::{BufWriter, Read, Seek},
+    path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -13,20 +14,23 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{executor::block_on, future::try_join_all};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rankfs_client::Client;
+use rankfs_database::inspect::{Inspector, LostTail};
 use rankfs_namespace::{
     audit::{Audit, Damage, Fact, Passes, facts_of},
     rows::Key,
 };
+use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     Caller, Ino, RankId,
     control::RankMap,
     ops::{Answer, Query},
     time::{CACHE_LEASE, EVICT_AFTER},
 };
+use rankfs_rank::Edit;
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +63,30 @@ pub async fn check(client: &Client) -> Result<Verdict> {
         passes.add(&found);
     }
     Ok(Verdict { inodes, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
+}
+
+/// Reads the contents of every small file from its pack, straight from the store. Returns what is lost, in words.
+pub async fn check_packs(dir: &Path, map: &RankMap) -> Result<Vec<String>> {
+    let pools = ClusterConfig::load(dir)?.pools();
+    let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
+    let (metadata, data) = spawn_blocking(open).await??;
+    let ranks = map.living().map(|rank| {
+        let (metadata, data) = (metadata.clone(), data.clone());
+        let verify = async move {
+            let Some(inspector) = Inspector::open(metadata, rank).await? else { return Ok(Vec::new()) };
+            inspector.verify_packs::<Edit>(data).await.map(|report| report.lost)
+        };
+        // Decrypting would hold up the runtime's thread, which must go on renewing the sessions.
+        let verified = spawn_blocking(|| block_on(verify));
+        async move { verified.await?.with_context(|| format!("cannot verify the packs of rank {rank}")) }
+    });
+    let describe = |LostTail { key, pack }| {
+        let ino = Key::decode(&key).and_then(|key| key.bulk_owner()).unwrap_or(Ino(0));
+        format!(
+            "inode {ino} has lost contents, since {pack} is missing or damaged: restore that, or delete the file"
+        )
+    };
+    Ok(try_join_all(ranks).await?.into_iter().flatten().map(describe).collect())
 }
 
 /// What is being moved cannot be verified.

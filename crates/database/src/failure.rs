@@ -5,7 +5,10 @@ use std::time::Duration;
 use rankfs_proto::Instant;
 use rankfs_store::StoreError;
 
-use crate::journal::Tail;
+use crate::{
+    journal::Tail,
+    pack::{PackId, Pointer},
+};
 
 /// Why a follower or a database has stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +37,12 @@ pub enum Failure {
     /// Worth trying again.
     #[error(transparent)]
     Store(StoreError),
+    /// The same for an operation on this pack, though work that needs no pack can go on.
+    #[error("the data pool failed: {1}")]
+    DataPool(PackId, StoreError),
+    /// Only the row that points here is lost.
+    #[error("a pack is missing or damaged")]
+    DamagedPack(Pointer),
 }
 
 pub type Fallible<T> = Result<T, Failure>;

@@ -28,7 +28,7 @@ pub fn table(input: &[u8]) {
         if let Ok(block) = Block::decode(body) {
             assert!(block.rows().all(|row| block.get(Hashed::new(row.key)) == Some(row)));
             if let Ok(dense) = Dense::of(&block) {
-                assert!(block.rows().all(|row| dense.get(Hashed::new(row.key)) == Some(row.value)));
+                assert!(block.rows().all(|row| dense.get(Hashed::new(row.key)) == Some(row.kept())));
             }
         }
         let _ = decode_directory(body);

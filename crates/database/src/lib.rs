@@ -7,6 +7,7 @@
 //!  commit ─┬─ journal/   frames appended under the epoch guard ─────────── tailed by follower/
 //!          └─ memory/    memtable → sorted runs ──checkpoint──┐
 //!                        table/   layers in the store, cached ┴─ named by the manifest
+//!                          └─ pack/   the file contents in their rows, in the data pool
 //! ```
 
 mod database;
@@ -20,17 +21,20 @@ mod ledger;
 mod manifest;
 mod memory;
 mod objects;
+mod pack;
 mod rows;
 mod table;
 mod tuning;
+mod waits;
 mod work;
 
-pub use database::{Database, Loaded, Loader, Reservation, Sizes, UnusableTail};
+pub use database::{ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, UnusableTail, Wanted};
 pub use failure::{Failure, Halt};
 pub use follower::Follower;
 pub use ledger::Ledger;
-pub use table::Cold;
+pub use pack::Packing;
 pub use tuning::Tuning;
+pub use waits::{Cold, Miss};
 pub use work::Done;
 
 /// Numbers records from 1. It rises for ever, across epochs.

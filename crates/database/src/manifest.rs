@@ -11,6 +11,7 @@ use crate::{
     journal::Position,
     ledger::StoredLedger,
     objects::{Id, Object, Objects},
+    pack::Catalog,
     table::{HotBlocks, Sample, StoredTable},
 };
 
@@ -22,6 +23,7 @@ pub struct Manifest {
     /// By layer, oldest first, and then by key.
     pub tables: Vec<StoredTable>,
     pub sample: Sample,
+    pub packs: Catalog,
     /// What the holder had cached, for followers to cache too.
     pub hot: Vec<HotBlocks>,
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     failure::{Failure, Fallible, SHORT_PAUSE},
     journal::Tail,
+    pack::PackId,
 };
 
 /// Tries within one job, so that a long compaction survives a hiccup.
@@ -41,6 +42,10 @@ pub enum Object {
     Abandoned(Tail),
     Table(Id, u32),
     Ledger(Id, u32),
+    /// The only kind that lies in the data pool.
+    Pack(PackId),
+    /// Empty. This pack may exist, though no manifest names it.
+    Marker(PackId),
 }
 
 #[derive(Clone)]
@@ -65,10 +70,16 @@ impl Objects {
             }
             Object::Table(id, part) => format!("{prefix}table.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Ledger(id, part) => format!("{prefix}ledger.{:08}.{:08}.{part}", id.epoch, id.number),
+            Object::Pack(PackId { writer: id, part }) => {
+                format!("{prefix}pack.{:08}.{:08}.{part}", id.epoch, id.number)
+            }
+            Object::Marker(PackId { writer: id, part }) => {
+                format!("{prefix}marker.{:08}.{:08}.{part}", id.epoch, id.number)
+            }
         }
     }
 
-    /// The inverse of `name`, for the objects that can become garbage.
+    /// The inverse of `name`, for the objects of the metadata pool that can become garbage.
     fn parse(&self, name: &str) -> Option<Object> {
         let fields: Vec<&str> = name.strip_prefix(&self.prefix())?.split('.').collect();
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
@@ -76,6 +87,7 @@ impl Objects {
             ("journal", []) => Some(Object::Segment(id)),
             ("table", [part]) => Some(Object::Table(id, part.parse().ok()?)),
             ("ledger", [part]) => Some(Object::Ledger(id, part.parse().ok()?)),
+            ("marker", [part]) => Some(Object::Marker(PackId { writer: id, part: part.parse().ok()? })),
             _ => None,
         }
     }

@@ -2,10 +2,10 @@
 
 use crate::{
     Tuning,
-    format::filter::Hashed,
+    format::{filter::Hashed, row::Kept},
     manifest::Manifest,
     memory::Recent,
-    table::{Cold, Fetcher, Sample, Tables},
+    table::{ColdPiece, Fetcher, Sample, Tables},
     work::Trash,
 };
 
@@ -30,9 +30,9 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get(&mut self, key: Hashed) -> Result<Option<&[u8]>, Cold> {
+    pub fn get(&mut self, key: Hashed) -> Result<Option<Kept<'_>>, ColdPiece> {
         if let Some(row) = self.recent.get(key) {
-            return Ok(row.value);
+            return Ok(row.kept());
         }
         let (now, mut first_miss) = (self.tables.tick, None);
         // After a miss it goes on, so that what older layers lack is fetched at the same time.
@@ -40,7 +40,7 @@ impl Rows {
             match table.get(key, now) {
                 Ok(None) => {}
                 Ok(Some(value)) => return first_miss.map_or(Ok(value), Err),
-                Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
+                Err(cold) => first_miss = first_miss.or(Some(self.fetcher.waits.want(cold, now))),
             }
         }
         first_miss.map_or(Ok(None), Err)
@@ -65,7 +65,7 @@ impl Rows {
 
     /// For when the running jobs have been disowned.
     pub fn forget_jobs(&mut self) {
-        self.recent.packing = false;
+        self.recent.merging = false;
         self.fetcher.restart();
     }
 }

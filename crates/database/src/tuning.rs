@@ -9,7 +9,7 @@ const MIB: usize = 1 << 20;
 pub struct Tuning {
     /// Cached blocks, indexes and filters. A compaction may briefly hold as much again.
     pub cache_bytes: usize,
-    /// Keys and values in the memtable before it is packed into a sorted run.
+    /// Keys and values in the memtable before it becomes a sorted run.
     pub memtable_bytes: usize,
     /// Journal between checkpoints. Writers are throttled at four times this.
     pub checkpoint_bytes: usize,
@@ -27,6 +27,24 @@ pub struct Tuning {
     pub tables_per_rank: usize,
     /// The estimate of dead bytes follows one row for about this many. A change skews it until the next full merge.
     pub bytes_per_sample: usize,
+    /// A shorter tail stays in its table, where it costs little more than a pointer would.
+    pub min_packed_bytes: usize,
+    /// A pack ends with the entry that takes it past this.
+    pub pack_bytes: usize,
+    /// Repacking may rewrite every table, so it waits until that costs no more than this for each byte that it frees.
+    pub table_bytes_per_freed_byte: u64,
+    /// Cached pages of packs, besides `cache_bytes`.
+    pub pack_cache_bytes: usize,
+    /// The least that is read of a pack.
+    pub page_bytes: usize,
+    /// What is read of a pack when its entries are being read in turn.
+    pub read_ahead_bytes: usize,
+    /// Records waiting for the next append before contents have to wait. Others' changes share that append.
+    pub unsent_contents_bytes: usize,
+    /// After this long with no answer from the data pool, a checkpoint does without it.
+    pub data_pool_patience: Duration,
+    /// For this long, the pack of a job that failed or died is deleted again at each search for leaks.
+    pub watch_strays_for: Duration,
     /// Rows, live or deleted, that one call to `scan` steps over.
     pub scan_rows: usize,
     /// How often a follower reads the journal.
@@ -53,6 +71,16 @@ impl Default for Tuning {
             object_bytes: 4 * MIB,
             tables_per_rank: 256,
             bytes_per_sample: MIB,
+            min_packed_bytes: 256,
+            pack_bytes: 8 * MIB,
+            table_bytes_per_freed_byte: 8,
+            pack_cache_bytes: 256 * MIB,
+            page_bytes: 32 * KIB,
+            read_ahead_bytes: MIB,
+            unsent_contents_bytes: 256 * KIB,
+            // Ceph takes about 7 s to go round a dead disk.
+            data_pool_patience: Duration::from_secs(10),
+            watch_strays_for: Duration::from_secs(7 * 24 * 3600),
             scan_rows: 8192,
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(500),
@@ -76,6 +104,15 @@ impl Tuning {
             object_bytes: 700,
             tables_per_rank: 32,
             bytes_per_sample: 500,
+            min_packed_bytes: 2,
+            pack_bytes: 200,
+            table_bytes_per_freed_byte: 1000,
+            pack_cache_bytes: KIB,
+            page_bytes: 32,
+            read_ahead_bytes: 128,
+            unsent_contents_bytes: 500,
+            data_pool_patience: Duration::from_secs(2),
+            watch_strays_for: Duration::from_secs(600),
             scan_rows: 8,
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(20),

@@ -1,6 +1,6 @@
 //! Why an operation did not run to its end.
 
-use rankfs_database::Cold;
+use rankfs_database::{Cold, Miss};
 use rankfs_proto::{Errno, Handle, Ino, RankId, Resource};
 
 #[derive(Debug)]
@@ -49,9 +49,12 @@ impl From<Obstacle> for Stop {
     }
 }
 
-impl From<Cold> for Stop {
-    fn from(cold: Cold) -> Stop {
-        Stop::Wait(Obstacle::Block(cold))
+impl From<Miss> for Stop {
+    fn from(miss: Miss) -> Stop {
+        match miss {
+            Miss::Cold(cold) => Stop::Wait(Obstacle::Block(cold)),
+            Miss::Damaged => Errno::Io.into(),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The rank as the namespace's operations see it.
 
-use rankfs_database::{Cold, Database, Key as RawKey, Seq};
+use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
     Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, View, Visitor, rows::SessionNo,
 };
@@ -52,12 +52,22 @@ struct RankHost<'a> {
 }
 
 impl Host for RankHost<'_> {
-    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Cold> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
         self.db.get(key)
     }
 
-    fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<Option<RawKey>, Cold> {
-        self.db.scan(from, to, visit)
+    fn get_head(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        self.db.get_head(key)
+    }
+
+    fn scan(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        wanted: Wanted,
+        visit: &mut Visitor,
+    ) -> Result<Option<RawKey>, Miss> {
+        self.db.scan_for(wanted, from, to, visit)
     }
 
     fn last_record(&self) -> Seq {

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::executor::block_on;
-use rankfs_database::{Database, Follower, Tuning};
+use rankfs_database::{Database, Follower, Packing, Tuning};
 use rankfs_fuzz::Rig;
 use rankfs_proto::{
     Instant, Now, Role,
@@ -56,7 +56,9 @@ fn new_rank() -> Rank {
 }
 
 fn new_database() -> Database<Ledger> {
-    let mut follower = Follower::new(Arc::new(MemoryStore::new()), 0, Tuning::tiny());
+    let store = Arc::new(MemoryStore::new());
+    let packing = Packing { data_pool: store.clone(), secret: [0; 32], head_length: rankfs_namespace::rows::head_length };
+    let mut follower = Follower::new(store, packing, 0, Tuning::tiny());
     follower.take_over(1);
     while !follower.is_ready() {
         let mut jobs = Vec::new();

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 
+use indicatif::HumanBytes;
 use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
 
 use crate::{
@@ -16,7 +17,8 @@ pub struct Report<'a>(pub &'a ClusterStatus);
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let status = self.0;
-        let mut sections = vec![ranks(status), standbys(status), monitors(status), takeovers(status)];
+        let mut sections =
+            vec![ranks(status), packs(status), standbys(status), monitors(status), takeovers(status)];
         sections.push(health(status));
         sections.retain(|section| !section.is_empty());
         f.write_str(&sections.join("\n\n"))
@@ -39,6 +41,19 @@ fn ranks(status: &ClusterStatus) -> String {
         ]
     });
     table(["RANK", "PHASE", "EPOCH", "SERVER", "PID", "ADDRESS", "CLIENTS", "INODES", "TAKEOVER (ms)"], rows)
+}
+
+fn packs(status: &ClusterStatus) -> String {
+    let counters = status.living_ranks().filter_map(|rank| Some(rank.status.as_ref()?.counters));
+    let (packs, live, dead) = counters.fold((0, 0, 0), |(packs, live, dead), rank| {
+        (packs + rank.packs, live + rank.live_pack_bytes, dead + rank.dead_pack_bytes)
+    });
+    match packs {
+        0 => String::new(),
+        _ => {
+            format!("small files: {} live and {} dead, in {packs} packs", HumanBytes(live), HumanBytes(dead))
+        }
+    }
 }
 
 pub fn state(rank: &RankInfo) -> String {

@@ -63,7 +63,7 @@ pub async fn audit(cluster: &Path, history: &Path) -> Result<()> {
     let interface = Interface::Library(Library::new(paths.clone(), layout.clone()));
     let session = Session::new(interface, layout, Recorder::create(history, "audit")?);
     session.recorder.record(
-        match timeout(AUDIT_PATIENCE, read_everything(&session, &paths, history)).await {
+        match timeout(AUDIT_PATIENCE, read_everything(cluster, &session, &paths, history)).await {
             Ok(Ok(())) => Event::Audited,
             Ok(Err(error)) => Event::Broken(Promise::Intact, format!("the audit failed: {error:#}")),
             Err(_) => Event::Broken(Promise::Takeover, "the audit got no answer".into()),
@@ -73,7 +73,7 @@ pub async fn audit(cluster: &Path, history: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn read_everything(session: &Session, paths: &Paths, history: &Path) -> Result<()> {
+async fn read_everything(cluster: &Path, session: &Session, paths: &Paths, history: &Path) -> Result<()> {
     let damaged = |what| session.recorder.record(Event::Broken(Promise::Intact, what));
     for cell in session.layout.cells() {
         for slot in 0..SLOTS {
@@ -86,6 +86,7 @@ async fn read_everything(session: &Session, paths: &Paths, history: &Path) -> Re
     jobs::read_every_file(paths, history, &session.recorder).await?;
     let verdict = check::check(paths.client()).await?;
     verdict.damage.iter().for_each(|damage| damaged(format!("`rankfs check` says: {damage}")));
+    check::check_packs(cluster, &paths.client().map()).await?.into_iter().for_each(damaged);
     if verdict.unverified > 0 {
         damaged(format!("`rankfs check` could not verify {} inodes", verdict.unverified));
     }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rankfs_database::{Cold, Database, Done, Follower, Tuning, inspect::Inspector};
+use rankfs_database::{Database, Done, Follower, Miss, Packing, Tuning, inspect::Inspector};
 use rankfs_proto::{Instant, machine::Job};
 use rankfs_store::SharedStore;
 use tokio::runtime::Handle;
@@ -48,7 +48,9 @@ pub fn memory() -> [u64; 2] {
 
 impl Site {
     pub fn standby(&self, tuning: Tuning) -> Standby {
-        let machine = Follower::new(self.store.clone(), self.rank, tuning);
+        let packing =
+            Packing { data_pool: self.store.clone(), secret: [0; 32], head_length: |_, value| value.len() };
+        let machine = Follower::new(self.store.clone(), packing, self.rank, tuning);
         Driven {
             machine,
             runtime: self.runtime.clone(),
@@ -125,11 +127,12 @@ impl Holder {
     }
 
     /// Waits out every miss.
-    pub fn retry<T>(&mut self, mut read: impl FnMut(&mut Database<Results>) -> Result<T, Cold>) -> T {
+    pub fn retry<T>(&mut self, mut read: impl FnMut(&mut Database<Results>) -> Result<T, Miss>) -> T {
         loop {
             let cold = match read(&mut self.machine) {
                 Ok(answer) => return answer,
-                Err(cold) => cold,
+                Err(Miss::Cold(cold)) => cold,
+                Err(Miss::Damaged) => panic!("a row is damaged"),
             };
             self.turn(Duration::ZERO);
             while !self.machine.take_warmed().contains(&cold) {

@@ -1,6 +1,6 @@
 //! Rows with the shapes and sizes of a rank's. Everything about a file follows from its number.
 
-use rankfs_database::{Cold, Database, Key, Ledger, Value};
+use rankfs_database::{Database, Key, Ledger, Miss, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -106,7 +106,7 @@ impl File {
     }
 
     /// Three gets if it should exist, and one if not.
-    pub fn check(self, database: &mut Database<Results>, exists: bool) -> Result<(), Cold> {
+    pub fn check(self, database: &mut Database<Results>, exists: bool) -> Result<(), Miss> {
         let (key, value) = self.entry();
         assert_eq!(database.get(&key)?, exists.then_some(&value[..]));
         if exists {

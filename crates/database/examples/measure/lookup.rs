@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rankfs_database::{Cold, Loader, Tuning};
+use rankfs_database::{Cold, Loader, Miss, Tuning};
 
 use crate::{
     driver::{Holder, Site, memory, thread_time},
@@ -85,7 +85,8 @@ fn look_up(holder: &mut Holder, draw: &mut impl FnMut() -> File, duration: Durat
         for file in woken.into_iter().chain((0..if busy { 256 } else { 0 }).map(|_| draw())) {
             match file.check(&mut holder.machine, true) {
                 Ok(()) => answered += 1,
-                Err(cold) => {
+                Err(Miss::Damaged) => panic!("a row is damaged"),
+                Err(Miss::Cold(cold)) => {
                     misses += 1;
                     waiting.entry(cold).or_default().push(file);
                 }

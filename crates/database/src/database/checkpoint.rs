@@ -12,12 +12,15 @@ use crate::{
     manifest::Checkpoint,
     memory::Frozen,
     objects::Id,
+    pack::Packer,
     table::{Budget, Built, Sample, TableBuilder, Warmth},
     work::Jobs,
 };
 
 /// Writers are throttled when the journal holds this many checkpoints' worth.
 const MAX_DEBT: u64 = 4;
+/// File contents wait sooner, which leaves the rest of the journal to other changes.
+const MAX_DEBT_FOR_CONTENTS: u64 = 2;
 /// On a store that is nearly full, checkpoints come this much more often, so that the journal is as much shorter.
 const HASTE_WHEN_FULL: u64 = 4;
 
@@ -72,7 +75,15 @@ impl<L: Ledger> Database<L> {
     }
 
     pub(super) fn owes_too_much(&self) -> bool {
-        let limit = MAX_DEBT * self.checkpoint_bytes() + self.checkpoints.excused * 5 / 4;
+        self.owes(MAX_DEBT)
+    }
+
+    pub(super) fn owes_much(&self) -> bool {
+        self.owes(MAX_DEBT_FOR_CONTENTS)
+    }
+
+    fn owes(&self, checkpoints: u64) -> bool {
+        let limit = checkpoints * self.checkpoint_bytes() + self.checkpoints.excused * 5 / 4;
         !self.tuning.hold_checkpoints && self.debt() >= limit
     }
 
@@ -84,7 +95,7 @@ impl<L: Ledger> Database<L> {
         let journaled = self.journal.framed.volume - self.checkpoints.latest.position.volume;
         let deleted = self.checkpoints.deleted_samples * self.tuning.bytes_per_sample as u64;
         journaled.max(deleted) >= self.checkpoint_bytes()
-            || (self.scans_suffer() && !self.compactions.scans_await_a_merge)
+            || (self.wants_dead_rows_gone() && !self.compactions.awaits_a_merge)
     }
 
     /// Called just after a frame was made, when rows and ledger hold exactly the records up to its end.
@@ -104,7 +115,8 @@ impl<L: Ledger> Database<L> {
         let (tables, sample) = (&self.rows.tables, self.rows.sample.clone());
         let budget = Budget::new(self.tuning.cache_bytes / 2, &self.tuning);
         let output =
-            TableBuilder::new(objects.clone(), id, self.tuning.clone(), budget, tables.stored_bytes());
+            TableBuilder::new(objects.clone(), id, self.tuning.clone(), budget, tables.stored_bytes())
+                .with_packer(self.packer(id).map(Packer::caching));
         let is_oldest = tables.layers().is_empty();
         let job = Job::heavy(async move {
             let ledger = StoredLedger::write(&objects, id, &ledger, object_bytes).await?;
@@ -132,7 +144,7 @@ impl<L: Ledger> Database<L> {
             return;
         };
         mark!("database: a checkpoint was taken");
-        self.compactions.scans_await_a_merge |= self.scans_suffer();
+        self.compactions.awaits_a_merge |= self.wants_dead_rows_gone();
         let rows = &mut self.rows;
         rows.tables.push_layer(layer.tables);
         rows.sample.add_layer(hidden, layer.sampled);
@@ -141,6 +153,7 @@ impl<L: Ledger> Database<L> {
         self.checkpoints.writing = None;
         self.publisher
             .change(previous.ledger.objects().chain(self.journal.trim(checkpoint.position.segment)));
+        self.install_packs(layer.packs);
     }
 }
 

@@ -1,5 +1,7 @@
 //! Starts compactions, runs their steps, and puts the results to use. Small ones run beside a big one.
 
+use std::sync::Arc;
+
 use rankfs_proto::{machine::Job, mark};
 
 use super::{Database, Finished};
@@ -7,9 +9,10 @@ use crate::{
     Ledger,
     failure::Fallible,
     objects::Id,
+    pack::PackId,
     table::{
         Budget, TableBuilder,
-        compact::{Rules, Step, Stepped},
+        compact::{Repacking, Rules, Step, Stepped},
         pick_span, table_bytes,
     },
     work::Jobs,
@@ -24,14 +27,17 @@ pub struct Compactions {
     running: Vec<Compaction>,
     /// Dead rows that scans have stepped over since all the layers were last merged.
     pub stepped_over: u64,
-    /// A checkpoint has put those rows into the tables, where a merge can drop them.
-    pub scans_await_a_merge: bool,
+    /// Somebody needs every dead row gone.
+    pub must_merge_all: bool,
+    /// A checkpoint has put the dead rows into the tables, where a merge can drop them.
+    pub awaits_a_merge: bool,
 }
 
 struct Compaction {
     /// Oldest first. Those that have been used up are no longer among the tables.
     layers: Vec<Id>,
     budget: Budget,
+    repacking: Repacking,
     /// The name of what its running step writes.
     output: Option<Id>,
 }
@@ -44,13 +50,20 @@ impl Compactions {
     pub fn is_idle(&self) -> bool {
         self.running.is_empty()
     }
+
+    pub fn empty_only(&mut self, may_empty: impl Fn(PackId) -> bool) {
+        for compaction in &mut self.running {
+            Arc::make_mut(&mut compaction.repacking.victims).retain(|pack| may_empty(*pack));
+        }
+    }
 }
 
 impl<L: Ledger> Database<L> {
     /// Once scans have stepped over as many dead rows as there are rows, merging everything would have cost no more.
-    pub(super) fn scans_suffer(&self) -> bool {
+    pub(super) fn wants_dead_rows_gone(&self) -> bool {
         let rows: u64 = self.rows.tables.layers().iter().map(|layer| layer.rows).sum();
-        self.compactions.stepped_over > rows + WASTED_SCANS * self.tuning.scan_rows as u64
+        self.compactions.must_merge_all
+            || self.compactions.stepped_over > rows + WASTED_SCANS * self.tuning.scan_rows as u64
     }
 
     /// Dead rows and tombstones stay stored, and slow scans, until a merge reaches the oldest layer.
@@ -60,15 +73,18 @@ impl<L: Ledger> Database<L> {
         let tombstones: u64 = layers.iter().map(|layer| layer.tombstones).sum();
         tombstones * 4 > rows
             || self.rows.sample.is_dead_beyond_one_in(self.space.tolerates_one_dead_byte_in())
-            || self.compactions.scans_await_a_merge
+            || self.compactions.awaits_a_merge
     }
 
     fn begin_compaction(&mut self) {
+        let victims = if self.compactions.is_idle() { self.packs_to_empty() } else { Arc::default() };
         let layers = self.rows.tables.layers();
         let is_busy = |id| self.compactions.running.iter().any(|compaction| compaction.layers.contains(id));
         let free = &layers[layers.iter().rposition(|layer| is_busy(&layer.id)).map_or(0, |last| last + 1)..];
-        let chosen = if self.compactions.is_idle() && self.should_merge_everything() {
-            (self.compactions.stepped_over, self.compactions.scans_await_a_merge) = (0, false);
+        let chosen = if self.compactions.is_idle() && (!victims.is_empty() || self.should_merge_everything())
+        {
+            (self.compactions.stepped_over, self.compactions.awaits_a_merge) = (0, false);
+            self.compactions.must_merge_all = false;
             layers
         } else {
             let sizes: Vec<u64> = free.iter().map(|layer| layer.bytes).collect();
@@ -77,7 +93,8 @@ impl<L: Ledger> Database<L> {
         };
         let layers = chosen.iter().map(|layer| layer.id).collect();
         let budget = Budget::new(self.tuning.cache_bytes.max(self.rows.tables.cached_bytes()), &self.tuning);
-        self.compactions.running.push(Compaction { layers, budget, output: None });
+        let repacking = Repacking { victims, began_after: self.last_id };
+        self.compactions.running.push(Compaction { layers, budget, repacking, output: None });
     }
 
     pub(super) fn compact(&mut self, jobs: &mut Jobs<L>) {
@@ -99,6 +116,7 @@ impl<L: Ledger> Database<L> {
         compaction.layers.retain(|id| !tables.of_layer(*id).is_empty());
         let layers: Vec<_> = compaction.layers.iter().map(|id| tables.of_layer(*id)).collect();
         let rules = Rules {
+            repacking: compaction.repacking.clone(),
             drops_tombstones: tables.layers().first().map(|layer| &layer.id) == compaction.layers.first(),
             table_bytes: table_bytes(tables.stored_bytes(), &self.tuning),
         };
@@ -114,7 +132,9 @@ impl<L: Ledger> Database<L> {
         let budget = compaction.budget.after_filters_of(earlier.map(|table| &table.stored), &self.tuning);
         let (rank_bytes, id, objects) = (tables.stored_bytes(), self.new_id(), self.objects.clone());
         compaction.output = Some(id);
-        let output = TableBuilder::new(objects.clone(), id, self.tuning.clone(), budget, rank_bytes);
+        let packer = self.packer(id).map(|packer| packer.emptying(compaction.repacking.victims.clone()));
+        let output = TableBuilder::new(objects.clone(), id, self.tuning.clone(), budget, rank_bytes)
+            .with_packer(packer);
         let job = async move { objects.as_holder(id.epoch, step.run(objects.clone(), output).await).await };
         jobs.run(Job::heavy(job), move |result| Finished::Compaction(id, result));
         true
@@ -125,12 +145,14 @@ impl<L: Ledger> Database<L> {
         let compaction = self.compactions.running.iter_mut().find(|compaction| compaction.output == Some(id));
         let compaction = compaction.expect("it was running");
         compaction.output = None;
-        let stepped = result?;
+        let mut stepped = result?;
+        let packs = std::mem::take(&mut stepped.built.packs);
         compaction.budget = stepped.built.budget;
         self.rows.sample.dropped(stepped.dropped);
         let used_up = self.rows.tables.take_step(&compaction.layers, stepped);
         self.publisher.change(used_up.iter().flat_map(|table| table.stored.objects()));
         self.rows.trash.put(used_up);
+        self.install_packs(packs);
         Ok(())
     }
 }

@@ -22,11 +22,13 @@ pub struct Garbage {
     doomed: Vec<Object>,
     deleting: usize,
     list_at: Instant,
+    /// A job has failed, or a predecessor may have died in one, since the last listing came back.
+    pub has_suspicions: bool,
 }
 
 impl Garbage {
     pub fn new(list_at: Instant) -> Garbage {
-        Garbage { doomed: Vec::new(), deleting: 0, list_at }
+        Garbage { doomed: Vec::new(), deleting: 0, list_at, has_suspicions: true }
     }
 
     pub fn doom(&mut self, objects: impl Iterator<Item = Object>) {
@@ -40,6 +42,7 @@ impl Garbage {
 
     pub fn suspect_leak(&mut self, list_at: Instant) {
         self.list_at = self.list_at.min(list_at);
+        self.has_suspicions = true;
     }
 
     /// What could not be deleted is found again by a listing.
@@ -66,10 +69,15 @@ impl<L: Ledger> Database<L> {
         }
     }
 
-    pub(super) fn listed(&mut self, result: Fallible<Vec<Object>>) -> Fallible<()> {
-        for object in result? {
-            if !self.needs(object) && !self.garbage.doomed.contains(&object) {
-                mark!("database: a leaked object was found");
+    pub(super) fn listed(&mut self, now: Instant, result: Fallible<Vec<Object>>) -> Fallible<()> {
+        let objects = result?;
+        self.garbage.has_suspicions = false;
+        for object in objects {
+            if self.needs(object) || self.garbage.doomed.contains(&object) {
+                continue;
+            }
+            mark!("database: a leaked object was found");
+            if !matches!(object, Object::Marker(pack) if !self.packs.settle_marker(pack, now, &self.tuning)) {
                 self.garbage.doomed.push(object);
             }
         }
@@ -84,7 +92,8 @@ impl<L: Ledger> Database<L> {
                 || self.compactions.is_writing(id)
         };
         let in_use = match object {
-            Object::Manifest | Object::Formatted | Object::Abandoned(_) => true,
+            Object::Manifest | Object::Formatted | Object::Abandoned(_) | Object::Pack(_) => true,
+            Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),
             Object::Table(id, part) => is_unfinished(id) || self.rows.tables.use_object(id, part),
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,

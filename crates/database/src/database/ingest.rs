@@ -43,7 +43,7 @@ impl Loader {
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
         assert!(self.last.as_deref() < Some(key), "rows must be loaded in ascending order");
         self.last = Some(Key::from_slice(key));
-        if self.builder.push(Row { key, value: Some(value) }, Warmth::Cold) {
+        if self.builder.push(Row::new(key, Some(value)), Warmth::Cold) {
             let written = self.builder.write().await;
             self.builder.discard_unless(written).await?;
         }

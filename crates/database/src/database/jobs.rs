@@ -8,13 +8,14 @@ use rankfs_proto::{
 };
 use rankfs_store::{Space, StoreError};
 
-use super::{Database, checkpoint::Written, throttle::SLOW_APPEND};
+use super::{Database, Packs, checkpoint::Written, throttle::SLOW_APPEND};
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
     journal::frame::Handover,
-    memory::Packed,
+    memory::Merged,
     objects::{Id, Object},
+    pack::{FetchedPages, PackId},
     rows::Rows,
     table::{Fetched, compact::Stepped},
     work::{Jobs, Outcome},
@@ -30,10 +31,12 @@ pub enum Lane {
     Compaction,
     Manifest,
     Garbage,
+    PackRead,
+    PackUpkeep,
 }
 
 impl Lane {
-    pub const ALL: [Lane; 7] = [
+    pub const ALL: [Lane; 9] = [
         Lane::Append,
         Lane::Fetch,
         Lane::Spare,
@@ -41,6 +44,8 @@ impl Lane {
         Lane::Compaction,
         Lane::Manifest,
         Lane::Garbage,
+        Lane::PackRead,
+        Lane::PackUpkeep,
     ];
 
     pub fn work(self) -> &'static str {
@@ -52,6 +57,8 @@ impl Lane {
             Lane::Compaction => "compact tables",
             Lane::Manifest => "write the manifest",
             Lane::Garbage => "delete unused objects",
+            Lane::PackRead => "read a pack",
+            Lane::PackUpkeep => "delete unused packs",
         }
     }
 }
@@ -60,13 +67,16 @@ pub enum Finished {
     Append(Fallible<()>),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
-    Packed(Packed),
+    Merged(Merged),
     Checkpoint(Fallible<Written>),
     Compaction(Id, Fallible<Stepped>),
     Manifest(Fallible<()>),
     Deletion(Fallible<()>),
     Listing(Fallible<Vec<Object>>),
     Space(Result<Space, StoreError>),
+    Pages(FetchedPages),
+    PackDeletion(PackId, Fallible<()>),
+    Probe(Fallible<()>),
 }
 
 impl<L: Ledger> From<Finished> for Outcome<L> {
@@ -93,12 +103,17 @@ impl<L: Ledger> Database<L> {
                 self.begin_checkpoint(jobs);
             }
         }
-        let had_warmed = self.rows.fetcher.has_warmed();
+        let had_warmed = self.rows.fetcher.waits.has_warmed();
         if is_open(Lane::Fetch) {
             let (Rows { fetcher, tables, .. }, epoch) = (&mut self.rows, Some(self.last_id.epoch));
             while let Some(job) = fetcher.next_job(tables, &self.objects, epoch) {
                 jobs.run(job, Finished::Fetched);
             }
+        }
+        while is_open(Lane::PackRead)
+            && let Some(job) = self.packs.cache.next_job()
+        {
+            jobs.run(job, Finished::Pages);
         }
         if is_open(Lane::Spare) {
             jobs.run(self.journal.create_spare(now), |(id, result)| Finished::Spare(id, result));
@@ -111,15 +126,20 @@ impl<L: Ledger> Database<L> {
             self.collect_garbage(now, jobs);
             self.watch_space(jobs);
         }
+        if upkeep && is_open(Lane::PackUpkeep) {
+            self.tend_packs(now, jobs);
+        }
         if upkeep && is_open(Lane::Compaction) {
             self.compact(jobs);
         }
         self.throttled_since = self.throttled().then(|| self.throttled_since.unwrap_or(now));
-        jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
+        jobs.run(self.rows.recent.merge(&self.tuning), Finished::Merged);
         jobs.empty(&mut self.rows.trash);
-        self.rows.tables.maintain(now, self.rows.fetcher.oldest_awaited());
+        let awaited = self.rows.fetcher.waits.oldest().into_iter().chain(self.packs.cache.oldest_awaited());
+        self.rows.tables.maintain(now, awaited.min());
+        self.packs.cache.maintain(now, self.rows.tables.tick);
         // A piece can turn out to need no read, and then no job comes back to say so.
-        let newly_warmed = (self.rows.fetcher.has_warmed() && !had_warmed).then_some(now);
+        let newly_warmed = (self.rows.fetcher.waits.has_warmed() && !had_warmed).then_some(now);
         let append = is_open(Lane::Append).then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         pauses
@@ -135,7 +155,7 @@ impl<L: Ledger> Database<L> {
             return;
         }
         let (lane, result) = match finished {
-            Finished::Packed(packed) => return self.rows.recent.packed(packed, &mut self.rows.trash),
+            Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Space(result) => return self.space_measured(result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {
@@ -150,7 +170,13 @@ impl<L: Ledger> Database<L> {
             Finished::Compaction(id, result) => (Lane::Compaction, self.stepped(id, result)),
             Finished::Manifest(result) => (Lane::Manifest, self.published(result)),
             Finished::Deletion(result) => (Lane::Garbage, self.garbage.deleted(result)),
-            Finished::Listing(result) => (Lane::Garbage, self.listed(result)),
+            Finished::Listing(result) => (Lane::Garbage, self.listed(now, result)),
+            Finished::Pages(pages) => {
+                let (Packs { cache, catalog, .. }, tick) = (&mut self.packs, self.rows.tables.tick);
+                (Lane::PackRead, cache.fetched(pages, |pack| catalog.is_in_use(pack), tick))
+            }
+            Finished::PackDeletion(pack, result) => (Lane::PackUpkeep, self.packs.deleted(now, pack, result)),
+            Finished::Probe(result) => return self.packs.probed(now, result, &self.tuning),
         };
         match result {
             Ok(()) => self.backoffs[lane as usize].succeed(),
@@ -175,14 +201,32 @@ impl<L: Ledger> Database<L> {
         Ok(())
     }
 
+    /// The job that failed is begun again at once, since it will not meet the same trouble.
+    fn go_on_without_those_packs(&mut self, now: Instant) {
+        self.garbage.suspect_leak(now + self.tuning.tidy_after);
+        self.compactions.empty_only(|pack| self.packs.may_empty(pack));
+    }
+
     fn fail(&mut self, now: Instant, lane: Lane, failure: Failure) {
         match (failure, lane) {
-            (Failure::Store(error), Lane::Append | Lane::Fetch) => {
+            (Failure::Store(error), Lane::Append | Lane::Fetch)
+            | (Failure::DataPool(_, error), Lane::PackRead) => {
                 self.backoffs[lane as usize].fail(now + SHORT_PAUSE, error)
             }
             (Failure::Store(error), _) => {
                 self.garbage.suspect_leak(now + self.tuning.tidy_after);
                 self.backoffs[lane as usize].fail(now + self.tuning.retry_after, error);
+            }
+            (Failure::DataPool(_, error), Lane::PackUpkeep) => {
+                self.backoffs[lane as usize].fail(now + self.tuning.retry_after, error)
+            }
+            (Failure::DataPool(pack, error), _) => {
+                self.packs.begin_outage(now, pack, error, &self.tuning);
+                self.go_on_without_those_packs(now);
+            }
+            (Failure::DamagedPack(pointer), _) => {
+                self.packs.cache.note_damage(pointer);
+                self.go_on_without_those_packs(now);
             }
             (Failure::Fenced, _) => {
                 mark!("database: a holder found itself fenced");

@@ -6,6 +6,7 @@ mod copies;
 mod garbage;
 mod ingest;
 mod jobs;
+mod packs;
 mod publish;
 mod read;
 mod space;
@@ -20,21 +21,24 @@ use garbage::Garbage;
 pub use ingest::{Loaded, Loader, Reservation};
 pub use jobs::Finished;
 use jobs::Lane;
+pub use packs::ContentsRoom;
+use packs::Packs;
 use publish::Publisher;
 use rankfs_proto::Instant;
 use rankfs_store::Guard;
+pub use read::Wanted;
 use space::SpaceWatch;
 
 use crate::{
-    Halt, Key, Ledger, Seq, Tuning, Value,
+    Cold, Halt, Key, Ledger, Packing, Seq, Tuning, Value,
     failure::Backoff,
     format::{filter::Hashed, row::Row},
     journal::{Chain, Position, Writer, frame::Handover},
     manifest::Checkpoint,
     memory::{Frozen, Memtable, RowCache},
     objects::{Id, Object, Objects},
+    pack::Catalog,
     rows::Rows,
-    table::Cold,
     work::Owner,
 };
 
@@ -49,6 +53,7 @@ pub struct Database<L: Ledger> {
     row_cache: RowCache,
     memtable: Memtable,
     rows: Rows,
+    packs: Packs,
     journal: Writer,
     checkpoints: Checkpoints,
     compactions: Compactions,
@@ -74,7 +79,12 @@ pub struct Sizes {
     /// What a cold successor would have to replay.
     pub journal_bytes: u64,
     pub table_bytes: u64,
+    /// Of tables and packs together.
     pub cache_bytes: u64,
+    pub packs: u64,
+    /// The bytes in packs that some table points to, and the rest. A deletion shows once a compaction has met it.
+    pub live_pack_bytes: u64,
+    pub dead_pack_bytes: u64,
 }
 
 /// What a completed takeover has found.
@@ -82,6 +92,8 @@ pub struct Inheritance<L: Ledger> {
     pub objects: Objects,
     pub tuning: Tuning,
     pub rows: Rows,
+    pub packing: Packing,
+    pub catalog: Catalog,
     /// Empty.
     pub row_cache: RowCache,
     pub ledger: L,
@@ -100,6 +112,8 @@ impl<L: Ledger> Database<L> {
             objects,
             tuning,
             rows,
+            packing,
+            catalog,
             row_cache,
             ledger,
             chain,
@@ -127,6 +141,7 @@ impl<L: Ledger> Database<L> {
             row_cache,
             memtable: Memtable::with_room(tuning.memtable_bytes),
             rows,
+            packs: Packs::new(packing, &objects, catalog, &tuning),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
@@ -172,7 +187,7 @@ impl<L: Ledger> Database<L> {
         let start = self.journal.unsent.bytes();
         for (key, value) in rows {
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
-            self.journal.unsent.put_row(Row { key: &key, value });
+            self.journal.unsent.put_row(Row::new(&key, value));
             // The row cache has no room for long keys, and those of temporary files often are.
             let is_long = key.len() > RowCache::MAX_KEY_BYTES;
             self.memtable.insert(hashed, value, || {
@@ -231,12 +246,16 @@ impl<L: Ledger> Database<L> {
     /// Evicts nothing that is in use until this piece has come. For an operation that keeps missing: a try
     /// that stops early does not touch the blocks that an earlier one went on to read.
     pub fn insist(&mut self, cold: Cold) {
-        self.rows.fetcher.insist(cold, self.rows.tables.tick);
+        match cold {
+            Cold::Table(piece) => self.rows.fetcher.waits.insist(piece, self.rows.tables.tick),
+            Cold::Pack(pages) => self.packs.cache.waits.insist(pages, self.rows.tables.tick),
+        }
     }
 
     /// Every [`Cold`] that was handed out comes back here.
     pub fn take_warmed(&mut self) -> Vec<Cold> {
-        self.rows.fetcher.take_warmed()
+        let pieces = self.rows.fetcher.waits.take_warmed().into_iter().map(Cold::Table);
+        pieces.chain(self.packs.cache.waits.take_warmed().into_iter().map(Cold::Pack)).collect()
     }
 
     pub fn halted(&self) -> Option<&Halt> {
@@ -247,7 +266,10 @@ impl<L: Ledger> Database<L> {
         Sizes {
             journal_bytes: self.debt(),
             table_bytes: self.rows.tables.stored_bytes(),
-            cache_bytes: self.rows.tables.cached_bytes() as u64,
+            cache_bytes: (self.rows.tables.cached_bytes() + self.packs.cache.bytes()) as u64,
+            packs: self.packs.catalog.count(),
+            live_pack_bytes: self.packs.catalog.live_bytes(),
+            dead_pack_bytes: self.packs.catalog.dead_bytes(),
         }
     }
 

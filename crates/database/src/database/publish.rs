@@ -75,6 +75,7 @@ impl<L: Ledger> Database<L> {
                 reached,
                 tables: tables.stored(),
                 sample: self.rows.sample.clone(),
+                packs: self.packs.catalog.clone(),
                 hot: tables.hot_blocks(),
             }
             .encode(&self.objects);
@@ -104,7 +105,12 @@ impl<L: Ledger> Database<L> {
         swap.running = false;
         result?;
         self.checkpoints.note_published(swap.volume);
-        self.garbage.doom(swap.dropped.drain(..));
+        for object in swap.dropped.drain(..) {
+            match object {
+                Object::Pack(pack) => self.packs.doom(pack),
+                other => self.garbage.doom(std::iter::once(other)),
+            }
+        }
         self.publisher.guard.position += 1;
         self.publisher.swap = None;
         Ok(())

@@ -4,29 +4,34 @@ use bumpalo::Bump;
 
 use super::Database;
 use crate::{
-    Cold, Key, Ledger,
+    Key, Ledger, Miss,
     format::{
         filter::Hashed,
         merge::{Keyed, Merge},
-        row::successor,
+        row::{Kept, successor},
     },
+    pack::{PageCache, Pointer},
     rows::Rows,
-    table::Step,
+    table::{Step, Tick},
 };
+
+/// How much of each value is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    Whole,
+    /// It may lack its tail, and no pack is read.
+    Head,
+}
 
 impl<L: Ledger> Database<L> {
     #[inline]
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Cold> {
-        let key = Hashed::new(key);
-        if let Some(hit) = self.row_cache.find(key) {
-            return Ok(self.row_cache.value(hit));
-        }
-        let value = match self.memtable.get(key) {
-            Some(newest) => newest.value,
-            None => self.rows.get(key)?,
-        };
-        self.row_cache.set(key, value);
-        Ok(value)
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        self.get_for(key, Wanted::Whole)
+    }
+
+    /// Like `get`, but it reads no pack. So the value may lack its tail.
+    pub fn get_head(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        self.get_for(key, Wanted::Head)
     }
 
     /// Visits the live rows of `from..to` in order, until `visit` returns false or a bound on work is
@@ -36,8 +41,49 @@ impl<L: Ledger> Database<L> {
         &mut self,
         from: &[u8],
         to: &[u8],
+        visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<Option<Key>, Miss> {
+        self.scan_for(Wanted::Whole, from, to, visit)
+    }
+
+    /// Like `scan`, but it reads no pack. So any value may lack its tail.
+    pub fn scan_heads(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<Option<Key>, Miss> {
+        self.scan_for(Wanted::Head, from, to, visit)
+    }
+
+    #[inline]
+    fn get_for(&mut self, key: &[u8], wanted: Wanted) -> Result<Option<&[u8]>, Miss> {
+        let (key, now) = (Hashed::new(key), self.rows.tables.tick);
+        if let Some(hit) = self.row_cache.find(key) {
+            return Ok(self.row_cache.value(hit));
+        }
+        let kept = match self.memtable.get(key) {
+            Some(newest) => newest.kept(),
+            None => self.rows.get(key)?,
+        };
+        let value = match kept {
+            None => None,
+            Some(Kept::Whole(value)) => Some(value),
+            Some(Kept::Packed(packed)) => {
+                return unpack(&mut self.packs.cache, key.key, packed, wanted, now).map(Some);
+            }
+        };
+        self.row_cache.set(key, value);
+        Ok(value)
+    }
+
+    pub fn scan_for(
+        &mut self,
+        wanted: Wanted,
+        from: &[u8],
+        to: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<Option<Key>, Cold> {
+    ) -> Result<Option<Key>, Miss> {
         self.memtable.sort();
         let Rows { recent, tables, fetcher, .. } = &mut self.rows;
         let keys = Bump::new();
@@ -58,27 +104,51 @@ impl<L: Ledger> Database<L> {
                 // A newer layer has already spoken for this key, but not for those after it.
                 Step::Gap(key, _) if hidden => return Ok(Some(successor(key))),
                 Step::Gap(key, cold) => {
-                    fetcher.want(cold, tables.tick);
+                    fetcher.waits.want(cold, tables.tick);
                     if key > from {
                         return Ok(Some(key.into()));
                     }
                     // Other layers that lack their first block are fetched at the same time.
                     while let Some((other, true)) = steps.next_version() {
                         if let Step::Gap(_, cold) = other {
-                            fetcher.want(cold, tables.tick);
+                            fetcher.waits.want(cold, tables.tick);
                         }
                     }
-                    return Err(cold);
+                    return Err(cold.into());
                 }
                 Step::Row(_) if hidden => {}
                 Step::Row(row) if work > self.tuning.scan_rows.max(1) => return Ok(Some(row.key.into())),
                 Step::Row(row) => {
-                    if row.value.is_some_and(|value| !visit(row.key, value)) {
+                    let value = match row.kept() {
+                        None => continue,
+                        Some(Kept::Whole(value)) => value,
+                        Some(Kept::Packed(packed)) => {
+                            match unpack(&mut self.packs.cache, row.key, packed, wanted, now) {
+                                Ok(value) => value,
+                                Err(_) if row.key > from => return Ok(Some(row.key.into())),
+                                Err(miss) => return Err(miss),
+                            }
+                        }
+                    };
+                    if !visit(row.key, value) {
                         return Ok(Some(successor(row.key)));
                     }
                 }
             }
         }
         Ok(None)
+    }
+}
+
+fn unpack<'a>(
+    pages: &'a mut PageCache,
+    key: &[u8],
+    packed: &'a [u8],
+    wanted: Wanted,
+    now: Tick,
+) -> Result<&'a [u8], Miss> {
+    match wanted {
+        Wanted::Whole => pages.whole(key, packed, now),
+        Wanted::Head => Pointer::split(packed).map(|(_, head)| head).ok_or(Miss::Damaged),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Database, Lane};
 use crate::{Ledger, table::MAX_LAYERS};
 
-const MAX_UNPACKED_MEMTABLES: usize = 4;
+const MAX_UNMERGED_MEMTABLES: usize = 4;
 /// An append that takes longer than this is reported as trouble.
 pub const SLOW_APPEND: Duration = Duration::from_secs(1);
 /// So are writers that are held back for this long without a break.
@@ -32,7 +32,7 @@ impl<L: Ledger> Database<L> {
             && self.rows.sample.is_dead_beyond_one_in(16)
         {
             Some("a compaction to free space, as the object store is nearly full")
-        } else if self.rows.recent.unpacked() >= MAX_UNPACKED_MEMTABLES {
+        } else if self.rows.recent.unmerged() >= MAX_UNMERGED_MEMTABLES {
             Some("recent rows to be sorted")
         } else {
             None
@@ -54,5 +54,6 @@ impl<L: Ledger> Database<L> {
         failing
             .or(slow)
             .or(stuck.map(|(waited, what)| format!("changes have waited {} s for {what}", waited.as_secs())))
+            .or_else(|| self.packs.trouble())
     }
 }

@@ -10,12 +10,12 @@ use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
 
 use crate::{
-    Database, Done, Halt, Ledger, Tuning,
+    Database, Done, Halt, Ledger, Packing, Tuning,
     database::Inheritance,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
-    memory::{Packed, RowCache},
+    memory::{Merged, RowCache},
     objects::{Id, Object, Objects},
     rows::Rows,
     table::Fetched,
@@ -25,6 +25,8 @@ use crate::{
 pub struct Follower<L: Ledger> {
     objects: Objects,
     tuning: Tuning,
+    /// A follower reads no pack. This is for when it takes over.
+    packing: Packing,
     owner: Owner,
     /// While taking over: the epoch, and the last name offered for a first segment, in case the rank is new.
     claim: Option<Id>,
@@ -57,7 +59,7 @@ pub enum Finished<L: Ledger> {
     Manifest(Access, Fallible<Option<(Manifest, Guard)>>),
     Ledger(Fallible<L>),
     Stretch(Ticket, Fallible<Stretch<L::Edit>>),
-    Packed(Packed),
+    Merged(Merged),
     Fetched(Fetched),
 }
 
@@ -68,12 +70,13 @@ impl<L: Ledger> From<Finished<L>> for Outcome<L> {
 }
 
 impl<L: Ledger> Follower<L> {
-    pub fn new(store: SharedStore, rank: RankId, tuning: Tuning) -> Self {
+    pub fn new(store: SharedStore, packing: Packing, rank: RankId, tuning: Tuning) -> Self {
         Follower {
             objects: Objects { store, rank },
             rows: Rows::new(&tuning),
             row_cache: RowCache::new(tuning.cache_bytes / 16),
             tuning,
+            packing,
             owner: Owner::default(),
             claim: None,
             manifest: None,
@@ -113,7 +116,7 @@ impl<L: Ledger> Follower<L> {
         replay.poll(now, self.claim.map(|claim| claim.epoch), &self.objects, &self.tuning, jobs);
         // A takeover would throw these jobs away, and needs the store and the cores for itself.
         if self.claim.is_none() {
-            jobs.run(self.rows.recent.pack(&self.tuning), Finished::Packed);
+            jobs.run(self.rows.recent.merge(&self.tuning), Finished::Merged);
             self.row_cache.touch_more();
             self.rows.tables.maintain(now, None);
             while let Some(job) = self.rows.fetcher.next_job(&self.rows.tables, &self.objects, None) {
@@ -173,6 +176,8 @@ impl<L: Ledger> Follower<L> {
             objects,
             tuning,
             rows,
+            packing: self.packing,
+            catalog: contents.packs,
             row_cache: self.row_cache,
             ledger,
             chain,
@@ -220,7 +225,7 @@ impl<L: Ledger> Follower<L> {
                 replay.chain.deliver(ticket, result);
                 self.apply_stretches(now)?;
             }
-            (Finished::Packed(packed), _) => self.rows.recent.packed(packed, &mut self.rows.trash),
+            (Finished::Merged(merged), _) => self.rows.recent.merged(merged, &mut self.rows.trash),
             (Finished::Fetched(fetched), _) => {
                 match self.rows.fetcher.fetched(fetched, &mut self.rows.tables) {
                     // Only the holder can tell a lost table from one that it has just compacted away.

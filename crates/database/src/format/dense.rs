@@ -6,7 +6,7 @@ use bumpalo::Bump;
 use super::{
     block::{Block, Prefix, tagged},
     filter::Hashed,
-    row::Row,
+    row::{Kept, Row},
 };
 use crate::failure::Flaw;
 
@@ -47,10 +47,10 @@ impl Dense {
     }
 
     /// The inner `None` is a tombstone.
-    pub fn get(&self, key: Hashed) -> Option<Option<&[u8]>> {
+    pub fn get(&self, key: Hashed) -> Option<Option<Kept<'_>>> {
         let rest = key.key.strip_prefix(&*self.prefix)?;
         let mut candidates = tagged(&self.words[..self.len()], key).map(|index| self.short_row(index));
-        candidates.find(|row| row.key == rest).map(|row| row.value)
+        candidates.find(|row| row.key == rest).map(Row::kept)
     }
 
     /// Its whole key is put together in `keys`.
@@ -94,12 +94,12 @@ mod tests {
         ) {
             let (mut builder, keys) = (BlockBuilder::default(), Bump::new());
             let key = |length: usize, rest: &[u8]| [&vec![1; length], rest].concat();
-            rows.iter().for_each(|(rest, value)| builder.push(Row { key: &key(shared, rest), value: value.as_deref() }));
+            rows.iter().for_each(|(rest, value)| builder.push(Row::new(&key(shared, rest), value.as_deref())));
             let block = builder.finish();
             let dense = Dense::of(&block).unwrap();
             assert!(block.rows().eq((0..dense.len()).map(|index| dense.row(index, &keys))));
             for key in [key(probe.0, &probe.1), key(shared, &probe.1)] {
-                assert_eq!(dense.get(Hashed::new(&key)), block.rows().find(|row| row.key == key).map(|row| row.value));
+                assert_eq!(dense.get(Hashed::new(&key)), block.rows().find(|row| row.key == key).map(Row::kept));
                 assert_eq!(dense.count_before(&key), block.rows().filter(|row| *row.key < *key).count());
             }
         }

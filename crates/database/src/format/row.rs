@@ -7,11 +7,30 @@ use crate::{Key, failure::Flaw};
 pub struct Row<'a> {
     pub key: &'a [u8],
     pub value: Option<&'a [u8]>,
+    /// Only in a table: the value is a pointer into a pack, and then the head of the real one.
+    pub is_packed: bool,
+}
+
+/// A live row's value, as it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kept<'a> {
+    Whole(&'a [u8]),
+    Packed(&'a [u8]),
 }
 
 impl<'a> Row<'a> {
+    #[inline]
+    pub fn new(key: &'a [u8], value: Option<&'a [u8]>) -> Row<'a> {
+        Row { key, value, is_packed: false }
+    }
+
+    #[inline]
+    pub fn kept(self) -> Option<Kept<'a>> {
+        self.value.map(if self.is_packed { Kept::Packed } else { Kept::Whole })
+    }
+
     pub fn put(self, out: &mut Vec<u8>) {
-        put_length(out, self.key.len());
+        put_length(out, self.key.len() << 1 | usize::from(self.is_packed));
         put_length(out, self.value.map_or(0, |value| value.len() + 1));
         out.extend_from_slice(self.key);
         out.extend_from_slice(self.value.unwrap_or_default());
@@ -26,9 +45,9 @@ impl<'a> Row<'a> {
     #[inline(always)]
     pub fn take(input: &mut &'a [u8]) -> Result<Row<'a>, Flaw> {
         let (key_length, value_length) = (take_length(input)?, take_length(input)?);
-        let key = take_bytes(input, key_length)?;
+        let key = take_bytes(input, key_length >> 1)?;
         let value = value_length.checked_sub(1).map(|length| take_bytes(input, length)).transpose()?;
-        Ok(Row { key, value })
+        Ok(Row { key, value, is_packed: key_length & 1 == 1 })
     }
 }
 

@@ -74,7 +74,7 @@ impl Memtable {
     #[inline]
     pub fn insert(&mut self, key: Hashed, value: Option<&[u8]>, was_absent: impl FnOnce() -> bool) {
         let start = self.log.len();
-        Row { key: key.key, value }.put(&mut self.log);
+        Row::new(key.key, value).put(&mut self.log);
         let key_of = |number: &u32| Row::at(&self.log, self.latest[*number as usize]).key;
         let number = match self.by_hash.entry(
             key.hash,

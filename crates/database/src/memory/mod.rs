@@ -60,11 +60,11 @@ pub struct Recent {
     parts: Vec<Part>,
     /// A checkpoint is writing the parts up to here, so they are not worth merging.
     pub checkpointing: Seq,
-    pub packing: bool,
+    pub merging: bool,
 }
 
 /// A run to replace the parts whose last records are in `replaces`.
-pub struct Packed {
+pub struct Merged {
     run: Run,
     replaces: std::ops::RangeInclusive<Seq>,
 }
@@ -86,8 +86,8 @@ impl Recent {
         })
     }
 
-    /// Memtables that wait to be packed. They take several times the memory of runs.
-    pub fn unpacked(&self) -> usize {
+    /// Memtables that wait to become runs. They take several times the memory of runs.
+    pub fn unmerged(&self) -> usize {
         self.mergeable().iter().filter(|part| matches!(part.rows, Frozen::Memtable(_))).count()
     }
 
@@ -97,23 +97,23 @@ impl Recent {
         self.parts.drain(..covered).for_each(|part| trash.put(part));
     }
 
-    pub fn pack(&mut self, tuning: &Tuning) -> Option<Job<Packed>> {
-        if self.packing {
+    pub fn merge(&mut self, tuning: &Tuning) -> Option<Job<Merged>> {
+        if self.merging {
             return None;
         }
-        let parts = self.worth_packing(tuning)?;
+        let parts = self.worth_merging(tuning)?;
         let replaces = parts.first()?.through..=parts.last()?.through;
         let inputs: Vec<Frozen> = parts.iter().rev().map(|part| part.rows.clone()).collect();
         let block_bytes = tuning.block_bytes;
-        self.packing = true;
+        self.merging = true;
         Some(Job::heavy(async move {
             let rows = Merge::new(inputs.iter().map(|input| input.rows_from(&[])));
-            Packed { run: Run::from_sorted(rows, block_bytes), replaces }
+            Merged { run: Run::from_sorted(rows, block_bytes), replaces }
         }))
     }
 
-    pub fn packed(&mut self, Packed { run, replaces }: Packed, trash: &mut Trash) {
-        self.packing = false;
+    pub fn merged(&mut self, Merged { run, replaces }: Merged, trash: &mut Trash) {
+        self.merging = false;
         let start = self.parts.partition_point(|part| part.through < *replaces.start());
         let end = self.parts.partition_point(|part| part.through <= *replaces.end());
         let merged = Part { rows: Frozen::Run(Arc::new(run)), through: *replaces.end() };
@@ -128,7 +128,7 @@ impl Recent {
         &self.parts[self.parts.partition_point(|part| part.through <= self.checkpointing)..]
     }
 
-    fn worth_packing(&self, tuning: &Tuning) -> Option<&[Part]> {
+    fn worth_merging(&self, tuning: &Tuning) -> Option<&[Part]> {
         let parts = self.mergeable();
         if let Some(first) = parts.iter().position(|part| matches!(part.rows, Frozen::Memtable(_))) {
             return Some(&parts[first..]);

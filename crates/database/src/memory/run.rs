@@ -1,4 +1,4 @@
-//! Sorted rows packed in memory, at about the size that they have in the journal.
+//! Sorted rows in memory, at about the size that they have in the journal.
 
 use crate::format::{
     block::{Block, BlockBuilder},
@@ -20,7 +20,7 @@ impl Run {
         let (mut blocks, mut hashes) = (Vec::new(), Vec::new());
         for row in rows {
             if block.is_empty() {
-                index.push(Row { key: row.key, value: None });
+                index.push(Row::new(row.key, None));
             }
             block.push(row);
             hashes.push(Hashed::new(row.key).hash);

@@ -17,6 +17,7 @@ use crate::{
         row::Row,
     },
     objects::{Id, Object, Objects},
+    pack::{PackChanges, Packer, Pointer},
 };
 
 /// How much of a row was in memory before.
@@ -64,12 +65,15 @@ pub struct Built {
     /// The hashes of their rows that belong in the [`Sample`].
     pub sampled: Vec<u64>,
     pub budget: Budget,
+    pub packs: PackChanges,
 }
 
 pub struct TableBuilder {
     objects: Objects,
     tuning: Tuning,
     built: Built,
+    /// Without one, no tail is moved.
+    packer: Option<Packer>,
     /// With the tables that it has ended.
     rank_bytes: u64,
     table: Table,
@@ -96,7 +100,8 @@ impl TableBuilder {
         TableBuilder {
             objects,
             tuning,
-            built: Built { tables: Vec::new(), sampled: Vec::new(), budget },
+            built: Built { tables: Vec::new(), sampled: Vec::new(), budget, packs: PackChanges::default() },
+            packer: None,
             rank_bytes,
             table: empty_table(id, 0),
             block: BlockBuilder::default(),
@@ -112,8 +117,14 @@ impl TableBuilder {
         }
     }
 
-    pub fn tuning(&self) -> &Tuning {
-        &self.tuning
+    pub fn with_packer(self, packer: Option<Packer>) -> TableBuilder {
+        TableBuilder { packer, ..self }
+    }
+
+    /// Takes note of a row that a newer one has hidden, and says whether it was in the sample.
+    pub fn drop_hidden(&mut self, row: Row) -> bool {
+        Pointer::of(row).into_iter().for_each(|pointer| self.built.packs.release(pointer));
+        Sample::takes(row, Hashed::new(row.key).hash, &self.tuning)
     }
 
     pub fn has_ended_a_table(&self) -> bool {
@@ -123,6 +134,24 @@ impl TableBuilder {
     /// Rows must come in ascending order. True if it is time to call `write`.
     #[inline]
     pub fn push(&mut self, row: Row, warmth: Warmth) -> bool {
+        let Some(packed) = self.packer.as_mut().and_then(|packer| packer.take(row, &mut self.built.packs))
+        else {
+            self.add(row, warmth);
+            return !self.full_objects.is_empty();
+        };
+        self.add(Row { key: row.key, value: Some(&packed), is_packed: true }, warmth);
+        if self.packer.as_ref().is_some_and(Packer::has_copied_enough) {
+            self.end_table_here();
+        }
+        !self.full_objects.is_empty() || self.packer.as_ref().is_some_and(Packer::has_full_packs)
+    }
+
+    #[inline]
+    fn add(&mut self, row: Row, warmth: Warmth) {
+        if let Some(Pointer { pack, .. }) = Pointer::of(row) {
+            let (oldest, newest) = self.table.stored.packs.unwrap_or((pack, pack));
+            self.table.stored.packs = Some((oldest.min(pack), newest.max(pack)));
+        }
         let hash = Hashed::new(row.key).hash;
         self.block.push(row);
         self.hashes.push(hash);
@@ -146,11 +175,13 @@ impl TableBuilder {
                 self.end_partition();
             }
         }
-        !self.full_objects.is_empty()
     }
 
     /// Stores the objects that are full.
     pub async fn write(&mut self) -> Fallible<()> {
+        if let Some(packer) = &mut self.packer {
+            packer.write(&mut self.built.packs).await?;
+        }
         let id = self.table.stored.id.writer;
         for (part, bytes) in std::mem::take(&mut self.full_objects) {
             self.objects.ensure(Object::Table(id, part), id.epoch, bytes.into()).await?;
@@ -158,13 +189,20 @@ impl TableBuilder {
         Ok(())
     }
 
-    /// After a failure, deletes all that it may have written. The store may be full because of it.
+    /// After a failure, deletes all the tables that it may have written. The store may be full because of it.
     pub async fn discard_unless<T>(&mut self, result: Fallible<T>) -> Fallible<T> {
         let id = self.table.stored.id.writer;
         self.objects.discard_unless(result, (0..self.part).map(|part| Object::Table(id, part))).await
     }
 
     pub async fn finish(mut self) -> Fallible<Built> {
+        self.end_table_here();
+        self.packer.iter_mut().for_each(Packer::end_pack);
+        let written = self.write().await;
+        self.discard_unless(written).await.map(|()| self.built)
+    }
+
+    fn end_table_here(&mut self) {
         if !self.block.is_empty() {
             self.end_block();
         }
@@ -174,8 +212,6 @@ impl TableBuilder {
         if !self.root.is_empty() {
             self.end_table();
         }
-        let written = self.write().await;
-        self.discard_unless(written).await.map(|()| self.built)
     }
 
     fn end_table(&mut self) {
@@ -195,7 +231,7 @@ impl TableBuilder {
         let block = self.block.finish();
         let extent = self.emit(&block.encode());
         self.table.stored.last = block.row(block.len() - 1).key.into();
-        self.directory.push(Row { key: block.row(0).key, value: Some(&extent.encode()) });
+        self.directory.push(Row::new(block.row(0).key, Some(&extent.encode())));
         let [cold, indexed, cached, read] = std::mem::take(&mut self.tally);
         self.partition_was_cached |= indexed + cached + read > 0;
         let mut keep = 4 * read + cached > cold + indexed;
@@ -215,7 +251,7 @@ impl TableBuilder {
         let index = Index { filter, directory: self.directory.finish() };
         self.hashes.clear();
         let extent = self.emit(&index.encode());
-        self.root.push(Row { key: index.directory.row(0).key, value: Some(&extent.encode()) });
+        self.root.push(Row::new(index.directory.row(0).key, Some(&extent.encode())));
         let mut partition = Partition::new(index, 0);
         for (number, kept) in self.blocks.drain(..).enumerate() {
             self.table.cached_bytes += kept.map_or(0, |(block, read)| partition.insert(number, block, read));

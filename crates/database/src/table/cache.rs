@@ -9,16 +9,16 @@ use rankfs_proto::{Instant, mark};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    fetch::{Cold, Piece},
+    fetch::{ColdPiece, Piece},
     layers::Layout,
     stored::{Mask, StoredTable, TableId},
     tree::{Table, Tick},
 };
 
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
-const PROTECTED_TICKS: Tick = 3;
+pub const PROTECTED_TICKS: Tick = 3;
 /// With this much too much, the clock no longer waits for a fetch that is stuck.
-const MAX_OVERSHOOT: usize = 64 << 20;
+pub const MAX_OVERSHOOT: usize = 64 << 20;
 const PARTITIONS_SWEPT_AT_ONCE: usize = 256;
 /// A block that was used once goes after a whole lap of the hand without use. Indexes and proven blocks get
 /// this many, so that a stream of cold look-ups does not wash out what every look-up needs.
@@ -34,8 +34,11 @@ pub struct HotBlocks {
 }
 
 impl HotBlocks {
-    pub fn cold(self, tables: &[StoredTable]) -> Option<Cold> {
-        Some(Cold { table: tables.get(self.table)?.id, piece: Piece::Partition(self.partition, self.blocks) })
+    pub fn cold(self, tables: &[StoredTable]) -> Option<ColdPiece> {
+        Some(ColdPiece {
+            table: tables.get(self.table)?.id,
+            piece: Piece::Partition(self.partition, self.blocks),
+        })
     }
 }
 

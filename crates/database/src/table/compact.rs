@@ -5,21 +5,20 @@
 //! that it has used up can be deleted. So a compaction needs room for a table or so for each layer, however large
 //! those are, and a failure loses only a step. Tables in whose range no newer layer has a row are not read at all.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use super::{
     build::{Built, TableBuilder},
     read::{Input, Reader, Version},
-    sample::Sample,
     stored::StoredTable,
     tree::Table,
 };
 use crate::{
     Key,
     failure::Fallible,
-    format::{
-        filter::Hashed,
-        row::{Row, successor},
-    },
-    objects::Objects,
+    format::row::{Row, successor},
+    objects::{Id, Objects},
+    pack::PackId,
 };
 
 /// Of each layer. This ends a step that finds little but dead rows.
@@ -35,21 +34,37 @@ pub struct Step {
     rules: Rules,
 }
 
-#[derive(Clone, Copy)]
 pub struct Rules {
     /// Tombstones can go when no older layer remains for them to hide anything in.
     pub drops_tombstones: bool,
     pub table_bytes: u64,
+    pub repacking: Repacking,
+}
+
+/// The packs that a compaction empties, by rewriting every table that may point into one.
+#[derive(Clone, Default)]
+pub struct Repacking {
+    pub victims: Arc<BTreeSet<PackId>>,
+    /// Tables of later writers have been dealt with.
+    pub began_after: Id,
+}
+
+impl Repacking {
+    fn concerns(&self, table: &StoredTable) -> bool {
+        let may_point =
+            |(oldest, newest)| self.victims.range(oldest..).next().is_some_and(|pack| *pack <= newest);
+        table.id.writer <= self.began_after && table.packs.is_some_and(may_point)
+    }
 }
 
 impl Rules {
     /// Whether a table of the oldest layer must be rewritten even if no row joins it.
-    fn has_waste(self, table: &StoredTable) -> bool {
-        table.trimmed || (self.drops_tombstones && table.tombstones > 0)
+    fn has_waste(&self, table: &StoredTable) -> bool {
+        table.trimmed || (self.drops_tombstones && table.tombstones > 0) || self.repacking.concerns(table)
     }
 
     /// Such a table is rewritten with its neighbour, or there would be ever more of them.
-    fn is_small(self, table: &StoredTable) -> bool {
+    fn is_small(&self, table: &StoredTable) -> bool {
         table.bytes < self.table_bytes / 4
     }
 }
@@ -60,7 +75,7 @@ pub struct Stepped {
     pub rewritten: std::ops::Range<Key>,
     /// The newer layers have no row left before this, or none at all.
     pub newer_resume_at: Option<Key>,
-    /// Rows of the [`Sample`].
+    /// Rows of the [`Sample`](super::Sample).
     pub dropped: u64,
 }
 
@@ -140,9 +155,7 @@ impl Merger {
         while !output.has_ended_a_table() {
             let keep = |row: Row, version| {
                 match version {
-                    Version::Hidden => {
-                        *dropped += u64::from(Sample::takes(row, Hashed::new(row.key).hash, output.tuning()))
-                    }
+                    Version::Hidden => *dropped += u64::from(output.drop_hidden(row)),
                     Version::Newest(_) if row.value.is_none() && rules.drops_tombstones => {}
                     Version::Newest(warmth) => _ = output.push(row, warmth),
                 }

@@ -1,7 +1,7 @@
 //! Brings pieces of tables into the cache: those that somebody waits for, and then those that a manifest
 //! calls hot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use rankfs_proto::{Epoch, machine::Job, mark};
 
@@ -15,6 +15,7 @@ use crate::{
     format::{block::Block, dense::Dense},
     manifest::Manifest,
     objects::Objects,
+    waits::Waits,
 };
 
 const MAX_READS: usize = 64;
@@ -24,7 +25,7 @@ const HOT_PARTITIONS_CHECKED_AT_ONCE: usize = 128;
 
 /// A piece of a table that is being fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Cold {
+pub struct ColdPiece {
     pub(super) table: TableId,
     pub(super) piece: Piece,
 }
@@ -37,7 +38,7 @@ pub enum Piece {
 }
 
 pub struct Fetched {
-    cold: Cold,
+    cold: ColdPiece,
     contents: Fallible<Contents>,
 }
 
@@ -48,58 +49,22 @@ enum Contents {
 
 #[derive(Default)]
 pub struct Fetcher {
-    /// Queued or running, each with the tick at which somebody began to wait for it, if anybody does.
-    wanted: BTreeMap<Cold, Option<Tick>>,
-    queue: VecDeque<Cold>,
-    hot: VecDeque<Cold>,
+    pub waits: Waits<ColdPiece>,
+    hot: VecDeque<ColdPiece>,
     running: usize,
-    warmed: Vec<Cold>,
-    /// The earliest tick of those in `warmed`.
-    warmed_since: Option<Tick>,
 }
 
 impl Fetcher {
-    pub fn want(&mut self, cold: Cold, now: Tick) -> Cold {
-        let waited = self.wanted.entry(cold).or_insert_with(|| {
-            self.queue.push_back(cold);
-            None
-        });
-        waited.get_or_insert(now);
-        cold
-    }
-
-    /// Makes the wait for a piece look old, which stops the cache's clock until it is over.
-    pub fn insist(&mut self, cold: Cold, now: Tick) {
-        if let Some(waited) = self.wanted.get_mut(&cold) {
-            *waited = Some(now.wrapping_sub(1));
-        }
-    }
-
     pub fn warm_like(&mut self, manifest: &Manifest, tables: &Tables) {
         let unopened = tables.all.iter().rev().filter(|table| table.root.is_none());
-        let roots = unopened.map(|table| Cold { table: table.stored.id, piece: Piece::Root });
+        let roots = unopened.map(|table| ColdPiece { table: table.stored.id, piece: Piece::Root });
         self.hot = roots.chain(manifest.hot.iter().filter_map(|hot| hot.cold(&manifest.tables))).collect();
     }
 
     /// For when the running jobs have been disowned.
     pub fn restart(&mut self) {
-        let unfinished = std::mem::take(&mut self.wanted).into_keys();
-        unfinished.rev().for_each(|cold| self.hot.push_front(cold));
-        self.queue.clear();
+        self.waits.abandon().rev().for_each(|cold| self.hot.push_front(cold));
         self.running = 0;
-    }
-
-    pub fn take_warmed(&mut self) -> Vec<Cold> {
-        self.warmed_since = None;
-        std::mem::take(&mut self.warmed)
-    }
-
-    pub fn has_warmed(&self) -> bool {
-        !self.warmed.is_empty()
-    }
-
-    pub fn oldest_awaited(&self) -> Option<Tick> {
-        self.wanted.values().chain([&self.warmed_since]).flatten().min().copied()
     }
 
     /// `holder` is the epoch of a database, and `None` for a follower.
@@ -110,10 +75,10 @@ impl Fetcher {
         holder: Option<Epoch>,
     ) -> Option<Job<Fetched>> {
         while self.running < MAX_READS {
-            let cold = self.queue.pop_front().or_else(|| self.next_hot(tables))?;
+            let cold = self.waits.next().or_else(|| self.next_hot(tables))?;
             let table = tables.find(cold.table);
             let Some(read) = table.and_then(|table| read(table, cold.piece, objects.clone())) else {
-                self.settle(cold);
+                self.waits.end(cold, true);
                 continue;
             };
             self.running += 1;
@@ -134,25 +99,14 @@ impl Fetcher {
         self.running -= 1;
         if tables.find(cold.table).is_none() {
             mark!("database: a table was compacted away while a block of it was being fetched");
-            self.settle(cold);
+            self.waits.end(cold, true);
             return Ok(());
         }
-        if contents.is_err() && self.wanted.get(&cold).is_some_and(Option::is_some) {
-            self.queue.push_back(cold);
-        } else {
-            self.settle(cold);
-        }
+        self.waits.end(cold, contents.is_ok());
         contents.map(|contents| tables.fill(cold.table, |table, now| install(table, contents, now)))
     }
 
-    fn settle(&mut self, cold: Cold) {
-        if let Some(Some(since)) = self.wanted.remove(&cold) {
-            self.warmed.push(cold);
-            self.warmed_since = Some(self.warmed_since.map_or(since, |earlier| earlier.min(since)));
-        }
-    }
-
-    fn next_hot(&mut self, tables: &Tables) -> Option<Cold> {
+    fn next_hot(&mut self, tables: &Tables) -> Option<ColdPiece> {
         for _ in 0..HOT_PARTITIONS_CHECKED_AT_ONCE {
             let cold = *self.hot.front().filter(|_| self.running < MAX_WARMING_READS)?;
             let table = tables.find(cold.table);
@@ -164,8 +118,7 @@ impl Fetcher {
             }
             self.hot.pop_front();
             let lacking = table.is_some_and(|table| !refresh(table, cold.piece, tables.tick));
-            if lacking && !tables.is_full() && !self.wanted.contains_key(&cold) {
-                self.wanted.insert(cold, None);
+            if lacking && !tables.is_full() && self.waits.begin(cold) {
                 return Some(cold);
             }
         }

@@ -16,9 +16,9 @@ pub mod stored;
 mod tree;
 
 pub use build::{Budget, Built, TableBuilder, Warmth};
-pub use cache::{HotBlocks, Tables};
-pub use fetch::{Cold, Fetched, Fetcher};
+pub use cache::{HotBlocks, MAX_OVERSHOOT, PROTECTED_TICKS, Tables};
+pub use fetch::{ColdPiece, Fetched, Fetcher};
 pub use policy::{MAX_LAYERS, pick_span, table_bytes};
 pub use sample::Sample;
 pub use stored::StoredTable;
-pub use tree::{Step, Table};
+pub use tree::{Step, Table, Tick};

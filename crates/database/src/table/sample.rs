@@ -8,7 +8,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Tuning, format::row::Row};
+use crate::{Tuning, format::row::Row, pack::Pointer};
+
+/// A byte in a pack counts for this many times less than one in a table. The data pool is far the larger, and the
+/// manifest would otherwise be mostly sample.
+const PACKED_DISCOUNT: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
@@ -22,6 +26,7 @@ impl Sample {
     #[inline]
     pub fn takes(row: Row, hash: u64, tuning: &Tuning) -> bool {
         let bytes = row.value.map_or(0, |value| row.key.len() + value.len());
+        let bytes = bytes + Pointer::of(row).map_or(0, |pointer| pointer.length as usize / PACKED_DISCOUNT);
         ((hash >> 32) * tuning.bytes_per_sample as u64) >> 32 < bytes as u64
     }
 

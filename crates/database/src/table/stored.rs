@@ -7,6 +7,7 @@ use crate::{
     failure::{Fallible, Flaw},
     format::{block::Block, envelope::Place, filter::Filter},
     objects::{Id, Object, Objects},
+    pack::PackId,
 };
 
 /// One bit for each data block of a partition.
@@ -41,6 +42,8 @@ pub struct StoredTable {
     pub tombstones: u64,
     pub bytes: u64,
     pub filter_bytes: u64,
+    /// The oldest and the newest pack that it points into.
+    pub packs: Option<(PackId, PackId)>,
 }
 
 /// Where an envelope lies. In a root or an index, it is the value of the child's first key.

@@ -6,10 +6,16 @@ use std::cell::Cell;
 use bumpalo::Bump;
 
 use super::{
-    fetch::{Cold, Piece},
+    fetch::{ColdPiece, Piece},
     stored::{Index, Mask, StoredTable, numbers},
 };
-use crate::format::{block::Block, dense::Dense, filter::Hashed, merge::Keyed, row::Row};
+use crate::format::{
+    block::Block,
+    dense::Dense,
+    filter::Hashed,
+    merge::Keyed,
+    row::{Kept, Row},
+};
 
 /// The cache's clock.
 pub type Tick = u32;
@@ -104,7 +110,7 @@ impl Partition {
 pub enum Step<'a> {
     Row(Row<'a>),
     /// Nothing is known from this key on until a piece has been fetched.
-    Gap(&'a [u8], Cold),
+    Gap(&'a [u8], ColdPiece),
 }
 
 impl<'a> Keyed<'a> for Step<'a> {
@@ -123,7 +129,7 @@ impl Table {
 
     /// The inner `None` is a tombstone.
     #[inline]
-    pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Option<&[u8]>>, Cold> {
+    pub fn get(&self, key: Hashed, now: Tick) -> Result<Option<Option<Kept<'_>>>, ColdPiece> {
         if *key.key < *self.stored.first {
             return Ok(None);
         }
@@ -152,14 +158,14 @@ impl Table {
     }
 
     #[inline]
-    fn partition(&self, number: usize, now: Tick) -> Result<&Partition, Cold> {
+    fn partition(&self, number: usize, now: Tick) -> Result<&Partition, ColdPiece> {
         let partition = self.partitions[number].as_deref().ok_or(self.lacks(Piece::Partition(number, 0)))?;
         partition.used.set(now);
         Ok(partition)
     }
 
-    fn lacks(&self, piece: Piece) -> Cold {
-        Cold { table: self.stored.id, piece }
+    fn lacks(&self, piece: Piece) -> ColdPiece {
+        ColdPiece { table: self.stored.id, piece }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankfs_database::{Key, Tuning};
+use rankfs_database::{Key, Miss, Tuning};
 
 use crate::{
     stepped::Operation,
@@ -183,8 +183,8 @@ fn a_reader_that_insists_keeps_the_blocks_that_it_does_not_reach() {
         for early in (0..400).step_by(5) {
             world.retry(holder, |database| {
                 let found = database.get(&numbered(early)).map(drop);
-                found.inspect_err(|&cold| {
-                    if insists {
+                found.inspect_err(|&miss| {
+                    if let (Miss::Cold(cold), true) = (miss, insists) {
                         database.insist(cold)
                     }
                 })

@@ -7,6 +7,7 @@ mod fencing;
 mod limits;
 mod model;
 mod offline;
+mod packs;
 mod segments;
 mod stepped;
 mod world;

@@ -3,7 +3,10 @@
 use proptest::prelude::*;
 use rankfs_database::{Halt, Tuning};
 
-use crate::world::{World, key};
+use crate::{
+    packs::{assert_no_pack_is_leaked, head_length},
+    world::{World, key},
+};
 
 #[derive(Clone, Debug)]
 enum Action {
@@ -71,11 +74,15 @@ proptest! {
         seed: u64,
         faults in prop_oneof![Just(0u32), 1..25u32],
         roomy_cache: bool,
+        has_tails: bool,
         actions in prop::collection::vec(action(), 1..400),
     ) {
         let cache_bytes = if roomy_cache { 1 << 20 } else { Tuning::tiny().cache_bytes };
         let mut world = World::new(seed, Tuning { cache_bytes, ..Tuning::tiny() });
         world.faults = faults;
+        if has_tails {
+            world.head_length = head_length;
+        }
         let first = world.add_follower();
         world.begin_takeover(first);
         actions.into_iter().for_each(|action| perform(&mut world, action));
@@ -84,6 +91,9 @@ proptest! {
         let last = world.cold_takeover();
         world.write(last, 5);
         world.check_everything(last);
+        if has_tails {
+            assert_no_pack_is_leaked(&mut world, last);
+        }
         for node in 0..last {
             prop_assert!(!matches!(world.halted(node), Some(Halt::Damaged(_))), "{:?}", world.halted(node));
         }

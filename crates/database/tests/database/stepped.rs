@@ -1,10 +1,11 @@
 //! A store in which nothing happens until the test decides each operation's fate.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
+use rankfs_proto::Instant;
 use rankfs_store::{Guard, MemoryStore, Pending, Space, Store, StoreError};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,6 +39,7 @@ pub struct SteppedStore {
     pub node: usize,
     pub inner: MemoryStore,
     pub queue: Queue,
+    pub clock: Arc<Mutex<Instant>>,
 }
 
 impl SteppedStore {
@@ -105,7 +107,10 @@ impl Store for SteppedStore {
         self.hold("space", "", self.inner.space())
     }
 
+    /// A pause between tries takes no time. A longer one is a deadline, and goes by the world's clock.
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.inner.pause(duration)
+        let (clock, end) = (self.clock.clone(), *self.clock.lock() + duration);
+        let is_over = move || duration < Duration::from_secs(1) || *clock.lock() >= end;
+        Box::pin(poll_fn(move |_| if is_over() { Poll::Ready(()) } else { Poll::Pending }))
     }
 }

@@ -4,8 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rankfs_database::{Cold, Database, Done, Follower, Halt, Key, Ledger, Tuning, UnusableTail, Value};
+use rankfs_database::{
+    Database, Done, Follower, Halt, Key, Ledger, Miss, Packing, Tuning, UnusableTail, Value,
+};
 use rankfs_proto::{Epoch, Instant, machine::Job, time::HOLDER_LEASE, witness::Records};
 use rankfs_store::{Guard, MemoryStore, Store};
 use serde::{Deserialize, Serialize};
@@ -48,6 +51,10 @@ pub struct Node {
 
 pub struct World {
     pub store: MemoryStore,
+    pub data: MemoryStore,
+    /// Unless a test changes this, no row has a tail.
+    pub head_length: fn(&[u8], &[u8]) -> usize,
+    clock: Arc<Mutex<Instant>>,
     pub tuning: Tuning,
     pub rng: SmallRng,
     pub now: Instant,
@@ -79,6 +86,9 @@ impl World {
     pub fn new(seed: u64, tuning: Tuning) -> World {
         World {
             store: MemoryStore::new(),
+            data: MemoryStore::new(),
+            head_length: |_, value| value.len(),
+            clock: Arc::new(Mutex::new(Instant(1))),
             tuning,
             rng: SmallRng::seed_from_u64(seed),
             now: Instant(1),
@@ -96,9 +106,15 @@ impl World {
     }
 
     pub fn add_follower(&mut self) -> usize {
-        let store =
-            SteppedStore { node: self.nodes.len(), inner: self.store.clone(), queue: self.queue.clone() };
-        let role = Role::Follower(Box::new(Follower::new(Arc::new(store), 3, self.tuning.clone())));
+        let stepped = |inner: &MemoryStore| {
+            let (queue, clock) = (self.queue.clone(), self.clock.clone());
+            Arc::new(SteppedStore { node: self.nodes.len(), inner: inner.clone(), queue, clock })
+        };
+        // Each is told another secret, and must go by the manifest's.
+        let secret = [self.nodes.len() as u8; 32];
+        let packing = Packing { data_pool: stepped(&self.data), secret, head_length: self.head_length };
+        let role =
+            Role::Follower(Box::new(Follower::new(stepped(&self.store), packing, 3, self.tuning.clone())));
         self.nodes.push(Node {
             role,
             epoch: 0,
@@ -244,6 +260,7 @@ impl World {
 
     pub fn work(&mut self) {
         self.now = self.now + Duration::from_millis(1);
+        *self.clock.lock() = self.now;
         for node in 0..self.nodes.len() {
             if !self.nodes[node].frozen {
                 self.drive(node);
@@ -328,13 +345,14 @@ impl World {
     pub fn retry<T>(
         &mut self,
         node: usize,
-        mut read: impl FnMut(&mut Database<History>) -> Result<T, Cold>,
+        mut read: impl FnMut(&mut Database<History>) -> Result<T, Miss>,
     ) -> Option<T> {
         for _ in 0..10_000 {
             self.nodes[node].wake = self.now;
             match read(self.database(node)) {
                 Ok(answer) => return Some(answer),
-                Err(cold) => self.run_until(|world| {
+                Err(Miss::Damaged) => panic!("a row is damaged"),
+                Err(Miss::Cold(cold)) => self.run_until(|world| {
                     world.halted(node).is_some() || world.database(node).take_warmed().contains(&cold)
                 }),
             }

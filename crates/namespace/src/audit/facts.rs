@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{
     changes::Xattrs,
-    rows::{Chunk, HeldLock, Key, LockTable, Mark, Place, Purge, Shadow, StoredCounts, decode, is_hidden},
+    rows::{HeldLock, Key, LockTable, Mark, Outline, Place, Purge, Shadow, StoredCounts, decode, is_hidden},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),
         Key::Chunk(ino, _) => {
-            (ino, Says::Chunk { end: decode::<Chunk>(value)?.extents.last().map_or(0, Extent::end) })
+            (ino, Says::Chunk { end: decode::<Outline>(value)?.extents.last().map_or(0, Extent::end) })
         }
         Key::Shadow(ino) => (ino, Says::Shadow(decode(value)?)),
         Key::ShadowName(dir, name) => (decode(value)?, Says::ShadowName { dir, name }),

@@ -168,7 +168,7 @@ pub fn sweep(view: &mut View, dir: Ino) -> Step<()> {
     let bulk = Key::bulk_of(dir);
     let end = if from < bulk.start { Table::Entries.end_of(dir.0) } else { bulk.end };
     // Deleting a row costs no more than reading it did.
-    let scanned = view.scan_within(&from, &end, usize::MAX, view.budget.step() / 4)?;
+    let scanned = view.scan_heads_within(&from, &end, usize::MAX, view.budget.step() / 4)?;
     scanned.rows.into_iter().try_for_each(|(key, _)| view.delete(here, key))?;
     view.write(here, Key::Sweep(dir), scanned.resume)
 }

@@ -171,10 +171,10 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
 fn purge_rows(view: &mut View, ino: Ino, from: &RawKey) -> Step<Option<Purge>> {
     // Such steps follow each other for minutes, and a request waits for several in a row. So each is only a turn long.
     let work = (view.budget.spent_in_task() + view.budget.limits().turn / 2).min(view.budget.step() / 2);
-    let scanned = view.scan_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, work)?;
+    let scanned = view.scan_heads_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, work)?;
     for (key, value) in scanned.rows {
         if let Key::Chunk(..) = key {
-            let rows::Chunk { extents, .. } = rows::decode(&value).ok_or(Errno::Io)?;
+            let rows::Outline { extents, .. } = rows::decode(&value).ok_or(Errno::Io)?;
             blocks_in(&extents).iter().for_each(|block| view.plan.local.free(block));
         }
         view.delete(view.rank, key)?;

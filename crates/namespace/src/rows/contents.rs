@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use rankfs_proto::{
     BlockId,
-    content::{CHUNK_BYTES, Extent},
+    content::{CHUNK_BYTES, Data, Extent, inline_bytes},
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +55,9 @@ impl Origin {
     }
 }
 
+/// It is stored as its [`Outline`] and then its inline bytes, which the database may move into a pack.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(into = "(Outline, Bytes)", try_from = "(Outline, Bytes)")]
 pub struct Chunk {
     /// Sorted.
     pub extents: Vec<Extent>,
@@ -64,6 +67,54 @@ pub struct Chunk {
     pub shared: Vec<BlockId>,
     /// Sorted: where in the chunk bytes were changed, and their last change.
     changes: Vec<(Range<u32>, Origin)>,
+}
+
+/// The head of a chunk's row, which can be read without any pack. A hole stands in for each inline extent.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub extents: Vec<Extent>,
+    version: u64,
+    shared: Vec<BlockId>,
+    changes: Vec<(Range<u32>, Origin)>,
+}
+
+impl Outline {
+    /// For a chunk whose bytes are no longer wanted.
+    pub fn into_hollow_chunk(self) -> Chunk {
+        let Outline { extents, version, shared, changes } = self;
+        Chunk { extents, version, shared, changes }
+    }
+}
+
+impl From<Chunk> for (Outline, Bytes) {
+    fn from(Chunk { mut extents, version, shared, changes }: Chunk) -> (Outline, Bytes) {
+        let mut inline = Vec::with_capacity(inline_bytes(&extents));
+        for Extent { data, .. } in &mut extents {
+            if let Data::Inline(bytes) = data {
+                inline.extend_from_slice(bytes);
+                *data = Data::Hole { length: bytes.len() as u32 };
+            }
+        }
+        (Outline { extents, version, shared, changes }, inline.into())
+    }
+}
+
+impl TryFrom<(Outline, Bytes)> for Chunk {
+    type Error = &'static str;
+
+    fn try_from((outline, mut inline): (Outline, Bytes)) -> Result<Chunk, Self::Error> {
+        let mut chunk = outline.into_hollow_chunk();
+        for Extent { data, .. } in &mut chunk.extents {
+            match *data {
+                Data::Hole { length } if length as usize > inline.len() => {
+                    return Err("too few inline bytes");
+                }
+                Data::Hole { length } => *data = Data::Inline(inline.split_to(length as usize)),
+                _ => {}
+            }
+        }
+        Ok(chunk)
+    }
 }
 
 impl Chunk {

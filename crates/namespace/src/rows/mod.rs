@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 pub use self::{
-    contents::{Chunk, Cuts, Origin},
+    contents::{Chunk, Cuts, Origin, Outline},
     garbage::{BlockIds, Garbage, LateUpload},
     key::{Key, Table},
     seals::{Dismantle, Mark, Stage, hidden_name, is_hidden, past_hidden, steps_of},
@@ -26,6 +26,13 @@ pub fn encode(row: &impl Serialize) -> Value {
 
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     postcard::from_bytes(value).ok()
+}
+
+/// How much of a row's value must stay in its table. The rest is file contents.
+pub fn head_length(key: &[u8], value: &[u8]) -> usize {
+    let is_chunk = matches!(Key::decode(key), Some(Key::Chunk(..)));
+    let tail = is_chunk.then(|| postcard::take_from_bytes::<Outline>(value).ok()).flatten();
+    value.len() - tail.map_or(0, |(_, tail)| tail.len())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

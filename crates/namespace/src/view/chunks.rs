@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use rankfs_database::Wanted;
 use rankfs_proto::{
     Errno, Ino,
     block::Block,
@@ -11,7 +12,7 @@ use rankfs_proto::{
 
 use super::{Node, View};
 use crate::{
-    rows::{self, Chunk, Key, Origin, Purge},
+    rows::{self, Chunk, Key, Origin, Outline, Purge},
     stop::{Step, Stop, require},
 };
 
@@ -71,30 +72,37 @@ impl View<'_> {
     pub fn extents(&mut self, file: &Node, first: u64) -> Step<(Vec<Extent>, Option<u64>)> {
         let end = file.core().size.div_ceil(CHUNK_BYTES);
         let rest = first.saturating_add(2).min(end);
-        let (mut chunks, _) = self.find_chunks(file, first..rest, 0)?;
+        let (mut chunks, _) = self.find_chunks(file, first..rest, 0, Wanted::Whole)?;
         let work = MAX_WORK_ANSWERED.min(self.budget.limits().task / 2);
-        let (more, next) = self.find_chunks(file, rest.max(first)..end, work)?;
+        let (more, next) = self.find_chunks(file, rest.max(first)..end, work, Wanted::Whole)?;
         chunks.extend(more);
         chunks.retain(|(index, chunk)| !file.inode.cuts.has_killed(*index, chunk));
         Ok((chunks.into_iter().flat_map(|(_, chunk)| chunk.extents).collect(), next))
     }
 
-    /// The file's inode, which the caller has read, covers them.
-    fn find_chunks(&mut self, file: &Node, range: Range<u64>, work: usize) -> Step<Found> {
+    /// The file's inode, which the caller has read, covers them. If only heads are wanted, they come hollow.
+    fn find_chunks(&mut self, file: &Node, range: Range<u64>, work: usize, wanted: Wanted) -> Step<Found> {
+        let decode = |value: &[u8]| {
+            let hollow = || rows::decode(value).map(Outline::into_hollow_chunk);
+            if wanted == Wanted::Whole { rows::decode(value) } else { hollow() }.ok_or(Errno::Io)
+        };
         let (key, mut chunks) = (|index| Key::Chunk(file.ino, index), Vec::new());
         if range.end.saturating_sub(range.start) <= MAX_POINT_READS {
             for index in range {
-                chunks.extend(self.peek(self.rank, &key(index))?.map(|chunk| (index, chunk)));
+                let value = if wanted == Wanted::Whole {
+                    self.peek_raw(self.rank, &key(index))?
+                } else {
+                    self.peek_head(&key(index))?
+                };
+                chunks.extend(value.as_deref().map(decode).transpose()?.map(|chunk| (index, chunk)));
             }
             return Ok((chunks, None));
         }
         let (from, to) = (key(range.start).encode(), key(range.end).encode());
-        let scanned = self.scan_within(&from, &to, MAX_CHUNKS_ANSWERED, work)?;
+        let scanned = self.scan_rows(&from, &to, MAX_CHUNKS_ANSWERED, work, wanted)?;
         for (key, value) in scanned.rows {
-            let (Key::Chunk(_, index), Some(chunk)) = (key, rows::decode(&value)) else {
-                return Err(Errno::Io.into());
-            };
-            chunks.push((index, chunk));
+            let Key::Chunk(_, index) = key else { return Err(Errno::Io.into()) };
+            chunks.push((index, decode(&value)?));
         }
         // A scan may go on from just after a key, or from the beginning of one.
         let next = scanned.resume.map(|mut resume| {
@@ -196,7 +204,8 @@ impl View<'_> {
         let Some(range) = file.inode.cuts.unswept() else { return Ok(()) };
         // Deleting costs as much as reading, and a shared block costs two more reads.
         let work = MAX_WORK_ANSWERED.min(self.budget.limits().step / 4);
-        let (chunks, next) = self.find_chunks(file, range.start..range.end.min(rows_end), work)?;
+        let (chunks, next) =
+            self.find_chunks(file, range.start..range.end.min(rows_end), work, Wanted::Head)?;
         for (index, chunk) in chunks {
             if file.inode.cuts.has_killed(index, &chunk) {
                 self.save_chunk(file, OpenChunk::new(file, index, Some(chunk)))?;

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Debug};
 
-use rankfs_database::{Cold, Key as RawKey, Seq};
+use rankfs_database::{Key as RawKey, Miss, Seq, Wanted};
 use rankfs_proto::{BlockId, Ino, Name, Resource};
 
 use super::Mode;
@@ -11,10 +11,19 @@ use crate::{rows::Key, stop::Step};
 pub trait Host {
     // The rank's own rows.
 
-    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Cold>;
+    fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss>;
+
+    /// Without any tail that lies in a pack.
+    fn get_head(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss>;
 
     /// Visits rows in order until `visit` says to stop or a block is cold. Returns where to go on, if any are left.
-    fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<Option<RawKey>, Cold>;
+    fn scan(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        wanted: Wanted,
+        visit: &mut Visitor,
+    ) -> Result<Option<RawKey>, Miss>;
 
     /// The number of the last record that changed them.
     fn last_record(&self) -> Seq;

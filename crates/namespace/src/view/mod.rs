@@ -14,7 +14,7 @@ pub mod shadows;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rankfs_database::{Key as RawKey, Value};
+use rankfs_database::{Key as RawKey, Value, Wanted};
 use rankfs_proto::{
     Core, Errno, Ino, Kind, RankId, Resource, Timestamp, control::RankMap, machine::Conn, mark, ops::Leased,
 };
@@ -164,6 +164,13 @@ impl<'a> View<'a> {
         value
     }
 
+    /// A local row without any tail that lies in a pack. The caller has read an inode that covers it.
+    pub(super) fn peek_head(&mut self, key: &Key) -> Step<Option<Value>> {
+        let value = self.host.get_head(&key.encode())?.map(Value::from_slice);
+        self.budget.spend(cost_of_row(value.as_ref().map_or(0, Value::len)))?;
+        Ok(value)
+    }
+
     fn read(&mut self, rank: RankId, key: &Key) -> Step<Option<Value>> {
         if let Some(written) = self.planned(rank).and_then(|part| part.writes.get(key)) {
             return Ok(written.clone());
@@ -215,7 +222,12 @@ impl<'a> View<'a> {
     /// The same for the first of a local inode's rows, when they will be scanned.
     pub fn prefetch_rows_of(&mut self, ino: Ino) {
         self.budget.count(1);
-        _ = self.host.scan(&Key::Inode(ino).encode(), &Table::Inodes.end_of(ino.0), &mut |_, _| false);
+        _ = self.host.scan(
+            &Key::Inode(ino).encode(),
+            &Table::Inodes.end_of(ino.0),
+            Wanted::Head,
+            &mut |_, _| false,
+        );
     }
 
     /// Up to `limit` local rows, but only one if there is no room for more. The caller claims whatever
@@ -226,9 +238,25 @@ impl<'a> View<'a> {
 
     /// Like `scan`, but it has room until the task has done this much `work`.
     pub fn scan_within(&mut self, from: &[u8], to: &[u8], limit: usize, work: usize) -> Step<Scanned> {
+        self.scan_rows(from, to, limit, work, Wanted::Whole)
+    }
+
+    /// The same for rows that are about to be deleted. Of a chunk, only the outline can be decoded.
+    pub fn scan_heads_within(&mut self, from: &[u8], to: &[u8], limit: usize, work: usize) -> Step<Scanned> {
+        self.scan_rows(from, to, limit, work, Wanted::Head)
+    }
+
+    pub(super) fn scan_rows(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+        work: usize,
+        wanted: Wanted,
+    ) -> Step<Scanned> {
         let (mut rows, budget) = (Vec::new(), &mut *self.budget);
         let mut wants_more = true;
-        let resume = self.host.scan(from, to, &mut |key, value| {
+        let resume = self.host.scan(from, to, wanted, &mut |key, value| {
             budget.count(cost_of_row(key.len() + value.len()));
             rows.extend(Key::decode(key).map(|key| (key, Value::from_slice(value))));
             wants_more = rows.len() < limit && budget.spent_in_task() < work;

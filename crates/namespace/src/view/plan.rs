@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_database::{Cold, Database, Key as RawKey, Ledger, Seq, Value};
+use rankfs_database::{Database, Key as RawKey, Ledger, Miss, Seq, Value};
 use rankfs_proto::{Counts, Ino, RankId, Resource, Timestamp, block::Block, ops::SetTime};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -200,7 +200,7 @@ impl Part {
     }
 
     /// The rows that carry this part out, if they are the next record.
-    pub fn rows(&self, db: &mut Database<impl Ledger>) -> Result<Rows, Cold> {
+    pub fn rows(&self, db: &mut Database<impl Ledger>) -> Result<Rows, Miss> {
         let mut rows = Rows::new();
         let mut purges = self.purges.clone();
         for adjust in &self.adjusts {

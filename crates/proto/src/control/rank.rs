@@ -67,5 +67,8 @@ pub struct RankCounters {
     pub blocked_requests: u64,
     pub journal_bytes: u64,
     pub table_bytes: u64,
+    pub packs: u64,
+    pub live_pack_bytes: u64,
+    pub dead_pack_bytes: u64,
     pub cache_bytes: u64,
 }

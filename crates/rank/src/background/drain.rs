@@ -122,7 +122,7 @@ impl Background {
             Stage::Imports => "an import to finish",
             Stage::Directories => "directories to move",
             Stage::Files | Stage::Stubs => "files, shadows or transactions to go",
-            Stage::Leftovers => "deleted files or transactions to go",
+            Stage::Leftovers => "deleted files, packs or transactions to go",
             Stage::Drained => return None,
         };
         (stalled >= STUCK_AFTER && self.drain_waits_for(cx).is_none()).then(|| {
@@ -177,7 +177,7 @@ impl Background {
             Stage::Directories if !found => Stage::Files,
             Stage::Files if !found && settled => Stage::Stubs,
             Stage::Stubs => Stage::Leftovers,
-            Stage::Leftovers if !found && settled && unchanged => {
+            Stage::Leftovers if !found && settled && unchanged && cx.db.shed_packs() => {
                 mark!("rank: is drained");
                 Stage::Drained
             }

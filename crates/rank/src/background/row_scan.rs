@@ -60,7 +60,7 @@ impl RowScan {
         }
         let mut rows = Vec::new();
         if let Some(cursor) = &self.cursor {
-            let scanned = db.scan(cursor, &self.to, |key, value| {
+            let scanned = db.scan_heads(cursor, &self.to, |key, value| {
                 rows.extend(Key::decode(key).map(|key| (key, Value::from_slice(value))));
                 rows.len() < limit
             });

@@ -165,10 +165,10 @@ impl Rank {
     }
 }
 
-/// The next of all the rank's rows, for `rankfs check`.
+/// The next of all the rank's rows, for `rankfs check`. File contents are left out where they lie in packs.
 fn dump_rows(cx: &mut Context, from: &[u8]) -> Step<Answer> {
     let mut rows = Vec::new();
-    let next = cx.db.scan(from, &[u8::MAX], |key, value| {
+    let next = cx.db.scan_heads(from, &[u8::MAX], |key, value| {
         rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
         cx.budget.count(cost_of_row(key.len() + value.len()));
         cx.budget.has_room()

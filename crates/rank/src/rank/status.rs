@@ -23,6 +23,9 @@ impl Rank {
             blocked_requests: self.cx.tasks.parked().count() as u64,
             journal_bytes: sizes.journal_bytes,
             table_bytes: sizes.table_bytes,
+            packs: sizes.packs,
+            live_pack_bytes: sizes.live_pack_bytes,
+            dead_pack_bytes: sizes.dead_pack_bytes,
             cache_bytes: sizes.cache_bytes,
             ..self.cx.counters
         };

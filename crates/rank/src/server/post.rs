@@ -3,7 +3,8 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use rankfs_database::{Follower, Halt, Tuning};
+use rankfs_database::{Follower, Halt, Packing, Tuning};
+use rankfs_namespace::rows::head_length;
 use rankfs_proto::{
     Epoch, Instant, Now, RankId,
     control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Release, ServerId, Service},
@@ -88,7 +89,8 @@ impl Post {
     }
 
     fn new_follower(&self, rank: RankId) -> Box<Follower<Ledger>> {
-        Box::new(Follower::new(self.metadata.clone(), rank, self.tuning.clone()))
+        let packing = Packing { data_pool: self.data.clone(), secret: self.key.0, head_length };
+        Box::new(Follower::new(self.metadata.clone(), packing, rank, self.tuning.clone()))
     }
 
     fn take_over(&mut self, now: Instant, seat @ (rank, epoch): Seat, out: &mut Out) {

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use rankfs_database::Cold;
+use rankfs_database::{Cold, Miss};
 use rankfs_namespace::{Obstacle, Stop, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, RankId, Resource};
 
@@ -62,8 +62,8 @@ impl From<Wait> for Interrupt {
     }
 }
 
-impl From<Cold> for Interrupt {
-    fn from(block: Cold) -> Interrupt {
-        Interrupt::Wait(Wait::Block(block))
+impl From<Miss> for Interrupt {
+    fn from(miss: Miss) -> Interrupt {
+        Stop::from(miss).into()
     }
 }

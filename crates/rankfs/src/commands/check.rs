@@ -1,10 +1,10 @@
-//! `rankfs check`: verifies the namespace, and prints the damage.
+//! `rankfs check`: verifies the namespace and the packs of small files, and prints the damage.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Verdict, check},
+    check::{Verdict, check, check_packs},
     output::say,
 };
 
@@ -13,7 +13,8 @@ use super::{Format, session};
 pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
     session::as_admin(dir, async |paths| {
         let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
-        let damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
+        let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
+        damage.extend(check_packs(dir, &paths.client().map()).await?);
         if json {
             say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
         } else {

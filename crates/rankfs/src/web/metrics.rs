@@ -30,7 +30,7 @@ const TOTALS: [Field; 8] = [
     }),
 ];
 
-const LEVELS: [Field; 9] = [
+const LEVELS: [Field; 12] = [
     ("inodes", "Inodes on the rank", |counters| counters.inodes),
     ("sessions", "Clients with a session", |counters| counters.sessions),
     ("absent_sessions", "Sessions not back since the takeover", |counters| counters.absent_sessions),
@@ -39,7 +39,10 @@ const LEVELS: [Field; 9] = [
     ("blocked_requests", "Requests that wait", |counters| counters.blocked_requests),
     ("journal_bytes", "What a cold takeover would replay", |counters| counters.journal_bytes),
     ("table_bytes", "The tables in the store", |counters| counters.table_bytes),
-    ("cache_bytes", "Table blocks in memory", |counters| counters.cache_bytes),
+    ("packs", "Objects in the data pool that hold small files", |counters| counters.packs),
+    ("live_pack_bytes", "The bytes in those that are in use", |counters| counters.live_pack_bytes),
+    ("dead_pack_bytes", "The rest, which repacking will free", |counters| counters.dead_pack_bytes),
+    ("cache_bytes", "Blocks of tables and pages of packs in memory", |counters| counters.cache_bytes),
 ];
 
 pub fn render(status: &ClusterStatus) -> String {

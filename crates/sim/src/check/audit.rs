@@ -14,7 +14,7 @@ use rankfs_proto::{
 };
 use rankfs_store::Store;
 
-use super::{history::ClientId, linearize};
+use super::{history::ClientId, linearize, packs::check_packs};
 use crate::{
     cluster::{Cluster, Fault},
     dice::{millis, seconds},
@@ -122,10 +122,12 @@ fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem)
     check_rows(cluster, auditor)
 }
 
-/// It must hold exactly these blocks.
+/// It must hold exactly these blocks, and the packs that the ranks' tables point into.
 pub fn check_data_pool(cluster: &Cluster, used: &BTreeSet<String>) -> Result<(), String> {
-    let stored =
-        BTreeSet::from_iter(cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default());
+    check_packs(cluster)?;
+    let stored = BTreeSet::from_iter(
+        cluster.data.list("block.").now_or_never().and_then(Result::ok).unwrap_or_default(),
+    );
     promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", used - &stored);
     if *used != stored {
         return Err(format!("unused blocks were never deleted: {:?}", &stored - used));

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod history;
+mod packs;
 mod search;
 mod steps;
 pub mod wire;

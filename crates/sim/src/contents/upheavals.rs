@@ -33,6 +33,7 @@ enum Kind {
     /// The reverse, while its jobs go on.
     CutOffFromServers,
     StallBlocks,
+    StallPacks,
     FillDataPool,
 }
 
@@ -43,6 +44,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::CutOffFromStore, 8),
     (Kind::CutOffFromServers, 8),
     (Kind::StallBlocks, 5),
+    (Kind::StallPacks, 3),
     (Kind::FillDataPool, 2),
 ];
 
@@ -132,6 +134,9 @@ impl Upheavals {
             }
             (Kind::StallBlocks, _) => {
                 self.inflict(cluster, Fault::StoreStall(Objects::Named("block.")), lasts)
+            }
+            (Kind::StallPacks, _) => {
+                self.inflict(cluster, Fault::StoreStall(Objects::Named(".pack.")), lasts)
             }
             (Kind::FillDataPool, _) => {
                 clients.set_data_full(cluster, true);

@@ -2,6 +2,11 @@
 //!
 //! It can run beside a holder, but then fails with [`Failure::Missing`] if a checkpoint overtakes it.
 
+mod packs;
+
+use std::collections::BTreeMap;
+
+pub use packs::{LostTail, PackReport};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;
 use serde::de::DeserializeOwned;
@@ -17,8 +22,9 @@ use crate::{
     },
     manifest::Manifest,
     objects::{Object, Objects},
+    pack::Pointer,
     table::{
-        Table,
+        StoredTable, Table,
         read::{Input, Reader, Version},
     },
 };
@@ -27,6 +33,8 @@ pub struct Inspector {
     objects: Objects,
     manifest: Manifest,
     epoch: Epoch,
+    /// The manifest's.
+    version: u64,
 }
 
 #[derive(Debug)]
@@ -61,7 +69,12 @@ impl Inspector {
     pub async fn open(store: SharedStore, rank: RankId) -> Result<Option<Inspector>, Failure> {
         let objects = Objects { store, rank };
         let found = Manifest::read(&objects).await?;
-        Ok(found.map(|(manifest, guard)| Inspector { objects, manifest, epoch: guard.epoch }))
+        Ok(found.map(|(manifest, guard)| Inspector {
+            objects,
+            manifest,
+            epoch: guard.epoch,
+            version: guard.position,
+        }))
     }
 
     pub fn summary(&self) -> Summary {
@@ -77,20 +90,39 @@ impl Inspector {
         self.manifest.checkpoint.ledger.read(&self.objects).await
     }
 
-    /// Verifies every block of every layer, and visits the checkpoint's live rows in order.
+    /// Verifies every block of every layer, and that each pack has as many live bytes as the manifest says. Visits
+    /// the checkpoint's live rows in order, without their packed tails.
     pub async fn tables(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
-        let layers = self.manifest.tables.chunk_by(|a, b| a.layer == b.layer).rev();
-        let inputs =
-            layers.map(|layer| layer.iter().map(|stored| Input::new(&Table::cold(stored.clone()))).collect());
-        let mut reader = Reader::new(self.objects.clone(), inputs);
+        let (mut reader, mut pointed) = (self.reader(&Key::new()), BTreeMap::new());
         let mut visit_live = |row: Row, version| {
+            let packed = row.value.filter(|_| row.is_packed).and_then(Pointer::split);
+            if let Some((pointer, _)) = packed {
+                *pointed.entry(pointer.pack).or_default() += pointer.length;
+            }
             if let (Some(value), Version::Newest(_)) = (row.value, version) {
-                visit(row.key, value);
+                visit(row.key, packed.map_or(value, |(_, head)| head));
             }
             true
         };
         while reader.visit_batch(None, &mut visit_live).await? {}
-        Ok(())
+        let counted: BTreeMap<_, _> = self.manifest.packs.all().filter(|(_, live)| *live > 0).collect();
+        let miscounted =
+            pointed.keys().chain(counted.keys()).find(|pack| pointed.get(pack) != counted.get(pack));
+        miscounted.map_or(Ok(()), |pack| {
+            let name = self.objects.name(Object::Pack(*pack));
+            Err(Failure::Damaged(format!(
+                "the manifest and the tables differ on how much of {name} is in use"
+            )))
+        })
+    }
+
+    fn reader(&self, from: &Key) -> Reader {
+        let input = |mut stored: StoredTable| stored.trim(from).then(|| Input::new(&Table::cold(stored)));
+        let layers = self.manifest.tables.chunk_by(|a, b| a.layer == b.layer).rev();
+        Reader::new(
+            self.objects.clone(),
+            layers.map(|layer| layer.iter().cloned().filter_map(input).collect()),
+        )
     }
 
     /// Verifies the journal after the checkpoint, and visits its records in order.

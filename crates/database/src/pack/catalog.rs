@@ -1,0 +1,110 @@
+//! Every pack that a rank has, and how much of it the tables still point to. It is part of the manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{PackChanges, PackId};
+use crate::Tuning;
+
+/// Repacking begins when this many eighths of all the bytes are dead. Up to an eighth of the rest can be dead and not
+/// yet known to be, and together that stays under twice what is alive.
+const TOLERATED_EIGHTHS: u64 = 3;
+/// It then empties each pack in which one byte in this many is dead. That is less than the above, so there always is one.
+const VICTIM_ONE_IN: u32 = 3;
+/// It also empties those that are this many times smaller than usual. Checkpoints with few contents leave such packs.
+const SMALL_ONE_IN: usize = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Each pack's key is derived from this. The rank's first holder sets it.
+    pub secret: Option<[u8; 32]>,
+    /// A pack with nothing alive stays here until it has been deleted, so that a successor sees to that.
+    packs: BTreeMap<PackId, Usage>,
+    stored_bytes: u64,
+    live_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Usage {
+    stored: u32,
+    live: u32,
+}
+
+impl Usage {
+    fn dead(self) -> u32 {
+        self.stored - self.live
+    }
+}
+
+impl Catalog {
+    pub fn count(&self) -> u64 {
+        self.packs.len() as u64
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    pub fn dead_bytes(&self) -> u64 {
+        self.stored_bytes - self.live_bytes
+    }
+
+    pub fn has(&self, pack: PackId) -> bool {
+        self.packs.contains_key(&pack)
+    }
+
+    pub fn is_in_use(&self, pack: PackId) -> bool {
+        self.packs.get(&pack).is_some_and(|usage| usage.live > 0)
+    }
+
+    /// Each pack with its live bytes.
+    pub fn all(&self) -> impl Iterator<Item = (PackId, u32)> {
+        self.packs.iter().map(|(pack, usage)| (*pack, usage.live))
+    }
+
+    /// Takes in what a job has done. Returns the packs in which that has left nothing alive.
+    pub fn apply(&mut self, changes: &PackChanges) -> Vec<PackId> {
+        for &(pack, bytes) in &changes.written {
+            self.packs.insert(pack, Usage { stored: bytes, live: bytes });
+            self.stored_bytes += u64::from(bytes);
+            self.live_bytes += u64::from(bytes);
+        }
+        let mut emptied = Vec::new();
+        for (pack, &bytes) in &changes.released {
+            // Going on with a wrong count could delete a pack that is in use.
+            let usage = self.packs.get_mut(pack).filter(|usage| usage.live >= bytes);
+            let usage = usage.expect("a pointer is counted until it is dropped, and is dropped once");
+            usage.live -= bytes;
+            self.live_bytes -= u64::from(bytes);
+            emptied.extend((usage.live == 0).then_some(*pack));
+        }
+        emptied
+    }
+
+    pub fn forget(&mut self, deleted: PackId) {
+        let usage = self.packs.remove(&deleted).unwrap_or_default();
+        assert_eq!(usage.live, 0, "a pack that is in use was deleted");
+        self.stored_bytes -= u64::from(usage.stored);
+    }
+
+    /// The packs to empty now, if any. That must free `worthwhile` bytes, unless small packs have become too many.
+    pub fn victims(
+        &self,
+        worthwhile: u64,
+        tuning: &Tuning,
+        may_empty: impl Fn(PackId) -> bool,
+    ) -> BTreeSet<PackId> {
+        let candidates = || self.packs.iter().filter(|(pack, usage)| usage.live > 0 && may_empty(**pack));
+        let is_small = |usage: &Usage| (usage.stored as usize) < tuning.pack_bytes / SMALL_ONE_IN;
+        let dead: u64 = candidates().map(|(_, usage)| u64::from(usage.dead())).sum();
+        let is_wasteful = dead >= worthwhile && dead * 8 >= (dead + self.live_bytes) * TOLERATED_EIGHTHS;
+        // Each step of a compaction can leave a small pack, and there is about a step for each table.
+        let tolerated_small = (self.packs.len() / 2).max(4 * tuning.tables_per_rank);
+        if !is_wasteful && candidates().filter(|(_, usage)| is_small(usage)).count() <= tolerated_small {
+            return BTreeSet::new();
+        }
+        let is_victim = |usage: &Usage| usage.dead() >= usage.stored / VICTIM_ONE_IN || is_small(usage);
+        candidates().filter(|(_, usage)| is_victim(usage)).map(|(pack, _)| *pack).collect()
+    }
+}
