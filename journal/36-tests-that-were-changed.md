@@ -172,3 +172,7 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The simulator's judge of contents demands that an opening goes on failing after an `fsync` gave EIO, and no longer asks for a separate fault to explain those failures | The two judges disagreed about an opening that began after an eviction and whose `fsync` reported another's loss. Chaos demanded that its `close` fail, and the simulator that it succeed. Only a silent `fsync` could satisfy both, and that would hide a loss. The system now does as chaos demands. The first failure must still be explained | **Weaker in one way,** from reading: any earlier trouble of that client, however old or often reported, excuses an `fsync`'s EIO, and that now excuses the opening's later writes and `close` too, so a stale EIO that spoils a healthy opening passes where it used to fail (chaos wants a fault within the opening's life). The old test did contradict chaos for an opening with unsynced writes, and the new demand is stricter, but neither chaos nor promises 10 and 26 ask that an opening which wrote nothing go on failing. To be as strict, it should excuse those later failures only if the opening met trouble itself, or the EIO reports a recorded loss that is new to it and that no sync had reported before it was opened. The list of calls that must go on failing then gained `fallocate`, which seed 5,406,724 showed to be missing; that part has had no second check |
 | The simulator's judge of contents excuses an opening's failures after an `fsync` gave EIO only if its client met trouble in the opening's life, or knew then of a lost reply that no sync had reported, or of one in that very file whose minute ([122](122-who-hears-of-a-loss.md)) had not run out. A sync that reports an old loss no longer counts as a new trouble | The remedy that the check of that rule asked for. The second sentence closes a circle: the stale EIO would otherwise have excused itself | Not checked yet |
 | `a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated` moved to `contents/tests.rs`, and makes its cluster and its file by hand, where it drew them from seed 0 | To share a rig with two new scripts. The cut, the calls and the assertion are the same | Not checked yet |
+| Tests that knew the cache lease to be 10 s now know it to be 1 s ([123](123-a-lease-of-one-second.md)). In `absent_clients.rs`, a change must still wait for an absent reader, now for 0.8 or 0.9 s and not 5, and must be done in 2 s and not 12 or 13; the links that must not wait get 100 ms and not 1 s. `confined.rs` opens straight after its look-up, and `hits_last_until_the_revoke` asks one question after its idle minute | The lease changed | Not checked yet |
+| The client's `a_lapse_is_for_good_even_if_no_timer_saw_it` and `capabilities_outlive_a_takeover_while_the_lease_runs` are replaced by four tests | A lapse no longer empties the cache. They still demand that nothing is read without a lease. What made emptying necessary is now checked by `cache_leases.rs`, with three planted breaches | Not checked yet |
+| Two scripts that need a change to wait several seconds for a cut-off cache, in `health.rs` and `regressions.rs`, first slow the store so that the client has a long lease. The first is split in two | Otherwise the wait is over too soon. The assertions are the same | Not checked yet |
+| `race_a_late_replay`'s last assertion is a `promise!` | With `NoGrants` planted, the rival's create no longer waits for a read grant until the replay is back, so this line notices first. Its condition is the same | Not checked yet |

@@ -69,6 +69,12 @@ pub enum Breach {
     NoReplay,
     /// A change does not revoke capabilities.
     NoRevoke,
+    /// A client reads its cache after its lease has ended.
+    EndlessCacheLease,
+    /// A change goes past a silent client's cache, and no successor is told.
+    UnrecordedLapse,
+    /// A successor does not wait for the cache leases that its predecessor granted.
+    NoInheritedLeases,
     /// A participant that recovers a prepared transaction drops it.
     NoResolve,
     /// A rank serves nothing while another has no holder or is still unreachable.

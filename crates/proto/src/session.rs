@@ -11,9 +11,12 @@
 //! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
 //! Each replay gets a safe `Reply` of its own, before the `Welcome`.
 //!
-//! **Capabilities** count only while the cache lease runs. When it ends the client drops them all,
-//! before it accepts another renewal, and takes none until then. It handles a `Revoke` before
-//! anything that follows on the connection, so a renewal never outlives an unanswered revoke.
+//! **Capabilities** count only while the cache lease runs. Every `Answer` renews it, from when its query was sent, as do
+//! `Welcome` and `Renewed`. So a cache that is not in use costs nothing, and one that is costs a miss a second at most.
+//! A lapse does not empty the cache. The client handles a `Revoke` before anything that follows on the connection, and
+//! a new connection begins with those that are unanswered, so no renewal overtakes one.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -170,10 +173,10 @@ pub enum ToClient {
     Safe {
         through: RequestId,
     },
-    /// `sent` echoes the renewal. It may come before `Welcome`. Without `lease` it only shows life.
+    /// `sent` echoes the renewal. It may come before `Welcome`. With no `lease` it only shows life.
     Renewed {
         sent: Instant,
-        lease: bool,
+        lease: Option<Duration>,
     },
     /// No resources means all. It may come before `Welcome`. Serials start anew with each connection.
     Revoke {

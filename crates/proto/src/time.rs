@@ -14,8 +14,12 @@ pub const DRIFT_PERCENT: u32 = 5;
 
 /// A holder may say what it knew up to this long after it sent its last successful append.
 pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
-/// A client may use its cache for this long after it sent its last granted renewal.
-pub const CACHE_LEASE: Duration = Duration::from_secs(10);
+/// A client may use what a rank has leased to it for this long after it sent the last query that the rank has
+/// answered. So this is also how long a dead client can hold up a change.
+pub const CACHE_LEASE: Duration = Duration::from_secs(1);
+/// Behind a slow store every answer comes too late for that, so the rank's renewals then grant this instead.
+pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);
+/// How often a session says that it lives, even if it has nothing to ask.
 pub const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// A session is evicted after this much of its own silence.
 pub const EVICT_AFTER: Duration = Duration::from_secs(45);

@@ -86,7 +86,7 @@ impl ClientMachine {
             let (now, change, released) = (self.env.now, &sent.order.change, mem::take(&mut sent.released));
             session.served_at = now;
             session.deferrals.note_progress();
-            session.cache.learn_reply(now, sent.stamp, change, &released, cacheable.then_some(outcome));
+            session.cache.learn_reply(sent.stamp, change, &released, cacheable.then_some(outcome));
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);

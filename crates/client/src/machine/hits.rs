@@ -184,12 +184,12 @@ impl ClientMachine {
         (0..self.lenders.len()).find_map(|index| self.table(self.lenders[index]).and_then(&look))
     }
 
-    fn table_of(&mut self, node: Handle) -> Option<&mut Table> {
+    pub(super) fn table_of(&mut self, node: Handle) -> Option<&mut Table> {
         self.table(self.routes.rank_of(node))
     }
 
     fn table(&mut self, rank: RankId) -> Option<&mut Table> {
         let table = &mut self.sessions.get_mut(&rank)?.cache;
-        table.check_lease(self.env.now).then_some(table)
+        table.has_lease(self.env.now).then_some(table)
     }
 }

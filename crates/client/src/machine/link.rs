@@ -9,11 +9,12 @@ use rankfs_proto::{
     machine::Conn,
     mark,
     session::{Hello, SessionToken, ToRank},
-    time::RENEW_EVERY,
+    time::{CACHE_LEASE, RENEW_EVERY},
 };
 
 use super::env::{Env, Peer, backoff};
 
+const CLOSEST_RENEWALS: Duration = CACHE_LEASE.checked_div(2).unwrap();
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(800);
 /// How long a hello or a renewal may go unanswered. A dead path breaks the connection much sooner, and a
@@ -37,6 +38,8 @@ pub(super) struct Link {
     heard_at: Instant,
     /// When the oldest hello or renewal was sent that nothing has followed.
     unanswered_since: Option<Instant>,
+    /// When the last renewal was sent.
+    renewed_at: Instant,
     /// With a connection, when to renew. Without, when to dial.
     next_at: Instant,
     /// Connections that have failed since the last welcome or new epoch.
@@ -135,8 +138,9 @@ impl Link {
         true
     }
 
-    /// Drops a connection that has been silent for too long. Returns whether a renewal is due.
-    pub fn tick(&mut self, env: &mut Env) -> bool {
+    /// Drops a connection that has been silent for too long. Returns whether a renewal is due: the regular one, or
+    /// one that the cache has `wanted_at` an earlier time.
+    pub fn tick(&mut self, wanted_at: Option<Instant>, env: &mut Env) -> bool {
         if self.is_down() {
             return false;
         }
@@ -148,9 +152,15 @@ impl Link {
             self.next_at = env.now;
             return false;
         }
-        if !env.is_due(self.next_at) {
+        // A rank that has not answered the last is not helped by more.
+        let wanted_at = wanted_at.filter(|_| self.welcomed && self.unanswered_since.is_none());
+        let due =
+            wanted_at.map_or(self.next_at, |at| at.max(self.renewed_at + CLOSEST_RENEWALS).min(self.next_at));
+        if !env.is_due(due) {
             return false;
         }
+        self.renewed_at = env.now;
+        env.wake_by(if wanted_at.is_some() { env.now + CLOSEST_RENEWALS } else { Instant::NEVER });
         self.unanswered_since.get_or_insert(env.now);
         self.next_at = env.now + RENEW_EVERY;
         env.wake_by(self.next_at);

@@ -55,6 +55,7 @@ use rankfs_proto::{
     seal::MAX_WRITERS,
     session::{ToClient, ToRank},
     token::OpenToken,
+    time::CACHE_LEASE,
 };
 use rustc_hash::FxHashMap;
 
@@ -247,7 +248,7 @@ impl ClientMachine {
 
     /// Whether the session is sure to be alive at `now`. A rank evicts none whose lease still runs.
     pub fn is_surely_live(&mut self, now: Instant, id: SessionId) -> bool {
-        self.live_session(id).is_some_and(|session| session.cache.check_lease(now))
+        self.live_session(id).is_some_and(|session| session.cache.has_lease(now))
     }
 
     /// Whether a file that is held open has a lock that ended with its session, and has not been let go.
@@ -326,7 +327,8 @@ impl ClientMachine {
         };
         session.link.heard(env);
         match message {
-            ToClient::Welcome => session.on_welcome(env),
+            ToClient::Welcome if session.link.is_welcomed() => {}
+            ToClient::Welcome => self.on_welcome(rank),
             ToClient::Evicted { committed } => self.end_session(rank, Ending::Evicted, committed),
             ToClient::Refused { reason } => self.end_session(rank, Ending::Refused(reason), None),
             ToClient::Answer { id, answer } => {
@@ -342,8 +344,14 @@ impl ClientMachine {
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Busy(request) => session.deferrals.add(request, env),
             ToClient::Safe { through } => self.on_safe(rank, through),
-            ToClient::Renewed { sent, lease: true } => session.cache.renew(env.now, sent),
-            ToClient::Renewed { lease: false, .. } | ToClient::Farewell => {}
+            ToClient::Renewed { sent, lease: Some(lease) } => {
+                let had_lapsed = !session.cache.has_lease(env.now);
+                session.cache.renew(sent.min(env.now) + lease);
+                if had_lapsed {
+                    self.answer_from_cache(rank);
+                }
+            }
+            ToClient::Renewed { lease: None, .. } | ToClient::Farewell => {}
             ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
             ToClient::Census(census) => {
                 env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
@@ -357,6 +365,16 @@ impl ClientMachine {
                 env.wake_by(env.now);
             }
         }
+    }
+
+    /// Reads that waited only for the lease are not sent, which spares a new holder their share of its arrears.
+    fn on_welcome(&mut self, rank: RankId) {
+        let (session, _) = self.session(rank);
+        session.cache.renew(session.link.dialed_at + CACHE_LEASE);
+        self.answer_from_cache(rank);
+        let session = self.sessions.get_mut(&rank).expect("it was just there");
+        session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
+        session.on_welcome(&mut self.env);
     }
 
     fn on_closed(&mut self, conn: Conn) {

@@ -118,8 +118,26 @@ impl ClientMachine {
     }
 
     fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, u32)> {
-        let limit = self.sessions.get_mut(&self.routes.rank_of(dir))?.cache.note_miss(dir.ino, name)?;
+        // With no lease it may be no miss at all.
+        let limit = self.table_of(dir)?.note_miss(dir.ino, name)?;
         Some((dir, limit))
+    }
+
+    /// A rank's lease has been renewed, so reads that were sent there only for lack of it need wait no longer.
+    pub(super) fn answer_from_cache(&mut self, rank: RankId) {
+        let waiting = self.reads.iter().filter(|(_, open)| open.rank == rank);
+        let mut tickets: Vec<Ticket> = waiting.map(|(&ticket, _)| ticket).collect();
+        tickets.sort_unstable();
+        for ticket in tickets {
+            let open = self.reads.remove(&ticket).expect("it was just there");
+            match self.cached(self.env.now, &open.caller, &open.read) {
+                Some(hit) => {
+                    mark!("client: a renewal let the cache answer a waiting read");
+                    self.env.finish(ticket, hit.map_err(Into::into));
+                }
+                None => _ = self.reads.insert(ticket, open),
+            }
+        }
     }
 
     /// Sends the read's next query.

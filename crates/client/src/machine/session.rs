@@ -10,6 +10,7 @@ use rankfs_proto::{
     ops::{Answer, Query},
     probe::Breach,
     session::{Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
+    time::CACHE_LEASE,
 };
 use rustc_hash::FxHashMap;
 
@@ -59,8 +60,8 @@ pub(super) struct Session {
     pub link: Link,
     pub cache: Table,
     pub window: Window,
-    /// Queries that have been sent. The stamp is also the query's id.
-    asked: FxHashMap<Stamp, Asked>,
+    /// Queries that have been sent, and when. The stamp is also the query's id.
+    asked: FxHashMap<Stamp, (Instant, Asked)>,
     unasked: Shares<Asked>,
     pub deferrals: Deferrals,
     /// When it last went from having nothing open to having something.
@@ -112,6 +113,7 @@ impl Session {
         self.get_busy(env);
         env.waits.sent(asked.ticket, self.id.rank);
         self.unasked.push(asked.caller.uid, asked);
+        env.wake_by(env.now + OVERDUE);
         self.send_queries(env);
     }
 
@@ -123,12 +125,21 @@ impl Session {
     }
 
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
-        self.cache.check_lease(env.now);
-        if self.link.tick(env) {
+        let wanted_at = self.renewal_wanted_at();
+        if self.link.tick(wanted_at, env) {
+            self.cache.forget_revokes();
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
         self.follow(map, env);
         self.deferrals.take_due(env).into_iter().for_each(|request| self.send_again(request, env));
+    }
+
+    /// Answers renew the lease, unless they are slow. Then each cache hit would become one more request for a rank
+    /// that is behind already. So a session whose queries wait asks for renewals, which skip the rank's queue.
+    fn renewal_wanted_at(&self) -> Option<Instant> {
+        let half_spent =
+            Instant(self.cache.lease_end().0.saturating_sub((CACHE_LEASE / 2).as_nanos() as u64));
+        (!self.asked.is_empty()).then(|| half_spent.max(self.busy_since + OVERDUE))
     }
 
     fn send_again(&mut self, request: Deferred, env: &mut Env) {
@@ -138,7 +149,7 @@ impl Session {
                 self.asked
                     .remove(&id)
                     .into_iter()
-                    .for_each(|asked| self.unasked.put_back(asked.caller.uid, asked));
+                    .for_each(|(_, asked)| self.unasked.put_back(asked.caller.uid, asked));
                 self.send_queries(env);
             }
             Deferred::Change(id) => {
@@ -164,7 +175,7 @@ impl Session {
         }
         self.link.say_hello(heir, self.token, self.new, env);
         self.replay(env);
-        for resources in self.cache.reclaim(env.now).chunks(MAX_RESOURCES) {
+        for resources in self.cache.reclaim().chunks(MAX_RESOURCES) {
             self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
         self.link.send(ToRank::Ready, env);
@@ -174,13 +185,9 @@ impl Session {
     }
 
     pub fn on_welcome(&mut self, env: &mut Env) {
-        if self.link.is_welcomed() {
-            return;
-        }
         self.link.on_welcome();
         self.new = false;
         self.served_at = env.now;
-        self.cache.renew(env.now, self.link.dialed_at);
         let acked = self.window.acked();
         for (id, sent) in self.window.unanswered() {
             mark!("client: resent an unanswered change");
@@ -195,11 +202,12 @@ impl Session {
 
     /// Caches what the answer leases, and says what it answers.
     pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
-        let asked = self.asked.remove(&id)?;
+        let (sent, asked) = self.asked.remove(&id)?;
+        self.cache.renew(sent + CACHE_LEASE);
         self.deferrals.note_progress();
         self.unasked.release(asked.caller.uid);
         self.served_at = env.now;
-        self.cache.learn_answer(env.now, id, &asked.query, answer);
+        self.cache.learn_answer(id, &asked.query, answer);
         self.send_queries(env);
         Some(asked)
     }
@@ -251,7 +259,7 @@ impl Session {
     fn take_back_queries(&mut self) {
         let mut sent: Vec<_> = self.asked.drain().collect();
         sent.sort_unstable_by_key(|(id, _)| *id);
-        sent.into_iter().rev().for_each(|(_, asked)| self.unasked.put_back(asked.caller.uid, asked));
+        sent.into_iter().rev().for_each(|(_, (_, asked))| self.unasked.put_back(asked.caller.uid, asked));
     }
 
     fn send_queries(&mut self, env: &mut Env) {
@@ -261,7 +269,7 @@ impl Session {
             let id = self.cache.stamp();
             self.link
                 .send(ToRank::Query { id, caller: asked.caller.clone(), query: asked.query.clone() }, env);
-            self.asked.insert(id, asked);
+            self.asked.insert(id, (env.now, asked));
             env.stats.requests_sent += 1;
         }
     }

@@ -6,6 +6,7 @@ use rankfs_proto::{
     Caller, Errno, Ino, Kind, Name, Resource,
     ops::{Answer, Leased, Listed, Outcome},
     session::{ToClient, ToRank},
+    time::CACHE_LEASE,
 };
 
 use crate::stage::*;
@@ -42,6 +43,7 @@ fn hits_last_until_the_revoke() {
     let mut stage = with_a_cached();
     stage.fetch(0, lookup("b"), absent()).unwrap_err();
     stage.pass(60_000);
+    stage.fetch(0, lookup("renews"), absent()).unwrap_err();
     assert_eq!(stage.cached(lookup("a")), Some(Ok(Value::Attr(file(5, 0)))));
     assert_eq!(stage.cached(lookup("b")), Some(Err(Errno::NotFound)));
 
@@ -77,33 +79,60 @@ fn hits_check_permission_and_the_name() {
 }
 
 #[test]
-fn a_lapse_is_for_good_even_if_no_timer_saw_it() {
+fn a_lease_counts_from_when_the_query_was_sent_and_lapses_even_if_no_timer_saw_it() {
     let mut stage = with_a_cached();
     let sent = stage.now;
     stage.read(lookup("b"));
     let (id, _) = stage.query(0);
-    stage.now = sent + std::time::Duration::from_secs(10);
-    stage.tell(0, ToClient::Renewed { sent: stage.now, lease: true });
+    stage.now = sent + CACHE_LEASE;
+    stage.renewing.clear();
+    assert_eq!(stage.cached(lookup("a")), None);
     stage.tell(0, ToClient::Answer { id, answer: absent() });
     assert_eq!((stage.cached(lookup("a")), stage.cached(lookup("b"))), (None, None));
-    stage.fetch(0, lookup("b"), absent()).unwrap_err();
-    assert!(stage.cached(lookup("b")).is_some());
 }
 
 #[test]
-fn capabilities_outlive_a_takeover_while_the_lease_runs() {
+fn an_idle_cache_asks_for_nothing_and_one_answer_makes_it_good_again_but_for_what_was_revoked() {
+    let mut stage = with_a_cached();
+    stage.fetch(0, lookup("b"), absent()).unwrap_err();
+    stage.pass(1100);
+    assert_eq!((stage.cached(lookup("a")), stage.sent(0)), (None, vec![]));
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![resource("b")] });
+    stage.sent(0);
+    stage.fetch(0, lookup("c"), absent()).unwrap_err();
+    assert!(stage.cached(lookup("a")).is_some());
+    assert_eq!(stage.cached(lookup("b")), None);
+}
+
+#[test]
+fn a_rank_that_is_slow_to_answer_is_asked_for_renewals_so_that_hits_do_not_add_to_its_queue() {
+    let mut stage = with_a_cached();
+    stage.pass(1100);
+    let (missed, known) = (stage.read(lookup("b")), stage.read(lookup("a")));
+    stage.pass(310);
+    assert!(stage.result(missed).is_none() && stage.result(known).is_some());
+    for _ in 0..50 {
+        stage.pass(100);
+        assert!(stage.cached(lookup("a")).is_some());
+    }
+}
+
+#[test]
+fn capabilities_outlive_a_takeover_but_count_only_while_the_lease_runs() {
     let mut stage = with_a_cached();
     stage.renewing.clear();
     stage.take_over(0);
     let [_, ToRank::Rejoin(resources), _] = &stage.sent(0)[..] else { panic!() };
     assert_eq!(resources.len(), 4);
-    stage.pass(9900);
+    stage.pass(900);
     assert!(stage.cached(lookup("a")).is_some());
-    stage.tell(0, ToClient::Renewed { sent: stage.now, lease: false });
+    stage.tell(0, ToClient::Renewed { sent: stage.now, lease: None });
     stage.pass(100);
     assert_eq!(stage.cached(lookup("a")), None);
+    let waiting = stage.read(lookup("a"));
     stage.take_over(0);
-    assert_eq!(stage.welcome(0).len(), 2, "nothing is left to claim");
+    stage.welcome(0);
+    assert!(stage.result(waiting).is_some() && stage.sent(0).is_empty(), "the cache has answered it");
 }
 
 #[test]

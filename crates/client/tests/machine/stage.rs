@@ -14,6 +14,7 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
     ops::{Answer, Change, Leased, NewNode, Node, Outcome, Query},
     session::{Request, RequestId, ToClient, ToRank},
+    time::CACHE_LEASE,
     token::{Receipt, Tag},
 };
 
@@ -101,7 +102,7 @@ impl Stage {
             }
         }
         for (conn, sent) in renewals {
-            self.tell_on(conn, ToClient::Renewed { sent, lease: true });
+            self.tell_on(conn, ToClient::Renewed { sent, lease: Some(CACHE_LEASE) });
         }
     }
 

@@ -5,26 +5,17 @@ use std::collections::BTreeSet;
 
 use rankfs_namespace::{Area, Portion, rows::SessionNo};
 use rankfs_proto::{Ino, RankId, mark, probe::Breach};
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::{Coherence, undurable::Grant};
 use crate::{context::Context, ledger::Ledger, tasks::Wait};
 
-/// How many read grants to index at a time. Most sessions are back before their turn comes.
-const INDEX_BATCH: usize = 16 << 10;
-
 pub struct Absent {
     absent: BTreeSet<SessionNo>,
-    /// The absent sessions whose caches may still be alive are in one of these two.
-    unindexed: Vec<SessionNo>,
-    readers: FxHashMap<Ino, SmallVec<[SessionNo; 2]>>,
 }
 
 impl Absent {
     pub fn new(sessions: impl Iterator<Item = SessionNo>) -> Absent {
-        let absent: BTreeSet<_> = sessions.collect();
-        Absent { unindexed: absent.iter().copied().collect(), absent, readers: FxHashMap::default() }
+        Absent { absent: sessions.collect() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -45,25 +36,7 @@ impl Absent {
     }
 
     pub fn remove(&mut self, session: SessionNo) {
-        if self.absent.remove(&session) && self.absent.is_empty() {
-            self.caches_lapsed();
-        }
-    }
-
-    pub fn caches_lapsed(&mut self) {
-        (self.unindexed, self.readers) = Default::default();
-    }
-
-    /// An absent session, other than `author`, that may have something of this directory in its cache.
-    pub fn reader_of(&self, ledger: &Ledger, dir: Ino, author: Option<SessionNo>) -> Option<SessionNo> {
-        let mut candidates = self.readers.get(&dir).into_iter().flatten().chain(&self.unindexed).copied();
-        let reader = candidates.find(|&no| {
-            self.contains(no)
-                && Some(no) != author
-                && ledger.sessions.get(&no).is_some_and(|record| record.read_grants.contains(&dir))
-        })?;
-        mark!("rank: waits for an absent session's read grant");
-        Some(reader)
+        self.absent.remove(&session);
     }
 
     /// An absent session that may have been told early that it made this inode.
@@ -71,20 +44,6 @@ impl Absent {
         let could_make =
             |no: &SessionNo| ledger.sessions.get(no).is_some_and(|record| record.could_make(rank, ino));
         self.absent.iter().copied().find(could_make)
-    }
-
-    /// Returns whether there is more to do.
-    pub fn index_some(&mut self, ledger: &Ledger) -> bool {
-        let mut indexed = 0;
-        while indexed < INDEX_BATCH {
-            let Some(no) = self.unindexed.pop() else { return false };
-            let Some(record) = ledger.sessions.get(&no).filter(|_| self.absent.contains(&no)) else {
-                continue;
-            };
-            record.read_grants.iter().for_each(|&dir| self.readers.entry(dir).or_default().push(no));
-            indexed += record.read_grants.len();
-        }
-        true
     }
 }
 
@@ -97,17 +56,6 @@ impl Coherence {
     pub fn is_back(&mut self, cx: &mut Context, no: SessionNo) {
         self.absent.remove(no);
         cx.tasks.wake(Wait::Session(no));
-    }
-
-    /// Every cache lease that a predecessor granted has ended.
-    pub fn inherited_caches_lapsed(&mut self, cx: &mut Context) {
-        self.absent.caches_lapsed();
-        self.absent.sessions().iter().for_each(|&no| cx.tasks.wake(Wait::Session(no)));
-    }
-
-    /// Returns whether there is more to do.
-    pub fn index_absent_readers(&mut self, ledger: &Ledger) -> bool {
-        self.absent.index_some(ledger)
     }
 
     /// An absent session, other than `actor`, whose early changes may lie in this area.

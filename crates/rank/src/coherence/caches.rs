@@ -1,13 +1,9 @@
 //! Each session's cache: its lease, and the connection on which it is told what to drop.
 
 use rankfs_namespace::rows::{Key, SessionNo};
-use rankfs_proto::{
-    Instant, Resource,
-    machine::Conn,
-    time::{CACHE_LEASE, HOLDER_LEASE, outwait},
-};
+use rankfs_proto::{Instant, Resource, machine::Conn, mark};
 
-use super::{Coherence, capabilities::CacheId, revokes::Revokes};
+use super::{Coherence, cache_lease::inherited_lease_end, capabilities::CacheId, revokes::Revokes};
 use crate::{accounts::Account, context::Context};
 
 pub struct SessionCache {
@@ -19,11 +15,6 @@ pub struct SessionCache {
     pub account: Account,
 }
 
-/// When every cache lease that a predecessor granted has surely ended.
-pub fn caches_lapse(sealed_by: Instant) -> Instant {
-    sealed_by + outwait(HOLDER_LEASE + CACHE_LEASE)
-}
-
 impl Coherence {
     pub fn open_cache(&mut self, no: SessionNo, account: Account, lease_end: Instant) {
         let cache = self.capabilities.open_cache(no);
@@ -31,16 +22,27 @@ impl Coherence {
             .insert(no, SessionCache { cache, conn: None, lease_end, revokes: Revokes::default(), account });
     }
 
-    /// The session ends with the next record. Its cache is gone by now: it said so, or its lease has ended.
-    pub fn close_cache(&mut self, cx: &mut Context, no: SessionNo) {
-        self.flush_revokes(cx, no);
-        self.revokes_answered(cx, no, u64::MAX);
+    /// For a session that a predecessor left. If it is behind, nobody knows any more which revokes it has missed.
+    pub fn inherit_cache(&mut self, cx: &mut Context, no: SessionNo, account: Account) {
+        let Some(record) = cx.db.ledger().sessions.get(&no) else { return };
+        self.open_cache(no, account, inherited_lease_end(cx, record.absence.total));
+        if record.is_behind {
+            mark!("rank: inherits a session that has missed a revoke");
+            self.sessions.entry(no).and_modify(|session| session.revokes = Revokes::behind());
+            self.empty_cache(cx, no);
+        }
+    }
+
+    /// The session ends with the next record. Its cache is out of use by now: it said so, or its lease has ended.
+    pub fn close_cache(&mut self, cx: &mut Context, no: SessionNo, is_evicted: bool) {
         if let Some(session) = self.sessions.remove(&no) {
             self.capabilities.close_cache(session.cache);
+            self.drop_revokes(cx, no, session.revokes);
         }
         let seq = cx.db.submitted() + 1;
-        if self.absent.contains(no) {
-            // Until this is durable, a successor could still take the session back, and replay what readers have missed.
+        if is_evicted || self.absent.contains(no) {
+            // Until this is durable, a successor could still take the session back. It would replay what readers have
+            // missed, and trust a cache that changes have passed.
             self.undurable.hide_everything(seq);
         }
         self.undurable.hide(Key::Session(cx.id, no).resource(), seq, None);
@@ -58,25 +60,13 @@ impl Coherence {
         self.sessions.entry(no).and_modify(|session| session.conn = None);
     }
 
-    pub fn extend_lease(&mut self, cx: &mut Context, no: SessionNo) {
-        self.flush_revokes(cx, no);
-        let now = cx.now.instant;
-        let Some(session) = self.sessions.get_mut(&no) else { return };
-        let lapsed = session.lease_end <= now;
-        session.lease_end = session.lease_end.max(now + outwait(CACHE_LEASE));
-        if lapsed {
-            self.forget_capabilities(no);
-        }
-    }
-
-    pub fn has_lapsed(&self, no: SessionNo, now: Instant) -> bool {
-        self.sessions.get(&no).is_none_or(|session| session.lease_end <= now)
-    }
-
     /// Takes a returning session's word for what it has cached.
     pub fn reclaim(&mut self, cx: &mut Context, no: SessionNo, resources: &[Resource]) {
         // Of any other session this holder knows every capability.
         let Some(session) = self.sessions.get(&no).filter(|_| self.absent.contains(no)) else { return };
+        if session.revokes.is_forfeit() {
+            return;
+        }
         if session.account.may_cache() && self.capabilities.reclaim(session.cache, resources) {
             session.account.count_capabilities(resources.len());
         } else {

@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use rankfs_namespace::{Mode, rows::SessionNo};
-use rankfs_proto::{Instant, Resource, session::MAX_CAPABILITIES, time::CACHE_LEASE};
+use rankfs_proto::{Instant, Resource, session::MAX_CAPABILITIES, time::SLOW_STORE_CACHE_LEASE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -171,7 +171,7 @@ impl Capabilities {
 
     /// Lasts until the change is made, or for as long as a revoke can take.
     pub fn contend(&mut self, resource: Resource, now: Instant) {
-        self.contended.insert(resource, now + CACHE_LEASE + 2 * COOLING);
+        self.contended.insert(resource, now + SLOW_STORE_CACHE_LEASE + 2 * COOLING);
     }
 
     pub fn changed(&mut self, resource: Resource, mode: Mode, now: Instant) {

@@ -67,11 +67,11 @@ impl Coherence {
         durable
     }
 
-    pub fn lessor(&self, cx: &Context, no: SessionNo) -> Lessor {
-        let now = cx.now.instant;
-        let session = self.sessions.get(&no).filter(|session| {
-            now < session.lease_end && !session.revokes.is_emptying() && session.account.may_cache()
-        });
+    pub fn lessor(&self, no: SessionNo) -> Lessor {
+        let session = self
+            .sessions
+            .get(&no)
+            .filter(|session| !session.revokes.is_emptying() && session.account.may_cache());
         Lessor {
             session: no,
             cache: session.map(|session| session.cache),

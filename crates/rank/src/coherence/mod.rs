@@ -5,6 +5,8 @@
 //!   replies. A successor knows nothing finer until the session is back.
 
 mod absent;
+mod absent_readers;
+mod cache_lease;
 mod caches;
 mod capabilities;
 mod grants;
@@ -22,18 +24,16 @@ use rankfs_namespace::{Mode, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, Resource};
 use rustc_hash::FxHashMap;
 
+pub use self::lessor::{Lessor, Offer};
 use self::{
     absent::Absent,
+    absent_readers::AbsentReaders,
     caches::SessionCache,
     capabilities::Capabilities,
     grants::Writers,
     prefixes::NamingHistory,
     undurable::{Grant, Undurable},
     vacating::Vacating,
-};
-pub use self::{
-    caches::caches_lapse,
-    lessor::{Lessor, Offer},
 };
 use crate::context::Context;
 
@@ -42,6 +42,9 @@ pub struct Coherence {
     capabilities: Capabilities,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
+    absent_readers: AbsentReaders,
+    /// The record that last said whether long cache leases are granted.
+    lease_recorded: Seq,
     vacating: Vacating,
     undurable: Undurable,
     writers: Writers,
@@ -56,6 +59,8 @@ impl Coherence {
             capabilities: Capabilities::new(cx.key.hash_seed()),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
+            absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),
+            lease_recorded: 0,
             vacating: Vacating::default(),
             undurable: Undurable::default(),
             writers: Writers::default(),

@@ -1,7 +1,13 @@
 //! Taking capabilities back before a change is applied, journaled or voted for.
+//!
+//! A revoke ends in one of two ways. The client answers it, or it *lapses*: the lease that the client had when the
+//! revoke was sent runs out. Every later renewal travels behind the revoke, so the client cannot use its cache again
+//! without having seen it. But that holds only at this holder, since a successor knows of no revokes. So before a
+//! revoke lapses, the ledger notes that the session is *behind*, and a successor empties the cache of one that is.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
+use rankfs_database::Seq;
 use rankfs_namespace::{
     Plan,
     rows::{Key, SessionNo},
@@ -16,40 +22,88 @@ use super::Coherence;
 use crate::{
     context::Context,
     ledger::Edit,
+    outbox::Held,
     tasks::{Progress, Wait},
 };
+
+/// Most holders of a capability are idle, and so have no lease. They still get this long to answer, which is
+/// cheaper than an edit of the ledger for each.
+const GRACE: Duration = Duration::from_millis(200);
+/// A client that has missed more revokes than this, or more than a message's worth of resources, must drop everything.
+const MAX_LAPSED: usize = 256;
 
 /// What one session has been told to drop.
 #[derive(Default)]
 pub struct Revokes {
     queued: Vec<Resource>,
-    unanswered: VecDeque<Revoke>,
+    /// Unanswered, and no longer waited for. They are older than any that is awaited.
+    lapsed: VecDeque<Revoke>,
+    awaited: VecDeque<Revoke>,
     serial: u64,
     emptying: bool,
+    /// The record which says that the session is behind.
+    behind: Option<Seq>,
 }
 
 struct Revoke {
     serial: u64,
     /// None at all means the whole cache.
     resources: Vec<Resource>,
-    /// The end of the client's lease when this was sent. Every later renewal travels behind it, so by
-    /// then the client has either seen it or lost its lease.
     lapses: Instant,
 }
 
 impl Revokes {
+    /// For a session that the journal already knows to be behind.
+    pub fn behind() -> Revokes {
+        Revokes { behind: Some(0), ..Revokes::default() }
+    }
+
     pub fn is_emptying(&self) -> bool {
         self.emptying
     }
 
-    pub fn owes(&self, resource: Resource) -> bool {
-        self.unanswered.iter().any(|revoke| revoke.resources.contains(&resource))
+    /// Whether the client has yet to hear that it holds nothing any more.
+    pub fn is_forfeit(&self) -> bool {
+        self.lapsed.front().is_some_and(|revoke| revoke.resources.is_empty())
     }
 
+    pub fn owes(&self, resource: Resource) -> bool {
+        self.awaited.iter().any(|revoke| revoke.resources.contains(&resource))
+    }
+
+    /// What a new connection must begin with.
     pub fn messages(&self) -> impl Iterator<Item = ToClient> {
-        self.unanswered
-            .iter()
+        (self.lapsed.iter().chain(&self.awaited))
             .map(|revoke| ToClient::Revoke { serial: revoke.serial, resources: revoke.resources.clone() })
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.awaited.front().is_some_and(|revoke| revoke.lapses <= now)
+    }
+
+    /// Stops waiting for the oldest revoke if it is overdue, and returns its resources.
+    fn lapse_next(&mut self, now: Instant) -> Option<Vec<Resource>> {
+        let revoke = self.is_overdue(now).then(|| self.awaited.pop_front())??;
+        let resources = revoke.resources.clone();
+        if resources.is_empty() {
+            self.lapsed.clear();
+        }
+        self.lapsed.push_back(revoke);
+        Some(resources)
+    }
+
+    fn has_missed_too_much(&self) -> bool {
+        let resources: usize = self.lapsed.iter().map(|revoke| revoke.resources.len()).sum();
+        self.lapsed.len() > MAX_LAPSED || resources > MAX_RESOURCES
+    }
+
+    /// Returns the resources of each revoke that was still awaited, and whether the session has now caught up.
+    fn answer(&mut self, through: u64) -> (Vec<Vec<Resource>>, bool) {
+        let answered = |revokes: &VecDeque<Revoke>| revokes.partition_point(|it| it.serial <= through);
+        let (lapsed, awaited) = (answered(&self.lapsed), answered(&self.awaited));
+        self.lapsed.drain(..lapsed);
+        let caught_up = lapsed + awaited > 0 && self.lapsed.is_empty() && self.behind.take().is_some();
+        (self.awaited.drain(..awaited).map(|revoke| revoke.resources).collect(), caught_up)
     }
 }
 
@@ -78,7 +132,10 @@ impl Coherence {
                 wait = Some(Wait::Revoked(claim.resource));
             }
             if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
-                wait = self.absent.reader_of(cx.db.ledger(), scope, author).map(Wait::Session);
+                wait = self
+                    .absent_readers
+                    .wait_for_one(&self.absent, cx.db.ledger(), scope, author)
+                    .map(Wait::Session);
             }
         }
         for (key, _) in plan.local.writes.iter().filter(|(_, value)| value.is_some()) {
@@ -98,7 +155,7 @@ impl Coherence {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         if spare {
             self.capabilities.add(session.cache, &[resource]);
-        } else if cx.now.instant < session.lease_end {
+        } else {
             session.revokes.queued.push(resource);
             self.capabilities.revoke_sent(resource);
             self.revokes_queued.insert(no);
@@ -108,56 +165,39 @@ impl Coherence {
 
     /// Has a session drop all its capabilities, and then clears its read grants.
     pub fn empty_cache(&mut self, cx: &mut Context, no: SessionNo) {
-        let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) else {
-            return;
-        };
-        session.revokes.emptying = true;
-        if cx.now.instant < session.lease_end {
+        if let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) {
+            session.revokes.emptying = true;
             self.send_revoke(cx, no, Vec::new());
-        } else {
-            self.cache_emptied(cx, no);
         }
     }
 
     fn cache_emptied(&mut self, cx: &mut Context, no: SessionNo) {
-        self.forget_capabilities(no);
         if let Some(session) = self.sessions.get_mut(&no) {
+            self.capabilities.close_cache(session.cache);
+            session.cache = self.capabilities.open_cache(no);
             session.revokes.emptying = false;
             cx.edit_ledger(Edit::ClearReadGrants { session: no });
         }
         cx.tasks.wake(Wait::Session(no));
     }
 
-    pub(super) fn forget_capabilities(&mut self, no: SessionNo) {
-        if let Some(session) = self.sessions.get_mut(&no) {
-            self.capabilities.close_cache(session.cache);
-            session.cache = self.capabilities.open_cache(no);
-        }
-    }
-
-    pub fn flush_all_revokes(&mut self, cx: &mut Context) {
+    pub fn flush_revokes(&mut self, cx: &mut Context) {
         while let Some(no) = self.revokes_queued.pop_first() {
-            self.flush_revokes(cx, no);
-        }
-    }
-
-    /// Must come before anything that extends the session's lease.
-    pub fn flush_revokes(&mut self, cx: &mut Context, no: SessionNo) {
-        let Some(session) = self.sessions.get_mut(&no) else { return };
-        for resources in std::mem::take(&mut session.revokes.queued).chunks(MAX_RESOURCES) {
-            self.send_revoke(cx, no, resources.to_vec());
+            let Some(session) = self.sessions.get_mut(&no) else { continue };
+            for resources in std::mem::take(&mut session.revokes.queued).chunks(MAX_RESOURCES) {
+                self.send_revoke(cx, no, resources.to_vec());
+            }
+            self.lapse_revokes_of(cx, no);
         }
     }
 
     fn send_revoke(&mut self, cx: &mut Context, no: SessionNo, resources: Vec<Resource>) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
+        let may_answer = session.conn.is_some() && session.revokes.behind.is_none();
+        let lapses = session.lease_end.max(cx.now.instant + if may_answer { GRACE } else { Duration::ZERO });
         session.revokes.serial += 1;
         let serial = session.revokes.serial;
-        session.revokes.unanswered.push_back(Revoke {
-            serial,
-            resources: resources.clone(),
-            lapses: session.lease_end,
-        });
+        session.revokes.awaited.push_back(Revoke { serial, resources: resources.clone(), lapses });
         self.revokes_unanswered.insert(no);
         if let Some(conn) = session.conn {
             cx.send_without_lease(conn, ToClient::Revoke { serial, resources });
@@ -165,39 +205,90 @@ impl Coherence {
     }
 
     pub fn revokes_answered(&mut self, cx: &mut Context, no: SessionNo, through: u64) {
-        self.settle_revokes(cx, no, |revoke| revoke.serial <= through);
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        let (answered, caught_up) = session.revokes.answer(through);
+        if session.revokes.awaited.is_empty() {
+            self.revokes_unanswered.remove(&no);
+        }
+        answered.into_iter().for_each(|resources| self.revoke_ended(cx, no, &resources));
+        if caught_up {
+            mark!("rank: a client catches up with its revokes");
+            cx.db.commit_unhurried([], [Edit::Behind { session: no, is_behind: false }]);
+        }
     }
 
+    /// An absent session's read grants do not say what it has cached. So if a change waits for one, and its lease
+    /// has ended, it loses all. Those that come back before that keep their caches.
     pub fn lapse_revokes(&mut self, cx: &mut Context) {
+        for no in self.absent_readers.in_the_way(&self.absent, cx.db.ledger()) {
+            if self.sessions.get(&no).is_some_and(|session| session.lease_end <= cx.now.instant) {
+                mark!("rank: an absent session forfeits its cache");
+                self.empty_cache(cx, no);
+            }
+        }
+        self.revokes_unanswered.clone().into_iter().for_each(|no| self.lapse_revokes_of(cx, no));
+    }
+
+    pub fn lapse_revokes_of(&mut self, cx: &mut Context, no: SessionNo) {
         let now = cx.now.instant;
-        for no in self.revokes_unanswered.clone() {
-            self.settle_revokes(cx, no, |revoke| {
-                if revoke.lapses <= now {
-                    mark!("rank: a revoke lapses unanswered");
-                }
-                revoke.lapses <= now
-            });
+        let Some(session) = self.sessions.get_mut(&no).filter(|it| it.revokes.is_overdue(now)) else {
+            return;
+        };
+        if session.revokes.behind.is_none() {
+            let seq = cx
+                .db
+                .commit([], [Edit::Behind { session: no, is_behind: !Breach::UnrecordedLapse.planted() }]);
+            session.revokes.behind = Some(seq);
+            return cx.hold(seq, Held::Behind(no));
+        }
+        // An early reply can be replayed even if this record is lost, so it is not enough to be ahead in the journal.
+        if session.revokes.behind > Some(cx.db.durable()) {
+            return;
+        }
+        mark!("rank: a revoke lapses unanswered");
+        let lapsed: Vec<_> = std::iter::from_fn(|| session.revokes.lapse_next(now)).collect();
+        let has_missed_too_much = session.revokes.has_missed_too_much();
+        if session.revokes.awaited.is_empty() {
+            self.revokes_unanswered.remove(&no);
+        }
+        lapsed.into_iter().for_each(|resources| self.revoke_ended(cx, no, &resources));
+        if has_missed_too_much {
+            self.empty_cache(cx, no);
         }
     }
 
-    fn settle_revokes(&mut self, cx: &mut Context, no: SessionNo, settled: impl Fn(&Revoke) -> bool) {
-        while let Some(session) = self.sessions.get_mut(&no) {
-            let unanswered = &mut session.revokes.unanswered;
-            match unanswered.front() {
-                Some(revoke) if !settled(revoke) => return,
-                Some(_) => {}
-                None => break,
-            }
-            let resources = unanswered.pop_front().map(|revoke| revoke.resources).unwrap_or_default();
-            if resources.is_empty() {
-                self.cache_emptied(cx, no);
-            }
-            for resource in resources {
-                if self.capabilities.revoke_answered(resource) {
-                    cx.tasks.wake(Wait::Revoked(resource));
-                }
+    fn revoke_ended(&mut self, cx: &mut Context, no: SessionNo, resources: &[Resource]) {
+        if resources.is_empty() {
+            self.cache_emptied(cx, no);
+        }
+        self.stop_waiting_for(cx, resources);
+    }
+
+    /// For a session that has ended. It journals nothing, since that could be durable without the end.
+    pub(super) fn drop_revokes(&mut self, cx: &mut Context, no: SessionNo, revokes: Revokes) {
+        self.revokes_unanswered.remove(&no);
+        self.stop_waiting_for(cx, &revokes.queued);
+        revokes.awaited.iter().for_each(|revoke| self.stop_waiting_for(cx, &revoke.resources));
+    }
+
+    fn stop_waiting_for(&mut self, cx: &mut Context, resources: &[Resource]) {
+        for &resource in resources {
+            if self.capabilities.revoke_answered(resource) {
+                cx.tasks.wake(Wait::Revoked(resource));
             }
         }
-        self.revokes_unanswered.remove(&no);
     }
+}
+
+#[test]
+fn a_client_that_answers_nothing_is_told_to_drop_everything_before_its_revokes_pile_up() {
+    let mut revokes = Revokes::default();
+    let mut lapse = |resources| {
+        revokes.awaited.push_back(Revoke { serial: 0, resources, lapses: Instant(0) });
+        revokes.lapse_next(Instant(0));
+        (revokes.has_missed_too_much(), revokes.messages().count())
+    };
+    assert!((0..MAX_LAPSED).all(|_| !lapse(vec![Resource(7)]).0));
+    assert!(lapse(vec![Resource(7)]).0);
+    assert_eq!(lapse(Vec::new()), (false, 1));
 }

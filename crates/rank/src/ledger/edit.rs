@@ -107,6 +107,12 @@ pub enum Edit {
     Uptime {
         seconds: u64,
     },
+    /// Whether changes may have gone ahead of revokes that the session has not answered.
+    Behind {
+        session: SessionNo,
+        is_behind: bool,
+    },
+    LongLeases(bool),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -126,6 +132,8 @@ impl rankfs_database::Ledger for Ledger {
             }
             Edit::Ack { session, acked } => self.edit(session, |record| record.ack(acked)),
             Edit::Absent { session, absence } => self.edit(session, |record| record.absence = absence),
+            Edit::Behind { session, is_behind } => self.edit(session, |record| record.is_behind = is_behind),
+            Edit::LongLeases(granted) => self.long_leases = granted,
             Edit::Expel { session } => self.edit(session, |record| record.expelled = true),
             Edit::ReadGrant { session, dir } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));

@@ -51,6 +51,8 @@ pub struct Ledger {
     blocks_issued: u64,
     /// For how long the rank has had an active holder, as last journaled. It is the sweep's clock.
     pub(crate) uptime_seconds: u64,
+    /// Some client may have a cache lease of the length that a slow store calls for.
+    pub(crate) long_leases: bool,
 }
 
 /// The first inode number, or block id, that a rank can issue.

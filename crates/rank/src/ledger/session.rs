@@ -36,6 +36,8 @@ pub(crate) struct SessionRecord {
     pub blocks: BlockIds,
     pub absence: Absence,
     pub expelled: bool,
+    /// Its cache may hold what has been changed since.
+    pub is_behind: bool,
 }
 
 impl SessionRecord {
@@ -58,6 +60,7 @@ impl SessionRecord {
             blocks: BlockIds::default(),
             absence: Absence::default(),
             expelled: false,
+            is_behind: false,
         }
     }
 

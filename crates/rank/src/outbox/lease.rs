@@ -49,9 +49,14 @@ impl Lease {
         now >= self.end + 2 * self.appends.usual()
     }
 
+    /// Whether appends take so long that every message waits for one.
+    pub fn is_slow(&self) -> bool {
+        self.appends.usual() >= HOLDER_LEASE
+    }
+
     pub fn trouble(&self) -> Option<String> {
         let usual = self.appends.usual();
-        (usual >= HOLDER_LEASE).then(|| {
+        self.is_slow().then(|| {
             format!(
                 "the object store is slow: each append takes {usual:.1?}, and every call waits for one or two"
             )

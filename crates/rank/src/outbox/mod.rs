@@ -45,6 +45,8 @@ pub enum Held {
     /// An early reply has become safe.
     Safe(Conn, RequestId),
     Welcome(SessionNo, Conn),
+    /// The session is known to be behind with its revokes, so they may lapse.
+    Behind(SessionNo),
     Decided(TxnId),
     /// Its next step must not set out before the other ranks are told that this one has committed.
     Background(Box<BackgroundTask>),

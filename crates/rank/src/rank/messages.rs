@@ -6,6 +6,7 @@ use rankfs_proto::{
     control::Control,
     machine::Conn,
     session::{Deferred, Hello, ToRank},
+    time::CACHE_LEASE,
 };
 
 use super::Rank;
@@ -75,6 +76,7 @@ impl Rank {
                 if let Some(charge) =
                     sessions.charge_or_defer(cx, no, conn, Deferred::Query(id), Cost::of_query(bytes))
                 {
+                    coherence.extend_lease(cx.now.instant, no, CACHE_LEASE);
                     sessions.accept_query(cx, (no, conn), id, caller, query, charge)?;
                 }
             }
@@ -117,7 +119,7 @@ impl Rank {
     }
 
     pub(super) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
-        if self.sessions.welcome(&mut self.cx, &mut self.coherence, no, conn, settled) {
+        if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             self.background.session_welcomed(&mut self.cx, no, conn);
         }
     }

@@ -216,6 +216,7 @@ impl Rank {
                 }
                 Held::Safe(conn, through) => _ = safe.insert(conn, through),
                 Held::Welcome(session, conn) => self.welcome(session, conn, made),
+                Held::Behind(session) => self.coherence.lapse_revokes_of(&mut self.cx, session),
                 Held::Background(task) => self.background.step_ended(&mut self.cx, *task),
                 Held::Decided(txn) => self.txns.announce_commit(&mut self.cx, txn),
             }
@@ -240,6 +241,7 @@ impl Rank {
         self.coherence.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
+            self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.sessions.judge_silence(&mut self.cx, &self.coherence);
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);
             self.coherence.drop_idle_write_grants(&mut self.cx);
@@ -265,7 +267,7 @@ impl Rank {
         self.notice_database();
         self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         self.run_tasks();
-        self.coherence.flush_all_revokes(&mut self.cx);
+        self.coherence.flush_revokes(&mut self.cx);
         let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         let active = self.takeover.phase() == Phase::Active;
         let background_due =

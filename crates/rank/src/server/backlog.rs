@@ -129,7 +129,7 @@ impl Backlog {
         guest.wants = guest.wants.or_else(|| seat_named(guest.peer.as_ref()?.role, &message));
         if let Message::ToRank(ToRank::Renew { sent, .. }) = message {
             // A client should not give up on a long replay.
-            out.push(Effect::Send { conn, message: ToClient::Renewed { sent, lease: false }.into() });
+            out.push(Effect::Send { conn, message: ToClient::Renewed { sent, lease: None }.into() });
         }
         let bytes = weight(&message);
         guest.messages.push_back((message, bytes));

@@ -16,6 +16,7 @@ use rankfs_proto::{
     ops::Outcome,
     probe::Breach,
     session::{Hello, Request, ToClient, WINDOW},
+    time::CACHE_LEASE,
     token::Receipt,
 };
 
@@ -111,7 +112,7 @@ impl Sessions {
             self.close(cx, coherence, old);
         }
         // The welcome will grant a lease that counts from before now.
-        coherence.extend_lease(cx, no);
+        coherence.extend_lease(cx.now.instant, no, CACHE_LEASE);
         self.end_absence(cx, no);
         cx.outbox.set_link(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
@@ -232,15 +233,7 @@ impl Sessions {
     }
 
     /// Returns false if the session has left that connection meanwhile.
-    pub fn welcome(
-        &mut self,
-        cx: &mut Context,
-        coherence: &mut Coherence,
-        no: SessionNo,
-        conn: Conn,
-        settled: Instant,
-    ) -> bool {
-        coherence.flush_revokes(cx, no);
+    pub fn welcome(&mut self, cx: &mut Context, no: SessionNo, conn: Conn, settled: Instant) -> bool {
         let Some(session) = self.sessions.get_mut(&no).filter(|session| session.conn == Some(conn)) else {
             return false;
         };

@@ -77,7 +77,7 @@ impl Sessions {
             ledger.sessions.get(&no).map_or(0, |record| record.read_grants.len() + record.results.len());
         cx.budget.count_entries(own + others);
         self.detach(cx, coherence, no);
-        coherence.close_cache(cx, no);
+        coherence.close_cache(cx, no, tombstone);
         self.sessions.remove(&no);
         let (key, seq) = (Key::Session(cx.id, no), cx.db.submitted() + 1);
 

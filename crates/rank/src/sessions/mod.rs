@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     accounts::{Account, Charge},
-    coherence::{Coherence, caches_lapse},
+    coherence::Coherence,
     context::Context,
     ledger::{Absence, Edit},
     outbox::Link,
@@ -102,13 +102,12 @@ impl Session {
 }
 
 impl Sessions {
-    /// Takes over the sessions in the ledger. Whatever lease one had has been running out for as long as it has been absent.
+    /// Takes over the sessions in the ledger.
     pub fn inherit(cx: &mut Context, coherence: &mut Coherence) -> Sessions {
         let now = cx.now.instant;
-        let sessions = cx.db.ledger().sessions.iter().map(|(&no, record)| {
+        let sessions = cx.db.ledger().sessions.clone().into_iter().map(|(no, record)| {
             let account = cx.accounts.open(&record.credential);
-            let lease = (caches_lapse(now) - now).saturating_sub(record.absence.total);
-            coherence.open_cache(no, account.clone(), now + lease);
+            coherence.inherit_cache(cx, no, account.clone());
             (no, Session { inherited_silence: Some(record.absence), ..Session::new(account, now) })
         });
         Sessions { sessions: sessions.collect(), last_straggler: now }
@@ -166,15 +165,16 @@ impl Sessions {
         lease: bool,
     ) {
         if lease {
-            coherence.extend_lease(cx, no);
+            let length = coherence.renewal_length(cx);
+            coherence.extend_lease(cx.now.instant, no, length);
             let record = cx.db.ledger().sessions.get(&no);
             if record.is_some_and(|record| record.results.keys().any(|&id| acked.covers(id))) {
                 cx.db.commit_unhurried([], [Edit::Ack { session: no, acked }]);
             }
-            cx.send(conn, ToClient::Renewed { sent, lease });
+            cx.send(conn, ToClient::Renewed { sent, lease: Some(length) });
         }
         if !lease || !cx.has_lease() {
-            cx.outbox.send_at_once(conn, ToClient::Renewed { sent, lease: false });
+            cx.outbox.send_at_once(conn, ToClient::Renewed { sent, lease: None });
         }
     }
 

@@ -14,7 +14,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Instant, control::Phase, mark};
 
 use crate::{
-    coherence::{Coherence, caches_lapse},
+    coherence::Coherence,
     context::Context,
     sessions::{Sessions, Stage},
 };
@@ -33,8 +33,6 @@ pub struct Takeover {
     began: Instant,
     finished: Vec<(Phase, Duration)>,
     reconnect: reconnect::Reconnect,
-    /// When every cache lease that a predecessor granted has surely ended.
-    caches_lapse: Option<Instant>,
 }
 
 impl Takeover {
@@ -49,7 +47,6 @@ impl Takeover {
             began: now,
             finished: vec![(Phase::Replay, replay_took)],
             reconnect: reconnect::Reconnect::new(sealed_at, sessions),
-            caches_lapse: Some(caches_lapse(now)),
         }
     }
 
@@ -95,14 +92,7 @@ impl Takeover {
             self.phase = after(self.phase);
             tracing::info!(rank = cx.id, epoch = cx.epoch, phase = ?self.phase, "entering a phase");
         }
-        if self.caches_lapse.take_if(|lapse| *lapse <= now).is_some() {
-            coherence.inherited_caches_lapsed(cx);
-        }
-        if coherence.index_absent_readers(cx.db.ledger()) {
-            now
-        } else {
-            self.caches_lapse.unwrap_or(Instant::NEVER)
-        }
+        if coherence.index_absent_readers(cx.db.ledger()) { now } else { Instant::NEVER }
     }
 }
 

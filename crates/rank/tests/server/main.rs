@@ -43,7 +43,7 @@ fn a_client_that_is_ahead_of_the_map_waits_through_the_replay() {
     rig.order("new", 2, |_| {});
     rig.run(40_000);
     rig.say(client, ToRank::Renew { sent: Instant(5), acked: Default::default() });
-    assert_eq!(rig.told[&client], [ToClient::Renewed { sent: Instant(5), lease: false }]);
+    assert_eq!(rig.told[&client], [ToClient::Renewed { sent: Instant(5), lease: None }]);
     assert_eq!(rig.beacons.last().unwrap().status.as_ref().unwrap().phase, Phase::Replay);
     rig.stalled = false;
     rig.run(1000);

@@ -7,7 +7,10 @@ use rankfs_database::Tuning;
 use rankfs_proto::RankId;
 use rankfs_rank::Limits;
 
-use super::{calls::Kind, storm::Blow};
+use super::{
+    calls::Kind,
+    storm::{Blow, ToStore},
+};
 use crate::{
     cluster::Shape,
     dice::{Dice, micros, millis},
@@ -28,6 +31,8 @@ pub enum Jobs {
     StoreLimits,
     /// Any call, while clients are left with a deposed holder, and look at all that the others change
     Zombies,
+    /// Any call, while clients are cut off for longer than their cache leases, and often come back to a successor
+    Leases,
     /// Any call, among deep trees and large files that are often pinned and drained
     Large,
     /// Writes and reads of file contents, through the machine for them, with tiny bounds
@@ -87,6 +92,7 @@ impl Plan {
             Jobs::StoreLimits => plan.store_limits(dice),
             Jobs::Large => plan.large(dice),
             Jobs::Zombies => plan.zombies(),
+            Jobs::Leases => plan.leases(dice),
         }
     }
 
@@ -101,6 +107,13 @@ impl Plan {
         self.blows.push(Blow::FOR_ZOMBIES);
         self.shape.standbys = self.shape.standbys.max(1);
         Plan { spared: None, most_blows_at_once: 1, burst: 50, private: 0.0, read_back: 1.0, ..self }
+    }
+
+    fn leases(mut self, dice: &mut Dice) -> Plan {
+        self.blows.push(Blow::FOR_LEASES);
+        self.blows.extend(swarm(dice, &[(Blow::Store(ToStore::Slow), 40)]));
+        self.clients.iter_mut().for_each(|(cache, _)| *cache = 1000);
+        Plan { spared: None, burst: 50, private: dice.one_of(&[0.0, 0.3]), read_back: 1.0, ..self }
     }
 
     fn contents(mut self, dice: &mut Dice) -> Plan {

@@ -57,7 +57,7 @@ pub fn write_past_a_cut_off_cache() {
         }
         scene.answer(write).unwrap();
         scene.peek(A, &Caller::root(), &read);
-        assert!(scene.now() - began < seconds(12), "it waited for more than one lease");
+        assert!(scene.now() - began < seconds(2), "it waited for more than one lease");
         scene.end();
     }
 }
@@ -83,9 +83,9 @@ fn a_client_that_dies_with_the_server_blocks_only_what_it_held_and_is_evicted_at
     scene.promptly(B, create(free_dir, "f"), seconds(1));
     assert!(!scene.exists(B, read_dir, "f") && scene.now() - died < seconds(3));
     let (in_own, in_read) = (scene.begin_lookup(B, own, "f"), scene.begin(B, create(read_dir, "f")));
-    scene.stays_blocked(in_read, seconds(5));
+    scene.stays_blocked(in_read, millis(900));
     scene.finish(in_read);
-    assert!(scene.now() - died < seconds(13));
+    assert!(scene.now() - died < seconds(2));
     let until_42 = seconds(42) - (scene.now() - died);
     scene.stays_blocked(in_own, until_42);
     assert_eq!(scene.by(B).change(lock(locked)), Outcome::Error(Errno::Again));
@@ -200,10 +200,10 @@ fn a_dead_reader_does_not_hold_up_links_to_a_popular_file() {
     scene.inflict(Fault::Death(node));
     scene.fail_over(0);
 
-    scene.promptly(B, link(genome, work, "a"), seconds(1));
-    scene.promptly(B, unlink(work, "a"), seconds(1));
+    scene.promptly(B, link(genome, work, "a"), millis(100));
+    scene.promptly(B, unlink(work, "a"), millis(100));
     let beside = scene.begin(B, create(references, "f"));
-    scene.stays_blocked(beside, seconds(5));
+    scene.stays_blocked(beside, millis(800));
     scene.finish(beside);
     scene.end();
 }

@@ -9,7 +9,7 @@ use rankfs_sim::{
     world::Trace,
 };
 
-use crate::{absent_clients, bounds, cross_rank, exactly_once, fencing, garbage, store_limits};
+use crate::{absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, store_limits};
 
 const MOST_SEEDS: u64 = 2000;
 
@@ -62,6 +62,21 @@ fn no_replay() {
 #[test]
 fn no_revoke() {
     is_noticed(Breach::NoRevoke, absent_clients::write_past_a_cut_off_cache);
+}
+
+#[test]
+fn endless_cache_lease() {
+    is_noticed_among(Jobs::Leases, Breach::EndlessCacheLease, cache_leases::return_to_the_same_holder);
+}
+
+#[test]
+fn unrecorded_lapse() {
+    is_noticed_among(Jobs::Leases, Breach::UnrecordedLapse, cache_leases::return_to_a_successor);
+}
+
+#[test]
+fn no_inherited_leases() {
+    is_noticed_among(Jobs::Leases, Breach::NoInheritedLeases, cache_leases::die_with_the_holder);
 }
 
 #[test]

@@ -61,8 +61,8 @@ fn an_open_from_the_cache_asks_nobody_and_outlasts_roots_chmod() {
     scene.by(A).change(create(dir, "log"));
     let mut file = None;
     for _ in 0..2 {
-        file = scene.by(guest).lookup(dir, "log").map(|attr| attr.handle);
         scene.run_for(seconds(1));
+        file = scene.by(guest).lookup(dir, "log").map(|attr| attr.handle);
     }
     let call = scene.begin_open(guest, Caller::root(), file.unwrap());
     let file = scene.opened(call).expect("the cache answered at once");

@@ -127,7 +127,10 @@ pub fn race_a_late_replay() {
     scene.lift(away);
     let (_, found, clashed) = (scene.finish(made), scene.answer(look), scene.finish(clash));
     scene.end();
-    assert!(found.is_ok() && clashed == Some(Outcome::Error(Errno::Exists)));
+    rankfs_sim::promise!(
+        found.is_ok() && clashed == Some(Outcome::Error(Errno::Exists)),
+        "a name whose replay was late was missed or taken: {found:?}, {clashed:?}"
+    );
 }
 
 #[test]

@@ -40,7 +40,22 @@ fn a_client_that_cannot_reach_a_holder_says_so_until_it_can() {
 }
 
 #[test]
-fn a_client_that_is_cut_off_from_everything_is_missed_and_so_is_named_as_holding_others_up() {
+fn a_client_that_is_cut_off_from_everything_is_named_as_holding_others_up_while_its_lease_is_long() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    crate::absent_clients::cache_absence(&mut scene, A, dir, "f");
+    let slowness = scene.inflict(Fault::StoreSlow(seconds(1)));
+    scene.run_for(seconds(15));
+    scene.cut_off(A);
+    scene.lift(slowness);
+    let made = scene.begin(B, create(dir, "f"));
+    scene.stays_blocked(made, seconds(6));
+    assert!(rank_says(&scene).contains("to drop it from its cache"), "{}", rank_says(&scene));
+    scene.end();
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_everything_is_missed() {
     let mut scene = Scene::new(1, 1);
     let dir = scene.dirs[0];
     (0..3).for_each(|_| assert!(!scene.exists(A, dir, "f")));
@@ -48,9 +63,9 @@ fn a_client_that_is_cut_off_from_everything_is_missed_and_so_is_named_as_holding
     scene.exists(A, dir, "f");
     scene.cut_off(A);
     let made = scene.begin(B, create(dir, "f"));
-    scene.stays_blocked(made, seconds(6));
-    assert!(rank_says(&scene).contains("to drop it from its cache"), "{}", rank_says(&scene));
-    scene.run_for(seconds(4));
+    scene.run_for(seconds(2));
+    assert!(scene.is_answered(made));
+    scene.run_for(seconds(8));
     assert!(rank_says(&scene).contains("may be cut off"), "{}", rank_says(&scene));
     scene.end();
 }

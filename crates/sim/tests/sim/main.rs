@@ -6,6 +6,7 @@ mod balancer;
 mod bounds;
 mod breaches;
 mod broken_paths;
+mod cache_leases;
 mod checker;
 mod confined;
 mod counts;

@@ -384,7 +384,11 @@ fn a_change_does_not_wait_for_a_retired_rank_that_its_old_rows_name() {
     let moved = scene.by(C).mkdir_on(d1, "old", 0);
     scene.by(C).mkdir_on(moved, "below", 2);
     cache_absence(&mut scene, A, d1, "new");
+    // That leaves it a lease which is long enough for a whole drain.
+    let slowness = scene.inflict(Fault::StoreSlow(seconds(1)));
+    scene.run_for(seconds(15));
     scene.cut_off(A);
+    scene.lift(slowness);
     let renamed = scene.begin(B, rename((d1, "old"), (d1, "new")));
     scene.run_for(millis(100));
     scene.order(Action::Drain { rank: 2, heir: 0 });

@@ -50,6 +50,12 @@ fn thirty_seeds_of_long_outages_pass() {
 }
 
 #[test]
+fn thirty_seeds_in_which_clients_miss_revokes_pass() {
+    let total = all_pass(0..30, Jobs::Leases);
+    assert!(total.takeovers > 10, "too tame: {total:?}");
+}
+
+#[test]
 fn twenty_seeds_with_deposed_holders_pass() {
     let total = all_pass(0..20, Jobs::Zombies);
     assert!(total.takeovers > 10, "too tame: {total:?}");

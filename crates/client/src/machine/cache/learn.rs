@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Core, Counts, Entry, Ino, Instant, Kind, Name, Resource, mark,
+    Core, Counts, Entry, Ino, Kind, Name, Resource, mark,
     ops::{Answer, Change, Leased, Listed, Node, Outcome, Query, WholeDirectory},
 };
 
@@ -20,8 +20,8 @@ struct Intake<'a> {
 }
 
 impl Table {
-    pub fn learn_answer(&mut self, now: Instant, stamp: Stamp, query: &Query, answer: &Answer) {
-        let mut intake = self.intake(now, stamp);
+    pub fn learn_answer(&mut self, stamp: Stamp, query: &Query, answer: &Answer) {
+        let mut intake = self.intake(stamp);
         match (query, answer) {
             (
                 Query::Lookup { dir, name, .. } | Query::Shadow { dir, name },
@@ -64,7 +64,6 @@ impl Table {
     /// For a change's first reply. `leased` is its outcome, if that is cacheable.
     pub fn learn_reply(
         &mut self,
-        now: Instant,
         stamp: Stamp,
         change: &Change,
         released: &[Resource],
@@ -72,7 +71,7 @@ impl Table {
     ) {
         released.iter().for_each(|&resource| self.invalidations.change_answered(resource));
         if let Some(Outcome::Node(attr)) = leased {
-            let mut intake = self.intake(now, stamp);
+            let mut intake = self.intake(stamp);
             intake.core(attr.handle.ino, attr.core);
             intake.counts(attr.handle.ino, attr.counts);
             match change {
@@ -88,8 +87,8 @@ impl Table {
         released.iter().for_each(|&resource| self.invalidations.invalidate(resource));
     }
 
-    fn intake(&mut self, now: Instant, stamp: Stamp) -> Intake<'_> {
-        let wanted = self.check_lease(now) && self.capacity > 0;
+    fn intake(&mut self, stamp: Stamp) -> Intake<'_> {
+        let wanted = self.capacity > 0;
         Intake { table: self, stamp, wanted }
     }
 }

@@ -1,4 +1,4 @@
-//! What one rank has leased to us. Each session has a table of its own, so a revoke, a lapse, a rejoin
+//! What one rank has leased to us. Each session has a table of its own, so a revoke, a lease, a rejoin
 //! or a release concerns exactly one rank, even if two have leased the same resource.
 
 mod clearance;
@@ -10,7 +10,7 @@ mod touched;
 mod values;
 
 use indexmap::IndexMap;
-use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, mark, time::CACHE_LEASE};
+use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, probe::Breach};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
@@ -47,11 +47,10 @@ pub(super) struct Table {
     weight: usize,
     /// Where eviction goes on, by the clock algorithm.
     hand: usize,
-    /// None: the lease has lapsed, or not begun.
-    lease_end: Option<Instant>,
+    lease_end: Instant,
     invalidations: Invalidations,
     directories: Directories,
-    /// By directory, since the last renewal.
+    /// By directory, lately.
     idle_names_revoked: FxHashMap<Ino, usize>,
 }
 
@@ -63,7 +62,7 @@ impl Table {
             slots: IndexMap::default(),
             weight: 0,
             hand: 0,
-            lease_end: None,
+            lease_end: Instant(0),
             invalidations: Invalidations::default(),
             directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
@@ -83,24 +82,23 @@ impl Table {
         self.invalidations.stamp()
     }
 
-    /// Whether the lease runs. If it has just ended, every capability goes with it, for good.
-    pub fn check_lease(&mut self, now: Instant) -> bool {
-        if self.lease_end.take_if(|end| now >= *end).is_some() {
-            mark!("client: a cache lease lapsed");
-            // The rank's clock may not have seen it end, so these are still given back in time.
-            self.slots.values_mut().for_each(|slot| *slot = Slot { value: Cached::Unused, used: false });
-            self.weight = self.slots.len();
-        }
-        self.lease_end.is_some()
+    /// When the lease ends, or ended. Nothing may be read from the table after that, but what it holds is good
+    /// again at the next renewal, since every revoke arrives first.
+    pub fn lease_end(&self) -> Instant {
+        self.lease_end
     }
 
-    /// The rank has granted the renewal that was sent at `sent`.
-    pub fn renew(&mut self, now: Instant, sent: Instant) {
-        if !self.check_lease(now) {
-            self.invalidations.invalidate_all();
-        }
+    pub fn has_lease(&self, now: Instant) -> bool {
+        now < self.lease_end || Breach::EndlessCacheLease.planted()
+    }
+
+    pub fn renew(&mut self, until: Instant) {
+        self.lease_end = self.lease_end.max(until);
+    }
+
+    /// Called every few seconds, so that only revokes which come close together look like a clearance.
+    pub fn forget_revokes(&mut self) {
         self.idle_names_revoked.clear();
-        self.lease_end = self.lease_end.max(Some(sent.min(now) + CACHE_LEASE));
     }
 
     /// No resources means all. With `answers_due`, one that was worked out before the revoke may yet come.
@@ -123,8 +121,7 @@ impl Table {
     }
 
     /// The capabilities to claim on a new connection.
-    pub fn reclaim(&mut self, now: Instant) -> Vec<Resource> {
-        self.check_lease(now);
+    pub fn reclaim(&mut self) -> Vec<Resource> {
         let before = self.slots.len();
         self.slots.retain(|_, slot| !matches!(slot.value, Cached::Unused));
         self.weight -= before - self.slots.len();

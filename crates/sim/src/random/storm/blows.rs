@@ -95,6 +95,8 @@ pub enum ToClient {
     Dies,
     /// Just before a holder whose journal has jammed.
     DiesWithEarlyReplies,
+    /// It is cut off until changes have gone past its cache, and a holder that it never hears from again dies.
+    MissesRevokes,
     /// Every absent one is back in a moment.
     Returns,
 }
@@ -159,6 +161,9 @@ impl Blow {
 
     /// Besides the first.
     pub const FOR_ZOMBIES: (Blow, u32) = (Blow::Network(ToNetwork::StrandAlone), 1000);
+
+    /// Besides the first.
+    pub const FOR_LEASES: (Blow, u32) = (Blow::Client(ToClient::MissesRevokes), 400);
 
     /// Besides the first.
     pub const AT_STORE_LIMITS: &[(Blow, u32)] = &[
@@ -384,7 +389,7 @@ impl Storm {
     fn strike_client(&mut self, cluster: &mut Cluster, blow: ToClient, target: Target) {
         let Target { client, lasts: brief, .. } = target;
         let cut_off = Fault::Isolate { node: client, from: cluster.others(client, false), ways: Ways::Both };
-        let fault = self.dice.one_of(&[Fault::Pause(client), Fault::Death(client), cut_off]);
+        let fault = self.dice.one_of(&[Fault::Pause(client), Fault::Death(client), cut_off.clone()]);
         let lasts = match blow {
             ToClient::Pause => self.dice.one_of(&[brief, brief, PAST_CACHE_LEASE]),
             ToClient::ReturnsLate => self.dice.one_of(&[seconds(40), seconds(44), seconds(46)]),
@@ -392,6 +397,13 @@ impl Storm {
             ToClient::DiesWithEarlyReplies => {
                 let time = self.jam_and_kill(cluster, Target { lasts: brief.min(seconds(2)), ..target });
                 return self.agenda.add(time, Due::Inflict(fault, PAST_EVICTION));
+            }
+            ToClient::MissesRevokes => {
+                let lasts = self.dice.evenly(millis(1200), seconds(4));
+                let time = cluster.now() + self.dice.evenly(Duration::ZERO, lasts);
+                let blow = self.dice.one_of(&[ToServer::PowerCut, ToServer::Kill, ToServer::JamAndKill]);
+                self.agenda.add(time, Due::Strike(Blow::Server(blow), [target.server; 2]));
+                return self.inflict(cluster, cut_off, lasts);
             }
             ToClient::Returns => {
                 let time = cluster.now() + self.dice.any_scale(millis(1), seconds(2));

@@ -4,7 +4,7 @@ mod blows;
 
 use std::time::Duration;
 
-pub use blows::Blow;
+pub use blows::{Blow, ToStore};
 use rankfs_proto::{
     Instant, RankId,
     control::{Action, Phase},

@@ -1,0 +1,78 @@
+//! Which of the sessions that are not back yet may have what in cache. Only their read grants say.
+
+use std::collections::BTreeSet;
+
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{Ino, mark};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::{Coherence, absent::Absent};
+use crate::ledger::Ledger;
+
+/// How many read grants to index at a time. Most sessions are back before their turn comes.
+const INDEX_BATCH: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct AbsentReaders {
+    /// Every absent session is in one of these two.
+    unindexed: Vec<SessionNo>,
+    by_directory: FxHashMap<Ino, SmallVec<[SessionNo; 2]>>,
+    /// Directories in which a change has waited for one of them.
+    contested: FxHashSet<Ino>,
+}
+
+impl AbsentReaders {
+    pub fn new(sessions: impl Iterator<Item = SessionNo>) -> AbsentReaders {
+        AbsentReaders { unindexed: sessions.collect(), ..AbsentReaders::default() }
+    }
+
+    fn of(&self, absent: &Absent, ledger: &Ledger, dir: Ino) -> impl Iterator<Item = SessionNo> {
+        let candidates = self.by_directory.get(&dir).into_iter().flatten().chain(&self.unindexed).copied();
+        candidates.filter(move |no| {
+            absent.contains(*no)
+                && ledger.sessions.get(no).is_some_and(|record| record.read_grants.contains(&dir))
+        })
+    }
+
+    /// One, other than `author`, that a change in this directory must wait for.
+    pub fn wait_for_one(
+        &mut self,
+        absent: &Absent,
+        ledger: &Ledger,
+        dir: Ino,
+        author: Option<SessionNo>,
+    ) -> Option<SessionNo> {
+        let reader = self.of(absent, ledger, dir).find(|&no| Some(no) != author)?;
+        mark!("rank: waits for an absent session's read grant");
+        self.contested.insert(dir);
+        Some(reader)
+    }
+
+    /// All that are still in the way of a change that has had to wait.
+    pub fn in_the_way(&mut self, absent: &Absent, ledger: &Ledger) -> BTreeSet<SessionNo> {
+        let (mut readers, mut contested) = (BTreeSet::new(), std::mem::take(&mut self.contested));
+        contested.retain(|&dir| self.of(absent, ledger, dir).map(|no| readers.insert(no)).count() > 0);
+        self.contested = contested;
+        readers
+    }
+}
+
+impl Coherence {
+    /// Returns whether there is more to do.
+    pub fn index_absent_readers(&mut self, ledger: &Ledger) -> bool {
+        let (readers, mut indexed) = (&mut self.absent_readers, 0);
+        if self.absent.is_empty() {
+            *readers = AbsentReaders::default();
+        }
+        while indexed < INDEX_BATCH {
+            let Some(no) = readers.unindexed.pop() else { return false };
+            let Some(record) = ledger.sessions.get(&no).filter(|_| self.absent.contains(no)) else {
+                continue;
+            };
+            record.read_grants.iter().for_each(|&dir| readers.by_directory.entry(dir).or_default().push(no));
+            indexed += record.read_grants.len();
+        }
+        true
+    }
+}

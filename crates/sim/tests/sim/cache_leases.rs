@@ -1,0 +1,167 @@
+//! A silent client holds up a change for about a second, and never reads what that has changed.
+
+use std::time::Duration;
+
+use rankfs_client::machine::Read;
+use rankfs_proto::{Caller, Kind, Name, ops::Change};
+use rankfs_sim::{
+    check::history::CallId,
+    cluster::Fault,
+    dice::{millis, seconds},
+};
+
+use crate::{absent_clients::cache_absence, scene::*};
+
+/// `A` tries its cache all along, and for a while after the change has been answered. Returns how long that took.
+fn read_throughout(scene: &mut Scene, read: &Read, change: CallId) -> Duration {
+    let (began, mut after) = (scene.history.records[change].began.time, 0);
+    while after < 10 && scene.now() - began < seconds(60) {
+        scene.peek(A, &Caller::root(), read);
+        scene.run_for(millis(20));
+        after += usize::from(scene.is_answered(change));
+    }
+    scene.history.records[change].reply.as_ref().expect("the change still waits").0.time - began
+}
+
+fn is_cached(scene: &mut Scene, read: &Read) -> bool {
+    scene.peek(A, &Caller::root(), read).is_some()
+}
+
+pub fn return_to_the_same_holder() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let [changed, kept] = ["f", "g"].map(|name| cache_absence(&mut scene, A, dir, name));
+    let away = scene.cut_off(A);
+    let change = scene.begin(B, create(dir, "f"));
+    let took = read_throughout(&mut scene, &changed, change);
+    assert!(took < millis(1300), "{took:?}");
+    // Long enough for its connection to break.
+    scene.run_for(seconds(20));
+    scene.lift(away);
+    scene.run_for(seconds(2));
+    let is_found = scene.exists(A, dir, "f");
+    let is_warm = is_cached(&mut scene, &kept);
+    scene.end();
+    assert!(is_found && is_warm);
+}
+
+#[test]
+fn a_client_that_returns_loses_only_what_was_revoked() {
+    return_to_the_same_holder();
+}
+
+pub fn return_to_a_successor() {
+    for takeovers_before in [0, 1] {
+        let mut scene = Scene::new(1, 2);
+        let dir = scene.dirs[0];
+        let read = cache_absence(&mut scene, A, dir, "f");
+        let away = scene.cut_off(A);
+        (0..takeovers_before).for_each(|_| scene.fail_over(0));
+        let change = scene.begin(B, create(dir, "f"));
+        scene.finish(change);
+        scene.fail_over(0);
+        scene.lift(away);
+        scene.run_for(seconds(2));
+        scene.exists(A, dir, "other");
+        scene.peek(A, &Caller::root(), &read);
+        scene.end();
+    }
+}
+
+#[test]
+fn a_successor_empties_the_cache_of_a_client_that_a_change_has_passed() {
+    return_to_a_successor();
+}
+
+/// The record would be lost with the holder, and the change replayed.
+#[test]
+fn no_change_passes_a_silent_client_until_that_is_durable() {
+    let mut scene = Scene::new(1, 1);
+    let own = scene.own_dir(B, 0);
+    let read = cache_absence(&mut scene, A, own, "f");
+    scene.cut_off(A);
+    scene.run_for(millis(1200));
+    scene.early(B, create(own, "g"));
+    scene.stall_journal(0);
+    let change = scene.begin(B, create(own, "f"));
+    scene.stays_blocked(change, millis(480));
+    scene.fail_over(0);
+    read_throughout(&mut scene, &read, change);
+    scene.end();
+}
+
+pub fn die_with_the_holder() {
+    for is_slow in [false, true] {
+        let mut scene = Scene::new(1, 1);
+        let dir = scene.dirs[0];
+        let read = cache_absence(&mut scene, A, dir, "f");
+        if is_slow {
+            let slowness = scene.inflict(Fault::StoreSlow(seconds(1)));
+            scene.run_for(seconds(15));
+            scene.lift(slowness);
+        } else {
+            scene.exists(A, dir, "renews");
+        }
+        assert!(is_cached(&mut scene, &read));
+        scene.cut_off(A);
+        scene.kill(0);
+        let change = scene.begin(B, create(dir, "f"));
+        let took = read_throughout(&mut scene, &read, change);
+        assert!(took < if is_slow { seconds(13) } else { seconds(2) }, "{took:?}");
+        scene.end();
+    }
+}
+
+#[test]
+fn a_successor_outwaits_the_leases_that_it_inherits_whatever_their_length() {
+    die_with_the_holder();
+}
+
+#[test]
+fn leases_are_short_again_once_the_store_is_quick() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let read = cache_absence(&mut scene, A, dir, "f");
+    let slowness = scene.inflict(Fault::StoreSlow(seconds(1)));
+    scene.run_for(seconds(15));
+    scene.lift(slowness);
+    scene.run_for(seconds(15));
+    scene.cut_off(A);
+    scene.kill(0);
+    let change = scene.begin(B, create(dir, "f"));
+    assert!(read_throughout(&mut scene, &read, change) < seconds(2));
+    scene.end();
+}
+
+#[test]
+fn a_cache_stays_warm_through_a_minute_with_no_holder() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    let read = cache_absence(&mut scene, A, dir, "f");
+    let down = scene.kill(0);
+    scene.run_for(seconds(60));
+    scene.lift(down);
+    scene.exists(A, dir, "other");
+    assert!(is_cached(&mut scene, &read));
+    scene.end();
+}
+
+#[test]
+fn a_dead_client_holds_up_no_change_of_a_directory_for_long() {
+    for kind in 0..3 {
+        let mut scene = Scene::new(2, 0);
+        let (parent, elsewhere) = (scene.dirs[0], scene.dirs[1]);
+        let dir = scene.by(C).make(parent, "dir", Kind::Directory);
+        cache_absence(&mut scene, A, dir, "f");
+        let read = cache_absence(&mut scene, A, parent, "dir");
+        scene.cut_off(A);
+        let changes = [
+            chmod(dir, 0o700),
+            rename((parent, "dir"), (elsewhere, "dir")),
+            Change::Rmdir { dir: parent, name: Name::new("dir") },
+        ];
+        let change = scene.begin(B, changes[kind].clone());
+        assert!(read_throughout(&mut scene, &read, change) < millis(1300));
+        scene.end();
+    }
+}
