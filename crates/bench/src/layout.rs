@@ -6,16 +6,21 @@ use rankfs_admin::import::Archive;
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
 
-/// The top bit of [`Needs`] is not a rank.
-pub const MAX_RANKS: RankId = 63;
+/// The top bits of [`Needs`] are not ranks.
+pub const MAX_RANKS: RankId = 61;
 
-/// The ranks that a call needs, and whether it falls inside a dead client's grants. The directories
+/// The ranks that a call needs, and whether its wait is reported apart. The directories
 /// above a rank's subtree do not count, because paths must resolve without them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Needs(u64);
 
 impl Needs {
+    /// It falls inside a dead client's grants.
     pub const DEAD_CLIENT: Needs = Needs(1 << MAX_RANKS);
+    /// It reads only what nobody is changing, and what is not cold.
+    pub const NO_STORE: Needs = Needs(2 << MAX_RANKS);
+    /// It renames or removes a directory that others' paths lead through.
+    pub const DIRECTORY_CHANGE: Needs = Needs(4 << MAX_RANKS);
 
     pub fn rank(rank: RankId) -> Needs {
         Needs(1 << rank)

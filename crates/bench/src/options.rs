@@ -5,7 +5,7 @@ use std::{fmt, path::PathBuf, str::FromStr};
 use rankfs_proto::RankId;
 use rankfs_testbed::StoreArgs;
 
-use super::{layout::MAX_RANKS, workload::Sharing};
+use super::{layout::MAX_RANKS, scenario::Dying, workload::Sharing};
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -47,6 +47,9 @@ pub struct Options {
     /// How many times a server fails
     #[arg(long, help_heading = "Sizes")]
     pub faults: Option<u32>,
+    /// Which machines die in the deaths scenario
+    #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',', default_value = "nodes")]
+    pub dying: Vec<Dying>,
     /// How many seconds the load runs on after each recovery
     #[arg(long, help_heading = "Sizes", default_value_t = 2.0, value_parser = positive)]
     pub calm: f64,

@@ -163,6 +163,10 @@ impl Probe {
         self.change(dir.needs, Call::Mkdir(&dir.path)).await
     }
 
+    pub async fn rmdir(&mut self, dir: &Place) -> Result<()> {
+        self.change(dir.needs, Call::Rmdir(&dir.path)).await
+    }
+
     pub async fn seal(&mut self, dir: &Place) -> Result<()> {
         self.change(dir.needs, Call::Seal(&dir.path)).await
     }

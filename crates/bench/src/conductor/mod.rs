@@ -25,7 +25,7 @@ use rankfs_proto::RankId;
 use self::{
     fixture::Fixture,
     meter::{Meter, Reading},
-    pool::WorkerPool,
+    pool::{Accesses, WorkerPool},
     progress::Progress,
 };
 pub use self::{outage::Outage, setup::conduct};
@@ -34,6 +34,7 @@ use super::{
     layout::Layout,
     options::{Options, Part, Target},
     report::Record,
+    session::Access,
     tally::Tally,
     testbed::Testbed,
     worker::orders::{Levels, Order},
@@ -65,6 +66,8 @@ pub struct Conductor<'a> {
     window_began: Micros,
     last_report: Micros,
     meetings: usize,
+    /// If there are mounts, the last is kept for clients that will die.
+    has_doomed_mount: bool,
     /// Ranks whose holders were killed outside any [`Outage`].
     killed_beforehand: Vec<RankId>,
     /// For each report in the open window: when it came, and the p99 of its reads in milliseconds.
@@ -77,8 +80,16 @@ impl Conductor<'_> {
         self.announce(format!("connecting {} clients", workload.teams() * workload.team_size()));
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = self.options.workers.map_or(cores.div_ceil(2), usize::from);
+        self.has_doomed_mount |= workload.doomed_teams() > 0;
+        let (mut living, mut doomed) = (self.testbed.access(), self.testbed.access());
+        if let (Access::Mounts(living), Access::Mounts(doomed)) = (&mut living, &mut doomed)
+            && self.has_doomed_mount
+        {
+            ensure!(living.len() > 1, "one mount is to die, so give --mounts 2 or more");
+            *doomed = living.split_off(living.len() - 1);
+        }
         self.pools.push(WorkerPool::start(
-            &self.testbed.access(),
+            Accesses { living: &living, doomed: &doomed },
             self.layout,
             workload,
             self.part,

@@ -1,4 +1,4 @@
-//! One failure of one or more holders, from the fault until every call that it delayed is answered.
+//! One failure of holders or other machines, from the fault until every call that it delayed is answered.
 
 use anyhow::{Context, Result, ensure};
 use rankfs_proto::RankId;
@@ -8,7 +8,11 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use super::{Conductor, meter::Reading, pool::WorkerPool};
+use super::{
+    Conductor,
+    meter::Reading,
+    pool::{Worker, WorkerPool},
+};
 use crate::{
     clock::{self, Micros},
     layout::Needs,
@@ -20,6 +24,9 @@ use crate::{
 
 pub struct Outage {
     holders: Vec<Holder>,
+    /// Other processes that are stopped, each with the signal that it gets at the end.
+    bystanders: Vec<(u32, Signal)>,
+    silent_workers: Vec<Worker>,
     began: Micros,
 }
 
@@ -37,6 +44,20 @@ impl Conductor<'_> {
     pub fn kill_beforehand(&mut self, rank: RankId) -> Result<()> {
         self.killed_beforehand.push(rank);
         Outage::begin(self, "killing", &[rank])?.kill(rank)
+    }
+
+    pub fn kill_standbys(&mut self) -> Result<()> {
+        self.pids_of("standby")?.into_iter().try_for_each(|pid| send_signal(pid, Signal::KILL))
+    }
+
+    /// The processes of one kind that run on this machine.
+    pub fn pids_of(&mut self, kind: &str) -> Result<Vec<u32>> {
+        let processes = self.testbed.processes()?;
+        Ok(processes
+            .iter()
+            .filter(|process| process.kind == kind)
+            .filter_map(|process| process.pid)
+            .collect())
     }
 }
 
@@ -71,7 +92,7 @@ impl Outage {
         let holders = holders.context("faults need a cluster whose servers run on this machine")?;
         conductor.wait_until("the moment for the fault has come", ripe)?;
         conductor.announce(format!("{what} {}", Takeover::name_ranks(ranks)));
-        Ok(Outage { holders, began: clock::now() })
+        Ok(Outage { holders, bystanders: Vec::new(), silent_workers: Vec::new(), began: clock::now() })
     }
 
     pub fn kill(&mut self, rank: RankId) -> Result<()> {
@@ -87,6 +108,23 @@ impl Outage {
 
     pub fn kill_doomed_clients(&self, conductor: &mut Conductor) {
         conductor.pools.iter_mut().for_each(WorkerPool::kill_doomed);
+    }
+
+    /// They close no socket until the outage is over.
+    pub fn silence_doomed_clients(&mut self, conductor: &mut Conductor) -> Result<()> {
+        self.silent_workers = conductor.pools.iter_mut().flat_map(WorkerPool::abandon_doomed).collect();
+        let mount = conductor.pids_of("mount")?.pop();
+        for pid in self.silent_workers.iter().map(Worker::pid).chain(mount) {
+            self.bystanders.push((pid, Signal::KILL));
+            send_signal(pid, Signal::STOP)?;
+        }
+        Ok(())
+    }
+
+    /// Until the calls that it has delayed are answered.
+    pub fn stop_bystander(&mut self, pid: u32) -> Result<()> {
+        self.bystanders.push((pid, Signal::CONT));
+        send_signal(pid, Signal::STOP)
     }
 
     pub fn seconds(&self) -> f64 {
@@ -127,7 +165,7 @@ impl Outage {
             self.await_successors(conductor, |_, _| Ok(()))?;
         }
         let slowest = self.holders.iter().filter_map(|holder| holder.back.clone()).max_by_key(|(at, _)| *at);
-        let (back_at, successor) = slowest.expect("an outage has a rank");
+        let (back_at, successor) = slowest.unwrap_or((self.began, RankState::default()));
         let memory_before = successor.pid.map(|pid| conductor.meter.last(pid).memory_mib);
         self.await_calls(conductor)?;
         self.resume();
@@ -173,19 +211,24 @@ impl Outage {
         let failed = ranks.iter().fold(excused, and_rank);
         let first_safe = ranks.iter().filter_map(|&rank| self.first_safe(seen, rank)).max();
         let outside = seen.longest_where(|needs| !needs.any_of(excused));
+        let longest_of = |kind| seen.longest_where(|needs| needs.any_of(kind)).map(clock::seconds);
         Takeover {
             ranks,
             at: self.began,
             stall_s: clock::seconds(outside.max(first_safe).unwrap_or_default()),
             other_ranks_stall_s: seen.longest_where(|needs| !needs.any_of(failed)).map(clock::seconds),
-            inside_dead_grants_s: seen
-                .longest_where(|needs| needs.any_of(Needs::DEAD_CLIENT))
+            inside_dead_grants_s: longest_of(Needs::DEAD_CLIENT),
+            no_store_stall_s: longest_of(Needs::NO_STORE),
+            directory_stall_s: longest_of(Needs::DIRECTORY_CHANGE),
+            file_stall_s: seen
+                .longest_where(|needs| !needs.any_of(excused.and(Needs::DIRECTORY_CHANGE)))
                 .map(clock::seconds),
             ..Takeover::default()
         }
     }
 
     fn resume(&mut self) {
+        self.bystanders.drain(..).for_each(|(pid, signal)| _ = send_signal(pid, signal));
         for holder in self.holders.iter_mut().filter(|holder| holder.stopped) {
             holder.stopped = false;
             _ = send_signal(holder.pid, Signal::CONT);
@@ -211,9 +254,7 @@ fn confine_standbys(conductor: &mut Conductor, count: usize) -> Result<()> {
     for core in (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count) {
         cores.set(core);
     }
-    let processes = conductor.testbed.processes()?;
-    for pid in processes.iter().filter(|process| process.kind == "standby").filter_map(|process| process.pid)
-    {
+    for pid in conductor.pids_of("standby")? {
         for thread in procfs::process::Process::new(pid.try_into()?)?.tasks()?.flatten() {
             sched_setaffinity(Pid::from_raw(thread.tid), &cores)?;
         }

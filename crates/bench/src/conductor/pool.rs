@@ -24,6 +24,12 @@ use crate::{
 const SOCKETS_PER_WORKER: usize = 16_000;
 const EXIT_PATIENCE: Duration = Duration::from_secs(15);
 
+/// Through mounts a node dies with its mount, which no survivor may then be using.
+pub struct Accesses<'a> {
+    pub living: &'a Access,
+    pub doomed: &'a Access,
+}
+
 pub struct WorkerPool {
     workers: Vec<Worker>,
     /// In all parts together.
@@ -34,7 +40,7 @@ pub struct WorkerPool {
 impl WorkerPool {
     /// Starts about `workers` processes, and one more for the teams that are to die.
     pub fn start(
-        access: &Access,
+        access: Accesses,
         layout: Layout,
         workload: Workload,
         part: Part,
@@ -52,8 +58,8 @@ impl WorkerPool {
         let clients = workload.teams() * workload.team_size();
         let mut pool = WorkerPool { workers: Vec::new(), clients, levels: Levels::default() };
         for (teams, doomed) in shares.chain(doomed) {
-            pool.workers
-                .push(Worker::spawn(&Plan { access: access.clone(), layout, workload, teams }, doomed)?);
+            let access = if doomed { access.doomed } else { access.living }.clone();
+            pool.workers.push(Worker::spawn(&Plan { access, layout, workload, teams }, doomed)?);
         }
         pool.gather(&mut Tally::default())?;
         Ok(pool)
@@ -76,11 +82,16 @@ impl WorkerPool {
     }
 
     pub fn pids(&self) -> impl Iterator<Item = u32> {
-        self.workers.iter().map(|worker| worker.process.id())
+        self.workers.iter().map(Worker::pid)
     }
 
     pub fn kill_doomed(&mut self) {
         self.workers.retain(|worker| !worker.doomed);
+    }
+
+    /// Takes no more notice of the doomed workers, and returns them still running.
+    pub fn abandon_doomed(&mut self) -> Vec<Worker> {
+        self.workers.extract_if(.., |worker| worker.doomed).collect()
     }
 
     /// Lets the clients end their sessions. Dropping the pool just kills them.
@@ -95,13 +106,17 @@ impl WorkerPool {
     }
 }
 
-struct Worker {
+pub struct Worker {
     process: Child,
     reports: BufReader<ChildStdout>,
     doomed: bool,
 }
 
 impl Worker {
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
     fn spawn(plan: &Plan, doomed: bool) -> Result<Worker> {
         // In a group of its own, so that Ctrl-C reaches only the conductor, which then cleans up.
         let mut command = Command::new(std::env::current_exe()?);

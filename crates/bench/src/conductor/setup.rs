@@ -57,6 +57,7 @@ pub fn conduct(
         window_began: clock::now(),
         last_report: 0,
         meetings: 0,
+        has_doomed_mount: false,
         killed_beforehand: Vec::new(),
         read_p99s: Vec::new(),
     };

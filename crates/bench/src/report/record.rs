@@ -153,6 +153,11 @@ pub struct Takeover {
     /// The longest wait of a call that needed no failed rank.
     pub other_ranks_stall_s: Option<f64>,
     pub inside_dead_grants_s: Option<f64>,
+    /// The longest wait of a read that needed nothing from the store.
+    pub no_store_stall_s: Option<f64>,
+    /// Of a rename or removal of a shared directory, and of any other call.
+    pub directory_stall_s: Option<f64>,
+    pub file_stall_s: Option<f64>,
     /// When the cluster's status showed the last of the ranks as active.
     pub active_after_s: f64,
     /// None if the p99 of reads was not back to normal by the end of the calm.
@@ -165,6 +170,9 @@ pub struct Takeover {
 
 impl Takeover {
     pub fn name_ranks(ranks: &[RankId]) -> String {
+        if ranks.is_empty() {
+            return "no holder".to_owned();
+        }
         ranks.iter().map(|rank| format!("rank {rank}")).collect::<Vec<_>>().join(" and ")
     }
 }

@@ -71,7 +71,7 @@ impl Summary<'_> {
         write!(f, "worst: ")?;
         write_stalls(f, worst.stall_s, worst.other_ranks_stall_s, worst.inside_dead_grants_s)?;
         writeln!(f)?;
-        if self.record.dead_clients > 0 {
+        if worst.inside_dead_grants_s.is_some() {
             let (dead, percent) = (self.record.dead_clients, 100.0 * self.figures.share_inside_dead_grants);
             writeln!(f, "{dead} clients died; their grants had covered {percent:.1}% of operations")?;
         }
@@ -107,6 +107,15 @@ impl Display for Takeover {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}: ", Takeover::name_ranks(&self.ranks))?;
         write_stalls(f, self.stall_s, self.other_ranks_stall_s, self.inside_dead_grants_s)?;
+        if let Some((directories, others)) = self.directory_stall_s.zip(self.file_stall_s) {
+            write!(f, ", changes of directories {directories:.3} s, other calls {others:.3} s")?;
+        }
+        self.no_store_stall_s
+            .iter()
+            .try_for_each(|stall| write!(f, ", reads that need no store {stall:.3} s"))?;
+        if self.ranks.is_empty() {
+            return Ok(());
+        }
         let phases: Vec<_> =
             self.phases.iter().map(|(phase, seconds)| format!("{phase} {seconds:.3}")).collect();
         write!(f, "; active at {:.2} s ({})", self.active_after_s, phases.join(", "))?;

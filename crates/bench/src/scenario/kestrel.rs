@@ -8,12 +8,14 @@ use crate::{
     workload::{Pipeline, Placement},
 };
 
+pub const CLIENTS: u32 = 12_000;
+pub const RATE: u32 = 250_000;
+
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, rank) = (conductor.options, conductor.layout.busiest());
-    let pipeline = Pipeline::new(options.clients(12_000), conductor.layout, Placement::Skewed);
-    let jobs = pipeline::start(conductor, pipeline, 250_000)?;
-    // A client makes a step a second, so it takes a while to meet every rank that it will use.
-    conductor.wait(options.seconds(15.0).min(15.0))?;
+    let pipeline = Pipeline::new(options.clients(CLIENTS), conductor.layout, Placement::Skewed);
+    let jobs = pipeline::start(conductor, pipeline, RATE)?;
+    warm_up(conductor)?;
     conductor.measure("steady", options.seconds(60.0))?;
     for _ in 0..options.faults(1) {
         conductor.testbed.restart_missing()?;
@@ -22,4 +24,9 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
         outage.end(conductor)?;
     }
     conductor.audit(jobs)
+}
+
+/// A client makes a step a second, so it takes a while to meet every rank that it will use.
+pub fn warm_up(conductor: &mut Conductor) -> Result<()> {
+    conductor.wait(conductor.options.seconds(15.0).min(15.0))
 }

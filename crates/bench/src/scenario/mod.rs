@@ -5,6 +5,7 @@ mod balance;
 mod big_directory;
 mod command;
 mod dead_clients;
+mod deaths;
 mod double_failure;
 mod failover;
 mod handover;
@@ -27,6 +28,7 @@ use std::path::Path;
 use anyhow::Result;
 use clap::ValueEnum;
 
+pub use self::deaths::Dying;
 use super::{
     conductor::{Conductor, conduct},
     options::{Options, Target},
@@ -68,6 +70,8 @@ pub enum Scenario {
     Saturation,
     /// 16 ranks, 16 standbys and 12,000 clients at 250,000 requests a second, then a kill
     Kestrel,
+    /// The load of kestrel, with shared directories, while the machines that --dying names die at once
+    Deaths,
     /// Thousands of clients start one Python environment while it is upgraded
     Imports,
     /// Skewed and cold reads over 112 million imported files in one rank, and what a file costs
@@ -103,6 +107,7 @@ impl Scenario {
             Scenario::WorstDay => (cold(4), worst_day::run),
             Scenario::Saturation => (warm(1), saturation::run),
             Scenario::Kestrel => (warm(16), kestrel::run),
+            Scenario::Deaths => (warm(16), deaths::run),
             Scenario::Imports => (warm(1), imports::run),
             Scenario::Archive => (warm(1), archive::run),
             Scenario::BigDirectory => (warm(2), big_directory::run),

@@ -25,6 +25,10 @@ pub fn start_usual(conductor: &mut Conductor) -> Result<PoolId> {
 
 /// Returns with the jobs running and warm. A usual rate of 0 is a closed loop.
 pub fn start(conductor: &mut Conductor, pipeline: Pipeline, usual_rate: u32) -> Result<PoolId> {
+    start_at(conductor, pipeline, conductor.options.rate(usual_rate))
+}
+
+pub fn start_at(conductor: &mut Conductor, pipeline: Pipeline, rate: Option<f64>) -> Result<PoolId> {
     let jobs = conductor.start_workers(Workload::Pipeline(pipeline))?;
     conductor.record.dead_clients = pipeline.doomed_teams * Pipeline::TEAM;
     if pipeline.hoard > 0 {
@@ -32,7 +36,7 @@ pub fn start(conductor: &mut Conductor, pipeline: Pipeline, usual_rate: u32) -> 
         conductor.run(jobs, Stage::Hoard)?;
     }
     conductor.announce("warming up");
-    conductor.record.offered_rate = conductor.options.rate(usual_rate);
+    conductor.record.offered_rate = rate;
     conductor.begin(jobs, Stage::Load, conductor.record.offered_rate)?;
     conductor.wait(WARM_UP_S.min(conductor.options.seconds(WARM_UP_S)))?;
     Ok(jobs)

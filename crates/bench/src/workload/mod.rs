@@ -5,6 +5,7 @@
 
 mod archive;
 mod churn;
+mod commons;
 mod heap;
 mod imports;
 mod mdtest;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     archive::{Popularity, Readers},
     churn::Churn,
+    commons::Commons,
     heap::Heap,
     imports::Imports,
     mdtest::{Mdtest, Sharing},
@@ -58,6 +60,7 @@ pub enum Workload {
     Imports(Imports),
     Readers(Readers),
     Heap(Heap),
+    Commons(Commons),
 }
 
 impl Workload {
@@ -65,6 +68,7 @@ impl Workload {
         match self {
             Workload::Pipeline(pipeline) => pipeline.teams,
             Workload::Mdtest(mdtest) => mdtest.pairs,
+            Workload::Commons(commons) => commons.clients(),
             Workload::Churn(Churn { clients, .. })
             | Workload::Shuttle(Shuttle { clients, .. })
             | Workload::Readers(Readers { clients, .. })
@@ -85,6 +89,7 @@ impl Workload {
     pub fn doomed_teams(&self) -> usize {
         match self {
             Workload::Pipeline(pipeline) => pipeline.doomed_teams,
+            Workload::Commons(commons) if commons.are_doomed => commons.directories,
             _ => 0,
         }
     }
@@ -93,7 +98,7 @@ impl Workload {
     pub fn cache(&self) -> Option<usize> {
         match self {
             Workload::Pipeline(pipeline) => Some(pipeline.cache()),
-            Workload::Churn(_) | Workload::Heap(_) => Some(Churn::CACHE),
+            Workload::Churn(_) | Workload::Heap(_) | Workload::Commons(_) => Some(Churn::CACHE),
             Workload::Readers(_) => Some(Readers::CACHE),
             _ => None,
         }
@@ -108,6 +113,7 @@ impl Workload {
             Workload::Shuttle(shuttle) => vec![Script::Shuttle(shuttle.client(layout, team))],
             Workload::Imports(imports) => vec![Script::Imports(imports.client(layout, team))],
             Workload::Readers(readers) => vec![Script::Readers(readers.client(layout, team))],
+            Workload::Commons(commons) => vec![Script::Commons(commons.client(layout, team))],
             Workload::Heap(heap) => vec![Script::Heap(heap.client(layout, team))],
         };
         (team * self.team_size()..).zip(scripts).collect()
@@ -122,6 +128,7 @@ pub enum Script {
     Imports(imports::Client),
     Readers(archive::Client),
     Heap(heap::Client),
+    Commons(commons::Client),
 }
 
 impl Script {
@@ -132,6 +139,7 @@ impl Script {
             Script::Churn(client) => client.run(stage, probe).await,
             Script::Shuttle(client) => client.run(stage, probe).await,
             Script::Readers(client) => client.run(stage, probe).await,
+            Script::Commons(client) => client.run(stage, probe).await,
             Script::Heap(client) => client.run(stage, probe).await,
             Script::Imports(client) => client.run(stage, probe).await,
         }

@@ -54,8 +54,8 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
     seal::MAX_WRITERS,
     session::{ToClient, ToRank},
-    token::OpenToken,
     time::CACHE_LEASE,
+    token::OpenToken,
 };
 use rustc_hash::FxHashMap;
 

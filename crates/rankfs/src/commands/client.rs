@@ -21,7 +21,7 @@ pub enum Args {
     List(Format),
     /// End a client's sessions, and with them its locks and the changes that are not yet safe
     ///
-    /// It takes until the client's cache has lapsed, 10 s after it was last heard. A client that is alive then
+    /// It takes until the client's cache has lapsed, a second after it was last heard. A client that is alive then
     /// opens new sessions: to keep it out, revoke its credential.
     Evict {
         /// A client's id, as `client list` and `blocked` show it, or a host's name for every client on that host

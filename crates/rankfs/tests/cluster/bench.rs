@@ -87,6 +87,15 @@ fn failover_reports_its_stall_and_can_be_plotted() {
 }
 
 #[test]
+fn nodes_die_silently_in_shared_directories_with_their_mount_too() {
+    for target in ["rankfs", "rankfs-mount --mounts 2"] {
+        let sizes = "--ranks 2 --clients 20 --rate 1000 --seconds 1 --calm 0.2";
+        let result = finish(start(&format!("deaths --dying nodes --target {target} {sizes}")));
+        assert!(is_positive(&result["record"]["takeovers"][0]["directory_stall_s"]), "{result}");
+    }
+}
+
+#[test]
 fn a_peer_that_was_felled_is_not_counted_as_deposed() {
     let result = finish(start("slow-store --scale 0.01 --calm 0.2"));
     assert!(result["phases_s"]["replay"].is_number());
