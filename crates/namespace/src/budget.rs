@@ -136,6 +136,11 @@ impl Budget {
         self.spent += work;
     }
 
+    /// Counts the bytes of the next task's request. They shorten the turn, but leave the task its whole budget.
+    pub fn count_request(&mut self, bytes: usize) {
+        self.count(bytes / BYTES_PER_UNIT);
+    }
+
     /// Counts a pass over a table in memory.
     pub fn count_entries(&mut self, entries: usize) {
         self.count(entries / ENTRIES_PER_UNIT);

@@ -74,6 +74,10 @@ impl Tenant {
     pub fn of(identity: &Identity) -> Tenant {
         if identity.is_limited() { Tenant(xxh3_64(identity.name.as_bytes())) } else { Tenant::default() }
     }
+
+    pub fn is_limited(self) -> bool {
+        self != Tenant::default()
+    }
 }
 
 /// The counters are atomic only because the rank, as a whole, moves between threads.
@@ -177,6 +181,11 @@ impl Charge {
         if std::mem::take(&mut self.cost.has_result) {
             credential.requests.fetch_sub(RESULT_BYTES, Relaxed);
         }
+    }
+
+    /// What the request's own fields hold.
+    pub fn field_bytes(&self) -> usize {
+        self.cost.to_session().saturating_sub(REQUEST_BYTES)
     }
 
     /// Hands the whole charge on, and leaves an empty one.

@@ -92,23 +92,26 @@ impl<T> Engine<T> {
         None
     }
 
-    /// False if nothing came for a while, in which case it is now at rest.
-    fn next_batch(&self, batch: &mut Vec<Arrival<T>>) -> bool {
+    /// False if nothing came for a while and the machine has no work left over, in which case it is now at rest.
+    fn next_batch(&self, batch: &mut Vec<Arrival<T>>, has_work: bool) -> bool {
         let waiting = || (self.waiting.load(Ordering::Acquire) > 0).then_some(());
         // It does not yield between polls: that could keep every client waiting for a whole time slice.
-        waiting().or_else(|| self.spinner.spin_with(std::hint::spin_loop, waiting));
-        let (inbox, mut messages) = (&mut *self.inbox.lock(), 0);
-        // One of each at least, so that neither kind can starve the other.
+        if !has_work {
+            waiting().or_else(|| self.spinner.spin_with(std::hint::spin_loop, waiting));
+        }
+        let inbox = &mut *self.inbox.lock();
+        // Each kind has its own allowance, so that neither can starve the other.
         for queue in [&mut inbox.urgent, &mut inbox.ordinary] {
-            while let Some(arrival) = queue.pop_front() {
+            let mut messages = 0;
+            while messages < MESSAGES_PER_TURN
+                && let Some(arrival) = queue.pop_front()
+            {
                 messages += arrival.messages();
                 batch.push(arrival);
-                if messages >= MESSAGES_PER_TURN {
-                    break;
-                }
             }
         }
         self.waiting.fetch_sub(batch.len(), Ordering::Release);
+        batch.extend(has_work.then_some(Arrival::Alarm));
         if batch.is_empty() {
             self.running.store(false, Ordering::Release);
         }
@@ -130,7 +133,11 @@ fn run<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
     while !shared.is_stopped() {
         if !engine.is_running() {
             thread::park();
-        } else if engine.next_batch(&mut batch) {
+            continue;
+        }
+        // To leave the alarm to the timer would cost two hand-offs between one turn and the next.
+        let now = clock::instant();
+        if engine.next_batch(&mut batch, shared.take_alarm_due_by(now) <= now) {
             shared.turn(|core, now| batch.drain(..).for_each(|arrival| core.take_in(now, arrival)));
         }
     }

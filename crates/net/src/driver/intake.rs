@@ -21,10 +21,10 @@ use crate::{Refusal, transport::frame};
 
 /// Enough for the largest change, and for a census of 400,000 open files.
 const MAX_FRAME_BYTES: usize = 4 << 20;
-/// For frames that are whole and have not been handled: a thousand small ones, or ten milliseconds of work.
+/// For frames that are whole and have not been handled: as many small ones as the machine takes in one turn.
 const WHOLE_BYTES: usize = 2 << 20;
 /// A message costs this much beyond its length.
-const MESSAGE_BYTES: usize = 2 << 10;
+const MESSAGE_BYTES: usize = 8 << 10;
 /// For frames that take more than one read to arrive, and how long they may take.
 const PARTIAL_BYTES: usize = 64 << 20;
 const LARGE_FRAME_BYTES: usize = 64 << 10;

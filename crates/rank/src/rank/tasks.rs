@@ -13,14 +13,20 @@ use crate::{
 
 /// A task that has waited for more blocks than this may be losing them as fast as it gets them.
 const USUAL_MISSES: u32 = 32;
+/// A rename between ranks waits for the end of about ten turns, one after another. So a credential that is not
+/// trusted to leave the rank to others may fill only a small part of each.
+const LIMITED_TURNS_IN_A_TURN: usize = 8;
 
 impl Rank {
     pub(super) fn run_tasks(&mut self) {
         let serving =
             self.is_serving() && !(Breach::StallWithPeer.planted() && self.txns.lacks_a_peer(&mut self.cx));
         self.cx.tasks.begin_turn();
-        while !self.cx.budget.turn_is_over() {
+        let mut left_for_limited = self.cx.budget.limits().turn / LIMITED_TURNS_IN_A_TURN;
+        while !self.cx.budget.turn_is_over() && left_for_limited > 0 {
             let Some(task) = self.cx.tasks.pop(serving) else { return };
+            let (is_limited, spent_before) = (task.tenant.is_limited(), self.cx.budget.spent_in_turn());
+            self.cx.budget.count_request(task.goal.request_bytes());
             self.cx.budget.begin_task();
             match &task.goal {
                 Goal::Background(background) if self.cx.quarantine.begin(background.work.name()) => {
@@ -30,7 +36,11 @@ impl Rank {
                 Goal::Background(_) => self.background.skip(&mut self.cx, task),
                 _ => self.run(task),
             }
-            self.cx.tasks.charge(self.cx.budget.spent_in_turn());
+            let spent = self.cx.budget.spent_in_turn();
+            self.cx.tasks.charge(spent);
+            if is_limited {
+                left_for_limited = left_for_limited.saturating_sub(spent - spent_before);
+            }
         }
     }
 

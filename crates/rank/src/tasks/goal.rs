@@ -48,6 +48,16 @@ pub struct PeerRead {
 }
 
 impl Goal {
+    /// The size of the client's request, which takes time to copy, check and sign whatever rows it touches.
+    pub fn request_bytes(&self) -> usize {
+        match self {
+            Goal::Query(QueryTask { charge, .. }) | Goal::Change(ChangeTask { charge, .. }) => {
+                charge.field_bytes()
+            }
+            _ => 0,
+        }
+    }
+
     pub fn background(work: Work, batch: Option<Batch>) -> Goal {
         Goal::Background(BackgroundTask { work, batch })
     }

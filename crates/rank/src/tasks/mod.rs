@@ -14,7 +14,7 @@ use std::{
 };
 
 use rankfs_namespace::RemoteRows;
-use rankfs_proto::{Instant, Now, Resource, Timestamp};
+use rankfs_proto::{Instant, Now, Resource, Timestamp, session::Request};
 use rustc_hash::FxHashMap;
 
 use self::ready::{Class, ReadyQueue};
@@ -109,9 +109,11 @@ impl Tasks {
     pub fn push(&mut self, task: Task) {
         let class = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
-            Goal::Query(QueryTask { session, .. })
-            | Goal::Change(ChangeTask { session, .. })
-            | Goal::Welcome(session, _) => Class::Sessions(task.tenant, Some(*session)),
+            Goal::Query(QueryTask { session, caller, .. })
+            | Goal::Change(ChangeTask { session, request: Request { caller, .. }, .. }) => {
+                Class::Sessions(task.tenant, Some((*session, caller.uid)))
+            }
+            Goal::Welcome(session, _) => Class::Sessions(task.tenant, Some((*session, 0))),
             Goal::Background(background) if background.work.sheds_load() => Class::Migration,
             Goal::Evict(_) => Class::Migration,
             Goal::Background(_) => Class::Sessions(task.tenant, None),
@@ -137,8 +139,8 @@ impl Tasks {
             // A limited credential could make thousands wait for one lock, so only the oldest few of those go first.
             let mut limited = 0;
             let (first, rest): (Vec<_>, Vec<_>) = woken.partition(|task| {
-                limited += usize::from(task.tenant != Tenant::default());
-                task.tenant == Tenant::default() || limited <= LIMITED_FIRST
+                limited += usize::from(task.tenant.is_limited());
+                !task.tenant.is_limited() || limited <= LIMITED_FIRST
             });
             first.into_iter().rev().for_each(|task| self.ready.push(Class::First, task));
             rest.into_iter().for_each(|task| self.push(task));

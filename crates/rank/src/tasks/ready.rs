@@ -1,17 +1,18 @@
-//! Which ready task runs next. Sessions, peers and migrations get equal shares of a turn's work, if they
+//! Which ready task runs next. Sessions, peers and migrations get equal shares of the work, if they
 //! want them. A peer holds locks while it waits, and a migration is the way out of an overload, so
 //! neither should have to queue behind thousands of sessions.
 
 use std::collections::VecDeque;
 
-use rankfs_namespace::rows::SessionNo;
-
-use super::{Task, tenants::Tenants};
+use super::{
+    Task,
+    tenants::{Tenants, User},
+};
 use crate::accounts::Tenant;
 
 pub enum Class {
-    /// Here each session of a tenant takes its turn. Background work that can wait counts as one more.
-    Sessions(Tenant, Option<SessionNo>),
+    /// Here each user of each of a tenant's sessions takes its turn. Background work that can wait counts as one more.
+    Sessions(Tenant, Option<User>),
     Peers(Tenant),
     /// At the head of the peers' class.
     First,
@@ -30,7 +31,7 @@ pub struct ReadyQueue {
     peers: Tenants<Task>,
     sessions: Tenants<Task>,
     migration: VecDeque<Task>,
-    /// The work that each of those three has done in this turn.
+    /// How much more work each of those three has done than the one that is furthest behind.
     spent: [usize; 3],
     /// Which ran last, and how much of the turn has been charged.
     last: (usize, usize),
@@ -39,7 +40,7 @@ pub struct ReadyQueue {
 impl ReadyQueue {
     pub fn push(&mut self, class: Class, task: Task) {
         match class {
-            Class::Sessions(tenant, session) => self.sessions.push(tenant, session, task),
+            Class::Sessions(tenant, user) => self.sessions.push(tenant, user, task),
             Class::Peers(tenant) => self.peers.push(tenant, None, task),
             Class::First => self.first.push_front(task),
             Class::Migration => self.migration.push_back(task),
@@ -53,8 +54,19 @@ impl ReadyQueue {
             && self.migration.is_empty()
     }
 
+    /// One task can fill a turn, so the shares must even out over several.
     pub fn begin_turn(&mut self) {
-        (self.spent, self.last) = Default::default();
+        let least = self.waiting().map(|class| self.spent[class]).min().unwrap_or(usize::MAX);
+        (self.spent, self.last) = (self.spent.map(|spent| spent.saturating_sub(least)), (0, 0));
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = usize> + use<> {
+        let classes = [
+            (PEERS, self.first.is_empty() && self.peers.is_empty()),
+            (SESSIONS, self.sessions.is_empty()),
+            (MIGRATION, self.migration.is_empty()),
+        ];
+        classes.into_iter().filter_map(|(class, is_empty)| (!is_empty).then_some(class))
     }
 
     /// Tells it how much the turn has done, now that a task has run.
@@ -66,13 +78,7 @@ impl ReadyQueue {
     }
 
     pub fn pop(&mut self) -> Option<Task> {
-        let classes = [
-            (PEERS, self.first.is_empty() && self.peers.is_empty()),
-            (SESSIONS, self.sessions.is_empty()),
-            (MIGRATION, self.migration.is_empty()),
-        ];
-        let waiting = classes.into_iter().filter_map(|(class, is_empty)| (!is_empty).then_some(class));
-        let class = waiting.min_by_key(|&class| self.spent[class]);
+        let class = self.waiting().min_by_key(|&class| self.spent[class]);
         self.last.0 = class.unwrap_or_default();
         match class? {
             PEERS => self.first.pop_front().or_else(|| self.peers.pop()),

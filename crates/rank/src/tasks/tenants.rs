@@ -1,6 +1,6 @@
 //! Shares a class among tenants by the work that their tasks do (deficit round robin).
 //!
-//! Sessions take turns task by task. That alone would let a credential take the rank by opening a thousand
+//! Users take turns task by task. That alone would let a credential take the rank by opening a thousand
 //! sessions, or by asking only for the largest listings.
 
 use std::collections::VecDeque;
@@ -14,8 +14,11 @@ use crate::accounts::Tenant;
 /// The work that a tenant may do before the next has its turn: a few dozen small requests.
 const QUANTUM: usize = 256;
 
+/// A uid on one node. Its requests should not queue behind all that another job there has sent.
+pub type User = (SessionNo, u32);
+
 struct Share<T> {
-    queue: FairQueue<Option<SessionNo>, T>,
+    queue: FairQueue<Option<User>, T>,
     /// Work that its turns have not yet paid for.
     debt: usize,
     in_line: bool,
@@ -41,10 +44,10 @@ impl<T> Tenants<T> {
         self.waiting == 0
     }
 
-    pub fn push(&mut self, tenant: Tenant, session: Option<SessionNo>, task: T) {
+    pub fn push(&mut self, tenant: Tenant, user: Option<User>, task: T) {
         let idle = || Share { queue: FairQueue::default(), debt: 0, in_line: false };
         let share = self.shares.entry(tenant).or_insert_with(idle);
-        share.queue.push(session, task);
+        share.queue.push(user, task);
         self.waiting += 1;
         if !std::mem::replace(&mut share.in_line, true) {
             self.line.push_back(tenant);
@@ -94,8 +97,8 @@ mod tests {
         let greedy =
             Tenant::of(&Identity { read_only: true, ..Identity::unrestricted(Role::Client, "greedy") });
         let mut tenants = Tenants::default();
-        (0..1000).for_each(|session| tenants.push(greedy, Some(session), 2000));
-        (0..1000).for_each(|_| tenants.push(Tenant::default(), Some(1000), 10));
+        (0..1000).for_each(|session| tenants.push(greedy, Some((session, 0)), 2000));
+        (0..1000).for_each(|_| tenants.push(Tenant::default(), Some((1000, 0)), 10));
         let run = std::iter::from_fn(|| tenants.pop().inspect(|&work| tenants.charge(work)));
         assert!(run.take(1006).filter(|&work| work == 10).count() == 1000);
     }
