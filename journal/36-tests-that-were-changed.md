@@ -176,3 +176,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The client's `a_lapse_is_for_good_even_if_no_timer_saw_it` and `capabilities_outlive_a_takeover_while_the_lease_runs` are replaced by four tests | A lapse no longer empties the cache. They still demand that nothing is read without a lease. What made emptying necessary is now checked by `cache_leases.rs`, with three planted breaches | Not checked yet |
 | Two scripts that need a change to wait several seconds for a cut-off cache, in `health.rs` and `regressions.rs`, first slow the store so that the client has a long lease. The first is split in two | Otherwise the wait is over too soon. The assertions are the same | Not checked yet |
 | `race_a_late_replay`'s last assertion is a `promise!` | With `NoGrants` planted, the rival's create no longer waits for a read grant until the replay is back, so this line notices first. Its condition is the same | Not checked yet |
+| Three tests in the client's `connections.rs` silence the client's monitor before they expect it to dial the others, and allow it a second (`an_overdue_request_…`, `a_prompt_takeover_…`, `extra_subscriptions_…`) | The rule changed: a worried client first asks its own monitor ([132](132-twelve-thousand-cold-clients.md)). The first now also demands that a monitor which answers is enough | Not checked yet |

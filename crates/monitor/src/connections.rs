@@ -40,7 +40,11 @@ impl Monitor {
     /// False if the message is malformed, or is not one that `role` may send.
     fn dispatch(&mut self, now: Instant, conn: Conn, role: Role, control: Control, out: &mut Out) -> bool {
         match (role, control) {
-            (_, Control::Subscribe) => self.subscribers.add(now, conn, out),
+            (_, Control::Subscribe) => {
+                if self.subscribers.add(now, conn) || self.quorum.in_majority() {
+                    self.subscribers.push(conn, out);
+                }
+            }
             (_, Control::AdminRequest { id, request }) => self.ask(now, conn, id, request, out),
             (Role::Server, Control::Beacon(mut beacon)) => {
                 if !beacon.fit() {

@@ -33,12 +33,14 @@ impl Subscribers {
         self.due.len()
     }
 
-    pub fn add(&mut self, now: Instant, conn: Conn, out: &mut Out) {
-        if !self.due.contains_key(&conn) {
+    /// Says whether it is a new one.
+    pub fn add(&mut self, now: Instant, conn: Conn) -> bool {
+        let is_new = !self.due.contains_key(&conn);
+        if is_new {
             self.turn = self.turn % TURNS + 1;
             self.book(conn, now + REPEAT_MAP_EVERY * self.turn / TURNS);
-            self.push(conn, out);
         }
+        is_new
     }
 
     pub fn remove(&mut self, conn: Conn) {
@@ -82,7 +84,7 @@ impl Subscribers {
         self.schedule.insert((due, conn));
     }
 
-    fn push(&self, conn: Conn, out: &mut Out) {
+    pub fn push(&self, conn: Conn, out: &mut Out) {
         if let Some(map) = self.map.as_ref().filter(|_| self.due.contains_key(&conn)) {
             send(out, conn, Control::Map(map.clone()));
         }

@@ -1,6 +1,9 @@
-//! Subscriptions to the rank map: one monitor as a rule, and all of them while something is wrong, so
-//! that a monitor that is silent or behind cannot delay a takeover. If none is heard, the servers are asked in turn, since
-//! a client that cannot learn of a new holder would be evicted by it.
+//! Subscriptions to the rank map: one monitor as a rule. While something is wrong the client keeps asking that one for
+//! its map, and subscribes to all of them if it does not answer, so that a monitor that is silent or behind cannot
+//! delay a takeover. To do so at once would cost every client two handshakes whenever a rank is merely busy.
+//!
+//! If no monitor is heard, the servers are asked in turn, since a client that cannot learn of a new holder would be
+//! evicted by it.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 /// How long a subscription's first map may take before the other monitors are asked.
 const FIRST_MAP: Duration = Duration::from_secs(1);
+/// How long the chosen monitor has to answer a worried client, and how long its answer then counts.
+const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 /// How long the extra subscriptions outlast the worry. It doubles each time that they are needed again, or
 /// a slow cluster would keep its monitors busy with handshakes.
 const FIRST_LINGER: Duration = Duration::from_secs(10);
@@ -62,6 +67,8 @@ pub(super) struct Monitors {
     subscriptions: Vec<Subscription>,
     /// The one that is kept when all is well.
     chosen: usize,
+    /// Since when the chosen one has owed an answer.
+    checked_at: Option<Instant>,
     /// Until when all are kept, if they ever have been.
     all_until: Option<Instant>,
     /// How often they have been needed again soon after they were dropped.
@@ -81,6 +88,7 @@ impl Monitors {
         Monitors {
             subscriptions: vec![Subscription::default(); count],
             chosen: env.rng.random_range(0..count.max(1)),
+            checked_at: None,
             all_until: None,
             relapses: 0,
             relay_at: env.now,
@@ -101,6 +109,9 @@ impl Monitors {
             (subscription.failures, subscription.silences) = (0, 0);
             if Some(version) > self.subscriptions[self.chosen].version {
                 self.chosen = index;
+            }
+            if index == self.chosen && self.checked_at.take().is_some() {
+                env.wake_by(env.now + CHECK_PATIENCE);
             }
             self.relay_at = env.now + SILENCE;
             env.wake_by(env.now + SILENCE);
@@ -142,7 +153,7 @@ impl Monitors {
 
     pub fn tick(&mut self, worried: bool, map: &RankMap, env: &mut Env) {
         let worried = worried || self.has_report();
-        if worried || self.first_map_is_late(env) {
+        if (worried && self.fails_check(env)) || self.first_map_is_late(env) {
             self.worry(env.now);
         }
         let all = self.all_until.is_some_and(|until| !env.is_due(until));
@@ -184,6 +195,20 @@ impl Monitors {
     pub fn close(&mut self, env: &mut Env) {
         self.subscriptions.iter_mut().for_each(|subscription| subscription.end(env));
         self.relay.take().into_iter().for_each(|conn| env.close(conn));
+    }
+
+    /// Whether the chosen monitor cannot be relied on for news. It asks, unless it has just heard from it.
+    fn fails_check(&mut self, env: &mut Env) -> bool {
+        let Some(&Subscription { conn: Some(conn), version: Some(_), at: heard, .. }) =
+            self.subscriptions.get(self.chosen)
+        else {
+            return true;
+        };
+        if self.checked_at.is_none() && env.is_due(heard + CHECK_PATIENCE) {
+            env.send(conn, Control::Subscribe);
+            self.checked_at = Some(env.now);
+        }
+        self.checked_at.is_some_and(|asked| env.is_due(asked + CHECK_PATIENCE))
     }
 
     fn first_map_is_late(&self, env: &mut Env) -> bool {

@@ -25,14 +25,15 @@ fn a_closed_or_silent_monitor_is_replaced_by_another() {
 }
 
 #[test]
-fn an_overdue_request_brings_in_every_monitor_for_a_while() {
+fn an_overdue_request_brings_in_every_monitor_for_a_while_only_if_its_own_is_silent() {
     let mut stage = Stage::new(1).joined(&[0]);
-    stage.pass(1000);
     stage.change(unlink("a"));
-    stage.pass(250);
+    stage.pass(3000);
     assert_eq!(stage.monitors().len(), 1);
-    stage.pass(100);
+    stage.repeating = false;
+    stage.pass(1050);
     assert_eq!(stage.monitors().len(), 3);
+    stage.repeating = true;
     stage.reply(0, 0, Outcome::Done);
     stage.pass(11_000);
     assert_eq!(stage.monitors().len(), 1);
@@ -44,10 +45,11 @@ fn a_prompt_takeover_needs_no_further_monitor() {
     stage.cut(stage.connection(0).unwrap());
     stage.pass(20);
     stage.take_over(0);
+    stage.repeating = false;
     stage.pass(1500);
     assert_eq!(stage.monitors().len(), 1);
-    stage.pass(1000);
-    assert_eq!(stage.monitors().len(), 3, "the successor is silent too");
+    stage.pass(1050);
+    assert_eq!(stage.monitors().len(), 3, "the successor is silent too, and so is the monitor");
 }
 
 #[test]
@@ -71,7 +73,9 @@ fn extra_subscriptions_do_not_come_and_go_with_every_slow_request() {
     let mut stage = Stage::new(1).joined(&[0]);
     for id in 0..40 {
         stage.change(unlink("a"));
-        stage.pass(400);
+        stage.repeating = false;
+        stage.pass(1100);
+        stage.repeating = true;
         stage.reply(0, id, Outcome::Done);
         stage.pass(12_000);
     }

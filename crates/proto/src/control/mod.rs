@@ -18,7 +18,8 @@ pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Control {
-    /// To any monitor, which sends the map now and whenever it changes.
+    /// To any monitor, which sends the map now and whenever it changes. A subscriber that repeats this gets the map
+    /// again, if the monitor is among a majority and so knows that it is the latest.
     Subscribe,
     /// From a monitor. It is repeated every [`REPEAT_MAP_EVERY`], so silence means that the monitor is gone.
     Map(Arc<RankMap>),

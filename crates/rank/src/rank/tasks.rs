@@ -22,7 +22,7 @@ impl Rank {
         let serving =
             self.is_serving() && !(Breach::StallWithPeer.planted() && self.txns.lacks_a_peer(&mut self.cx));
         self.cx.tasks.begin_turn();
-        let mut left_for_limited = self.cx.budget.limits().turn / LIMITED_TURNS_IN_A_TURN;
+        let mut left_for_limited = self.cx.budget.limits().turn.div_ceil(LIMITED_TURNS_IN_A_TURN);
         while !self.cx.budget.turn_is_over() && left_for_limited > 0 {
             let Some(task) = self.cx.tasks.pop(serving) else { return };
             let (is_limited, spent_before) = (task.tenant.is_limited(), self.cx.budget.spent_in_turn());
