@@ -64,8 +64,6 @@ pub struct Mount {
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
-        // Buffers of every size come and go on many threads, and each that is left would keep a huge page.
-        _ = rustix::thread::disable_transparent_huge_pages(true);
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
         let root = match top {

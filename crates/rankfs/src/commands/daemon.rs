@@ -32,6 +32,8 @@ impl DaemonArgs {
             });
         }
         rankfs_net::raise_descriptor_limit();
+        // Buffers of every size come and go on many threads, and each that is left would keep a huge page.
+        _ = rustix::thread::disable_transparent_huge_pages(true);
     }
 }
 
