@@ -82,6 +82,11 @@ impl Commit {
         self.loads.contains_key(&LAST_CHUNK)
     }
 
+    /// Whether it carries more bytes than it could for a large file.
+    pub fn is_bulky(&self, settings: &Settings) -> bool {
+        self.loads.values().any(|load| load.inline_bytes > settings.room.inline_bytes as usize / 2)
+    }
+
     /// Takes one more piece, if it can.
     fn add(&mut self, piece: &Piece, settings: &Settings) -> bool {
         let session = piece.reserved.as_ref().map(|reserved| reserved.session);
@@ -118,6 +123,8 @@ pub struct Backlog {
     awaited: BTreeSet<u64>,
     /// How many pieces are in the commit that is with the rank.
     committing: usize,
+    /// The file's committed size, as far as is known. It only decides which bytes go with their commit.
+    pub committed_size: u64,
 }
 
 impl Backlog {
@@ -202,6 +209,11 @@ impl Backlog {
     fn seal(&mut self, (chunk, writer): (u64, OpeningId), settings: &Settings) {
         let Some(buffer) = self.buffers.remove(&(chunk, writer)) else { return };
         self.gathering -= buffer.cost();
+        let inline_bytes = if self.stays_small(chunk, &buffer, settings) {
+            settings.inline_bytes.max(settings.small_file_bytes as usize)
+        } else {
+            settings.inline_bytes
+        };
         let groups = buffer.groups(settings);
         // Appended bytes must land together.
         let pieces = if chunk == LAST_CHUNK {
@@ -212,7 +224,7 @@ impl Backlog {
         let last = self.last_serial + pieces.len() as u64;
         for blocks in pieces {
             let runs = || blocks.iter().flatten();
-            let (extents, stage) = if runs().map(Parts::length).sum::<usize>() <= settings.inline_bytes {
+            let (extents, stage) = if runs().map(Parts::length).sum::<usize>() <= inline_bytes {
                 let inline = |run: &Parts| Extent {
                     offset: run.range().start,
                     data: Data::Inline(run.slices().concat().into()),
@@ -239,6 +251,14 @@ impl Backlog {
                 late: None,
             });
         }
+    }
+
+    /// Whether the file will be a small one, once the backlog and this buffer are committed.
+    fn stays_small(&self, chunk: u64, buffer: &Buffer, settings: &Settings) -> bool {
+        let stays_small_after = |size| settings.is_small(grown(size, chunk, buffer.extents()));
+        // The first look spares a large file the walk through its pieces.
+        stays_small_after(self.committed_size)
+            && stays_small_after(self.size_after_unsent(self.size_after_commit(self.committed_size)))
     }
 
     /// Has all that is written so far committed soon. Returns what to ask [`has_passed`](Backlog::has_passed).

@@ -59,13 +59,15 @@ impl Contents {
                 (extent.offset, end) = (end, end + extent.length());
             }
         }
+        // Others may have made the file large since its pieces were sealed, and those must fit all the same.
+        let is_small_file = settings.is_small(file.seen().size) || commit.is_bulky(&settings);
         let write = Write {
             extents,
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(file.written)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
             superseded: file.backlog.superseded(&commit),
-            room: settings.room_for(file.has_compacted),
+            room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
         let change = Change::Write { file: file.handle, write };
@@ -120,7 +122,7 @@ impl Contents {
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
-            file.compactor.note_load(chunk, load, &settings);
+            file.compactor.note_load(chunk, load, settings.is_small(attr.core.size), &settings);
         }
         let (share, mut writers) = (file.share, Writers::new());
         for piece in pieces {

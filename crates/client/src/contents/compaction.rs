@@ -78,10 +78,11 @@ impl Compactor {
         self.failure
     }
 
-    pub fn note_load(&mut self, chunk: u64, load: Load, settings: &Settings) {
+    /// A small file's inline bytes are where they belong.
+    pub fn note_load(&mut self, chunk: u64, load: Load, is_small_file: bool, settings: &Settings) {
         let added = self.added.remove(&chunk).unwrap_or_default().plus(load);
         if added.extents >= settings.runs_in_a_commit()
-            || added.inline_bytes >= settings.room.inline_bytes as usize / 2
+            || (!is_small_file && added.inline_bytes >= settings.room.inline_bytes as usize / 2)
         {
             mark!("contents: a chunk is compacted before it is full");
             self.advised.insert(chunk);

@@ -316,8 +316,11 @@ impl Contents {
                     return Err(errno.into());
                 }
             }
-            let (file, room, kind) =
-                (run.file(), self.settings.room_for(run.overtaken > 0), WriteKind::Erase(zero.clone()));
+            let (file, room, kind) = (
+                run.file(),
+                self.settings.room_for(false, run.overtaken > 0),
+                WriteKind::Erase(zero.clone()),
+            );
             let write = Write { kind, min_size, mtime: Some(SetTime::Now), room, ..Write::default() };
             let change = |if_version| Change::Write { file, write: Write { if_version, ..write.clone() } };
             match self.change_unless_overtaken(client, run, true, change) {

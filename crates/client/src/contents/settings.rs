@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankfs_proto::{
-    content::{CHUNK_BYTES, MAX_CHUNKS_WRITTEN, Room},
+    content::{CHUNK_BYTES, MAX_CHUNKS_WRITTEN, Room, SMALL_FILE_BYTES},
     ops::MAX_RESERVED_BLOCKS,
 };
 
@@ -28,6 +28,8 @@ pub struct Settings {
     /// A buffer of up to this much goes to the rank with its commit, and needs no block. No more than half of
     /// the room for such bytes.
     pub inline_bytes: usize,
+    /// So do all the bytes of a file that is no longer than this. No more than a block.
+    pub small_file_bytes: u32,
     /// How many buffers and uncommitted blocks one file may have.
     pub file_pieces: usize,
     /// How many block ids a session holds, used or not, until their commits.
@@ -59,11 +61,12 @@ impl Default for Settings {
             layout_bytes: 32 << 20,
             block_bytes: CHUNK_BYTES as usize,
             inline_bytes: 4096,
+            small_file_bytes: SMALL_FILE_BYTES,
             file_pieces: 1024,
             reserved_blocks: MAX_RESERVED_BLOCKS,
             commit_chunks: MAX_CHUNKS_WRITTEN,
             commit_after: Duration::from_secs(5),
-            room: Room { extents: Room::MOST.extents / 2, inline_bytes: Room::MOST.inline_bytes / 2 },
+            room: Room { extents: Room::MOST.extents / 2, inline_bytes: 16 << 10 },
             compactions: 4,
             read_ahead_bytes: 32 << 20,
             fetch_step_bytes: 1 << 20,
@@ -84,6 +87,7 @@ impl Settings {
             layout_bytes: 2048,
             block_bytes: 64,
             inline_bytes: 8,
+            small_file_bytes: 48,
             file_pieces: 8,
             reserved_blocks: 6,
             commit_chunks: 3,
@@ -109,9 +113,14 @@ impl Settings {
 
     /// A writer that has compacted a chunk may fill it twice as far. Otherwise faster writers could take the room
     /// that it made, every time.
-    pub(super) fn room_for(&self, has_compacted: bool) -> Room {
+    pub(super) fn room_for(&self, is_small_file: bool, has_compacted: bool) -> Room {
         let (Room { extents, inline_bytes }, doubled) = (self.room, u8::from(has_compacted));
+        let inline_bytes = if is_small_file { inline_bytes.max(self.small_file_bytes) } else { inline_bytes };
         Room { extents: extents << doubled, inline_bytes: inline_bytes << doubled }
+    }
+
+    pub(super) fn is_small(&self, file_size: u64) -> bool {
+        file_size <= self.small_file_bytes.into()
     }
 
     /// For one chunk. Each run may split an extent, and compaction frees half of the room.

@@ -60,6 +60,7 @@ impl Contents {
     /// For whatever may fill or seal a buffer.
     pub(super) fn change_backlog<T>(&mut self, ino: Ino, change: impl FnOnce(&mut Backlog) -> T) -> T {
         let file = self.woken(ino);
+        file.backlog.committed_size = file.seen().size;
         let before = file.backlog.gathering();
         let outcome = change(&mut file.backlog);
         let (share, after) = (file.share, file.backlog.gathering());
