@@ -13,7 +13,7 @@ use rankfs_proto::{
     manage::Manage,
     ops::{
         Answer, Change, MAX_RESERVED_BLOCKS, NewNode, Outcome, Query, RenameMode, Seen, SetAttr, SetTime,
-        Write, WriteKind, XattrMode,
+        Times, Write, WriteKind, XattrMode,
     },
     seal::{SealId, SealStep, Span, WriterSearch},
     session::{MAX_RESOURCES, ToClient},
@@ -144,6 +144,7 @@ impl Inventor {
             Verb::ReadLink => query(Query::ReadLink { node: node.ino }),
             Verb::GetXattr => query(Query::GetXattr { node: node.ino, name: self.xattr_name() }),
             Verb::ListXattrs => query(Query::ListXattrs { node: node.ino }),
+            Verb::Extents if flag => query(Query::Layouts { files: vec![node.ino, dir.ino] }),
             Verb::Extents => query(Query::Extents { file: node.ino, first_chunk: self.number() }),
             Verb::TestLock => query(Query::TestLock { file: node.ino, lock: self.lock() }),
             Verb::Usage => query(Query::Usage),
@@ -415,9 +416,10 @@ impl Inventor {
             extents,
             min_size: self.one_of(&[0, 0, first]),
             mtime: self.time(),
+            then_times: self.time().map(|time| Times { atime: None, mtime: Some(time) }.into()),
             if_version: self.one_of(&[None, None, None, Some(version)]),
             seen: self.one_of(&[None, Some(seen)]),
-            superseded: vec![(version..size, self.number())],
+            superseded: [(version..size, self.number())].into(),
             room: self.one_of(&[Room::default(), Room::MOST]),
         }
     }

@@ -50,7 +50,7 @@ impl Judge {
             | Query::Extents { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
-            Query::Usage => false,
+            Query::Layouts { .. } | Query::Usage => false,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => true,
         }
     }
@@ -100,6 +100,9 @@ impl Judge {
                         || entry.value.is_some_and(|it| self.outside.contains(&it.handle.ino))
                 }
                 Answer::Node(Node { core, .. }) | Answer::Extents { core, .. } => is_theirs(&core.value),
+                Answer::Layouts(layouts) => {
+                    layouts.iter().any(|it| is_theirs(&it.core) || self.is_not_inside(it.ino))
+                }
                 Answer::Entry(entry) => self.outside.contains(&entry.handle.ino),
                 Answer::Page { entries, .. } => {
                     entries.value.iter().any(|it| shows(&it.node) || self.is_not_inside(it.entry.handle.ino))

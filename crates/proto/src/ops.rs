@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
+pub const MAX_LAYOUTS: usize = 16;
 pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// For all of an inode's extended attributes together, names included.
 pub const MAX_XATTR_BYTES: usize = 128 << 10;
@@ -71,6 +72,11 @@ pub enum Query {
     Extents {
         file: Ino,
         first_chunk: u64,
+    },
+    /// The same for those of these files that have one chunk, that the caller may read, and that can be had without
+    /// waiting for anybody. It is for reading ahead, so the others are simply left out. The answer is `Layouts`.
+    Layouts {
+        files: Vec<Ino>,
     },
     TestLock {
         file: Ino,
@@ -137,6 +143,14 @@ pub struct WholeFile {
     pub counts: Option<Counts>,
 }
 
+/// All of a file's extents, which hold for as long as `core.version` does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub ino: Ino,
+    pub core: Core,
+    pub extents: Vec<Extent>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Error(Errno),
@@ -169,6 +183,7 @@ pub enum Answer {
         extents: Vec<Extent>,
         next_chunk: Option<u64>,
     },
+    Layouts(Vec<Layout>),
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
     /// `exporting`: some directory is still on its way to another rank.
@@ -342,6 +357,24 @@ pub struct SetAttr {
     pub if_version: Option<u64>,
 }
 
+impl SetAttr {
+    pub fn times(&self) -> Times {
+        Times { atime: self.atime, mtime: self.mtime }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+}
+
+impl From<Times> for SetAttr {
+    fn from(Times { atime, mtime }: Times) -> SetAttr {
+        SetAttr { atime, mtime, ..SetAttr::default() }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     pub kind: WriteKind,
@@ -352,13 +385,15 @@ pub struct Write {
     /// When the program wrote, if that was not now. See [`Counts::note_write`]. Only a compaction without one leaves
     /// the times alone, and it is refused if it would take the file's set-id bits or capabilities.
     pub mtime: Option<SetTime>,
+    /// Set after the write, as if by a change of their own. If that is not allowed, nothing is written.
+    pub then_times: Option<Box<Times>>,
     /// Fails with `Again` unless the file has this version.
     pub if_version: Option<u64>,
     /// Without it, the extents go on top of whatever is there.
     pub seen: Option<Seen>,
     /// Bytes that a late write of the same client has already replaced, each with the version that it saw. What that
     /// write must go beneath, this earlier one must too.
-    pub superseded: Vec<(Range<u64>, u64)>,
+    pub superseded: Box<[(Range<u64>, u64)]>,
     /// Fails with `Fragmented` if a chunk lacks this room.
     pub room: Room,
 }

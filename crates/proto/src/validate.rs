@@ -11,7 +11,7 @@ use crate::{
     content::{Extent, MAX_SUPERSEDED, Room, inline_bytes},
     ids::MAX_RANKS,
     name::MAX_NAME,
-    ops::{Change, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
+    ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
     session::{Acked, MAX_RESOURCES, Request, ToRank, WINDOW},
 };
@@ -95,6 +95,7 @@ impl Query {
             | Query::Sealed { span: Span::After(it) | Span::Only(it), .. }
             | Query::List { after: it, .. } => name(it),
             Query::GetXattr { name, .. } => xattr_name(name),
+            Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),
             Query::GetAttr { .. }

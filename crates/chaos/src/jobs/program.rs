@@ -174,8 +174,10 @@ impl<'a> Job<'a> {
         let paths: Vec<_> = (0..self.scaled(2000..=8000)).map(|number| self.own_path(number)).collect();
         let files: Vec<_> = paths.iter().filter_map(|path| self.open(path, OFlags::WRONLY)).collect();
         let length = self.length(2 * KIB..=12 * KIB);
+        // After a hole of this size each file needs a block. Without it, all their bytes go to the rank.
+        let start = if self.random.random() { 64 * KIB } else { 0 };
         for round in 0..3 {
-            files.iter().for_each(|file| _ = file.write(Some(round * length), length));
+            files.iter().for_each(|file| _ = file.write(Some(start + round * length), length));
         }
         self.rest(0..=self.layout.job_scale * 70);
         self.run_a_child();

@@ -7,9 +7,9 @@ use crate::layout::Slot;
 /// Within one page, so that a read is one step, and past the byte that mounts rewrite.
 pub const LENGTHS: Range<usize> = 2..4096;
 
-/// Half of the files are small enough to be kept by their rank, and half need a block.
+/// A quarter of the files stay in their rank's tables, a quarter go into its packs, and half need a block.
 pub fn encode(slot: Slot, value: u64) -> Vec<u8> {
-    value.to_le_bytes().repeat(if slot.is_multiple_of(2) { 1 } else { 600 })
+    value.to_le_bytes().repeat([1, 8200, 600, 8200][slot as usize % 4])
 }
 
 /// Bytes that nobody wrote come out as a value that nobody set.

@@ -85,6 +85,10 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
     }
 
+    pub(crate) fn note_listing(&self, dir: Handle, files: impl Iterator<Item = Handle>) {
+        self.0.driver.read(|shell, _| shell.contents.machine.note_listing(dir.rank, files));
+    }
+
     pub(crate) fn close_contents(&self, opening: OpeningId) {
         self.0.driver.with(|shell, _, _| shell.contents.machine.close(&mut shell.machine, opening));
     }

@@ -280,7 +280,7 @@ impl Backlog {
     }
 
     /// Where the commit's placed bytes are replaced by late pieces after it, and the versions that those saw.
-    pub fn superseded(&self, commit: &Commit) -> Vec<(Range<u64>, u64)> {
+    pub fn superseded(&self, commit: &Commit) -> Box<[(Range<u64>, u64)]> {
         let later = self
             .pieces
             .range(commit.pieces..)
@@ -373,6 +373,11 @@ impl Backlog {
         self.committing = commit.pieces;
         let extents = self.pieces.range(..commit.pieces).flat_map(|piece| piece.extents.iter().cloned());
         Some((commit, extents.collect()))
+    }
+
+    /// Whether this piece is the last of the commit that is with the rank.
+    pub fn is_committing_up_to(&self, serial: u64) -> bool {
+        self.pieces.range(..self.committing).next_back().is_some_and(|piece| piece.serial == serial)
     }
 
     /// The commit is to be tried again.

@@ -15,9 +15,9 @@ use rankfs_proto::{
 };
 
 use super::{
-    Contents, OpeningId,
+    Contents, Done, OpeningId, Output,
     backlog::{LAST_CHUNK, Piece},
-    file::{Committer, Writers},
+    file::{Committer, Rider, Writers},
     lost_locks::Use,
     outbox::{Purpose, new_attr},
 };
@@ -61,7 +61,19 @@ impl Contents {
         }
         // Others may have made the file large since its pieces were sealed, and those must fit all the same.
         let is_small_file = settings.is_small(file.seen().size) || commit.is_bulky(&settings);
+        let rider = file.rider.as_mut().filter(|rider| {
+            file.backlog.is_committing_up_to(rider.after)
+                && commit.late.is_none()
+                && rider.caller == file.writer
+        });
+        let then_times = rider.map(|rider| {
+            rider.is_sent = true;
+            Box::new(rider.times)
+        });
         let write = Write {
+            // A killed job's times must not land on what its rerun has written, at whatever offset.
+            if_version: then_times.is_some().then(|| file.seen().version),
+            then_times,
             extents,
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(file.written)),
@@ -87,8 +99,14 @@ impl Contents {
         let Committer::Sent(commit, _) = std::mem::replace(&mut file.committer, Committer::Idle) else {
             return;
         };
+        let rider = file.rider.take_if(|rider| rider.is_sent);
         let attr = match new_attr(answer) {
             Ok(attr) => attr,
+            Err(Errno::NotPermitted | Errno::Denied | Errno::Invalid) if rider.is_some() => {
+                mark!("contents: a commit is sent again without the times that came with it");
+
+                return file.backlog.cancel_commit();
+            }
             Err(Errno::Again) => {
                 mark!("contents: a commit was overtaken");
 
@@ -133,6 +151,10 @@ impl Contents {
             writers.insert(piece.writer);
         }
         self.watch(ino, early, writers);
+        if let Some(Rider { op, .. }) = rider.filter(|rider| self.ops.remove(&rider.op).is_some()) {
+            mark!("contents: times are set by the commit that they waited for");
+            self.outbox.push(Output::Done { op, result: Ok(Done::Attr(attr)) });
+        }
         self.wake_waiters(ino);
     }
 

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Instant, Timestamp, ops::Seen};
+use rankfs_proto::{
+    Attr, Caller, Core, Errno, Handle, Instant, Timestamp,
+    ops::{Seen, Times},
+};
 
 use super::{
     OpId, OpeningId, SizeFor,
@@ -30,6 +33,7 @@ pub struct File {
     /// It is in a line for block ids and room to upload.
     pub in_line: bool,
     pub committer: Committer,
+    pub rider: Option<Rider>,
     /// How often in a row a commit has been overtaken.
     pub overtaken: u32,
     /// The next commit has had to wait for a compaction.
@@ -45,6 +49,18 @@ pub struct File {
     seen: Seen,
     /// What this client's last change made of it.
     changed: Option<Attr>,
+}
+
+/// An operation that only sets the file's times, and is waiting for the backlog. Archivers and copiers do that to
+/// every file. The times go with the last commit, which saves a message. If that fails, it is tried without them.
+pub struct Rider {
+    pub op: OpId,
+    pub caller: Caller,
+    pub times: Times,
+    /// The last piece that it waits for.
+    pub after: u64,
+    /// It is in the commit that is with the rank.
+    pub is_sent: bool,
 }
 
 pub enum Committer {
@@ -67,6 +83,7 @@ impl File {
             due: None,
             in_line: false,
             committer: Committer::Idle,
+            rider: None,
             overtaken: 0,
             has_compacted: false,
             most_pieces: usize::MAX,

@@ -11,6 +11,7 @@
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
+//! | `neighbours` | reading ahead from one file of a directory to the next |
 //! | `outbox`, `transfer` | what the driver must do |
 
 mod backlog;
@@ -22,6 +23,7 @@ mod file;
 mod layouts;
 mod lost_locks;
 mod lru;
+mod neighbours;
 mod op;
 mod ops;
 mod outbox;
@@ -43,6 +45,7 @@ use self::{
     fetcher::{Fetcher, Reader},
     file::{File, Opening, Writers},
     layouts::Layouts,
+    neighbours::Neighbours,
     ops::Running,
     outbox::{Outbox, Purpose},
     reservations::Reservations,
@@ -101,6 +104,7 @@ pub struct Contents {
 
     layouts: Layouts,
     fetcher: Fetcher,
+    neighbours: Neighbours,
     /// How many openings read in order.
     streams: usize,
 }
@@ -134,6 +138,7 @@ impl Contents {
             losses: 0,
             layouts: Layouts::new(settings.layout_bytes),
             fetcher: Fetcher::new(settings),
+            neighbours: Neighbours::default(),
             streams: 0,
         }
     }
@@ -173,6 +178,11 @@ impl Contents {
 
     pub fn submit(&mut self, now: Now, _client: &mut ClientMachine, op: Op, id: OpId) {
         self.now = now;
+        if let Op::Read { opening, offset: 0, .. } = op
+            && let Some((caller, file)) = self.openings.get(&opening).map(|it| (it.caller.clone(), it.file))
+        {
+            self.read_neighbours(&caller, file.ino);
+        }
         match Running::new(id, op, &self.openings, self.losses) {
             Some(running) => {
                 self.ops.insert(id, running);
@@ -190,7 +200,9 @@ impl Contents {
             self.outbox.call_of(id).into_iter().for_each(|ticket| client.abandon(ticket));
         }
         if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
-            self.woken(ino).waiting.remove(&id);
+            let file = self.woken(ino);
+            file.waiting.remove(&id);
+            file.rider.take_if(|rider| rider.op == id && !rider.is_sent);
             if let Some(opening) = running.flushes() {
                 self.make_late(ino, opening);
             }
@@ -208,6 +220,7 @@ impl Contents {
                     Purpose::Commit(ino) => self.on_commit_answer(client, ino, answer, early),
                     Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
+                    Purpose::Neighbours(share) => self.on_neighbours(share, answer),
                     Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
                     Purpose::Release(held) => self.reservations.on_used(client, held),
                 }

@@ -15,7 +15,7 @@ use rankfs_proto::{
 
 use super::{
     Contents, Done, Op, OpId, OpeningId, Output,
-    file::Opening,
+    file::{Opening, Rider},
     lost_locks::Use,
     outbox::{Purpose, new_attr},
     reads::Reading,
@@ -336,8 +336,18 @@ impl Contents {
     }
 
     fn setattr(&mut self, client: &mut ClientMachine, run: &mut Running, set: SetAttr) -> Step<Attr> {
-        self.committed(run)?;
-        let node = run.file();
+        let (node, is_first_run) = (run.file(), run.barriers.is_none());
+        let committed = self.committed(run);
+        if let Some(file) = self.files.get_mut(&node.ino) {
+            let sets_only_times = set == SetAttr { opened: set.opened, ..set.times().into() };
+            if committed.is_ok() {
+                file.rider.take_if(|rider| rider.op == run.id && !rider.is_sent);
+            } else if is_first_run && sets_only_times && file.rider.is_none() {
+                let (op, caller, after) = (run.id, run.caller().clone(), file.backlog.last_serial());
+                file.rider = Some(Rider { op, caller, times: set.times(), after, is_sent: false });
+            }
+        }
+        committed?;
         if set.size.is_some() && run.progress != Progress::Sent {
             self.check_locks(client, node.ino, Use::Change)?;
         }

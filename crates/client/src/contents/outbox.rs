@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 
-use super::{FIRST_TICKET, OpId, Output, reservations::Held};
+use super::{FIRST_TICKET, OpId, Output, reservations::Held, shares::Share};
 use crate::{Error, Read, SessionId, Ticket, Value, machine::Call};
 
 #[derive(Clone, Copy)]
@@ -17,6 +17,7 @@ pub enum Purpose {
     /// To learn the version that overtook a commit.
     Overtaken(Ino),
     Compaction(Ino),
+    Neighbours(Share),
     Reserve(RankId),
     Release(Held),
 }

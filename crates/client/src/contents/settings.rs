@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     content::{CHUNK_BYTES, MAX_CHUNKS_WRITTEN, Room, SMALL_FILE_BYTES},
-    ops::MAX_RESERVED_BLOCKS,
+    ops::{MAX_LAYOUTS, MAX_RESERVED_BLOCKS},
 };
 
 /// A write is taken whole, so this is also how far one can overshoot the bound on buffers.
@@ -45,6 +45,8 @@ pub struct Settings {
     /// How far one opening reads ahead, and in what steps.
     pub read_ahead_bytes: usize,
     pub fetch_step_bytes: usize,
+    /// How many of a directory's files are asked for at once, ahead of a program that reads them in turn.
+    pub files_ahead: usize,
     /// A change that others keep overtaking is sent with no condition after this many tries, so that it cannot
     /// starve. Its rank is answering by then, so it is unlikely to outlive its job.
     pub max_overtaken: u32,
@@ -70,6 +72,7 @@ impl Default for Settings {
             compactions: 4,
             read_ahead_bytes: 32 << 20,
             fetch_step_bytes: 1 << 20,
+            files_ahead: MAX_LAYOUTS,
             max_overtaken: 16,
         }
     }
@@ -96,6 +99,7 @@ impl Settings {
             compactions: 1,
             read_ahead_bytes: 256,
             fetch_step_bytes: 32,
+            files_ahead: 2,
             max_overtaken: u32::MAX,
         }
     }

@@ -200,6 +200,8 @@ impl Directory {
                 _ => break,
             }
         }
+        let files = entries.iter().filter(|(_, entry)| entry.kind == Kind::File);
+        self.client.note_listing(self.handle, files.map(|(_, entry)| entry.handle));
         Ok(entries.into())
     }
 }

@@ -54,7 +54,8 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             if has_token(caller, node) { Ok(()) } else { require_inside(view, path, node) }
         }
         Query::Writers { seal, .. } => require_inside(view, path, seal.top),
-        Query::Usage => Ok(()),
+        // Each of its files is judged like the `Extents` of that one.
+        Query::Layouts { .. } | Query::Usage => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
 }

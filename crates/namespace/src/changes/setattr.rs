@@ -55,7 +55,7 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     Ok(Outcome::Node(view.attr(&node)?))
 }
 
-fn check_times(caller: &Caller, core: &Core, set: &SetAttr) -> Step<()> {
+pub(super) fn check_times(caller: &Caller, core: &Core, set: &SetAttr) -> Step<()> {
     for time in [set.atime, set.mtime].into_iter().flatten() {
         match time {
             SetTime::To(time) => {

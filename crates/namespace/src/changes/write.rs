@@ -7,11 +7,14 @@ use rankfs_proto::{
     Errno, Handle,
     content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN, MAX_FILE_BYTES, Room, by_chunk, within},
     mark,
-    ops::{Outcome, SetTime, Write, WriteKind},
+    ops::{Outcome, SetTime, Times, Write, WriteKind},
     probe::Breach,
 };
 
-use super::{Author, blocks, setattr::drop_privileges};
+use super::{
+    Author, blocks,
+    setattr::{check_times, drop_privileges},
+};
 use crate::{
     rows::{Key, Origin},
     stop::{Step, require},
@@ -67,6 +70,10 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         (_, Some(SetTime::To(time))) => view.adjust(file.rank, Adjust::written(file.ino, time, view.time))?,
         _ => view
             .adjust(file.rank, Adjust { mtime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) })?,
+    }
+    if let Some(&times @ Times { atime, mtime }) = write.then_times.as_deref() {
+        check_times(author.caller, file.core(), &times.into())?;
+        view.adjust(file.rank, Adjust { atime, mtime, ..Adjust::touch(file.ino, view.time) })?;
     }
     view.save(&file)?;
     Ok(Outcome::Node(view.attr(&file)?))

@@ -10,11 +10,10 @@ mod sealed;
 use rankfs_proto::{
     Caller, Errno, Identity,
     ops::{Answer, Query},
-    token::Access,
 };
 
 pub use self::sealed::{ReadyPages, find_writer};
-use crate::{access::authority, stop::Step, view::View};
+use crate::{stop::Step, view::View};
 
 /// Who asks.
 pub struct Reader<'a> {
@@ -38,11 +37,8 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
         Query::ReadLink { node } => contents::readlink(view, *node),
-        Query::Extents { file, first_chunk } => {
-            let handle = view.home(*file)?.handle();
-            authority::check_opened(view, reader.identity, caller, handle, Access::Read)?;
-            contents::extents(view, *file, *first_chunk)
-        }
+        Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
+        Query::Layouts { files } => contents::layouts(view, reader, files),
         Query::TestLock { file, lock } => contents::test_lock(view, reader.client, *file, lock),
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
         Query::Writers { .. } | Query::Usage | Query::Rows { .. } | Query::Import(_) | Query::Manage(_) => {

@@ -138,7 +138,7 @@ async fn a_data_pool_that_only_a_client_misses_is_reported(cluster: &mut Harness
     let write = |name: &str| {
         let file = format!("of={}/mnt/{name}", cluster.scratch().display());
         Command::new("dd")
-            .args(["if=/dev/zero", &file, "bs=64k", "count=1", "conv=fsync", "status=none"])
+            .args(["if=/dev/zero", &file, "bs=128k", "count=1", "conv=fsync", "status=none"])
             .spawn()
             .unwrap()
     };
@@ -189,25 +189,25 @@ async fn a_mount_does_not_show_a_write_that_failed_at_close() {
     let cluster = Harness::start(Plan { store, ..small_plan() }).await;
     cluster.mount(&cluster.scratch().join("mnt")).await.unwrap();
     let path = cluster.scratch().join("mnt/file");
-    fs::write(&path, [1; 8192]).unwrap();
-    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
+    fs::write(&path, [1; 100_000]).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
 
     io::copy(&mut io::repeat(1), &mut fs::File::create(disk.0.join("filler")).unwrap()).unwrap_err();
     let file = fs::File::options().write(true).open(&path).unwrap();
-    let written = file.write_all_at(&[2; 8192], 0).and_then(|()| file.sync_all());
+    let written = file.write_all_at(&[2; 100_000], 0).and_then(|()| file.sync_all());
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
     drop(file);
-    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
+    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
 
     // The close of a copy meets the failure first, and must not use it up.
     let file = fs::File::options().write(true).open(&path).unwrap();
     let written = file
-        .write_all_at(&[3; 8192], 0)
+        .write_all_at(&[3; 100_000], 0)
         .map(|()| drop(file.try_clone().unwrap()))
         .and_then(|()| file.sync_all());
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
     drop(file);
-    assert_eq!(fs::read(&path).unwrap(), [1; 8192]);
+    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
 }
 
 struct SmallDisk(PathBuf);

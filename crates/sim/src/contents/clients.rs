@@ -10,7 +10,7 @@ use rankfs_client::{
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
-    Attr, Caller, Errno, Handle, Instant,
+    Attr, Caller, Errno, Handle, Instant, RankId,
     content::{Data, Extent},
     machine::{Effect, Job},
     mark,
@@ -120,6 +120,11 @@ impl Clients {
         self.openings.push((id, caller, handle));
         self.record.openings.push(Opening { client, file, ino: handle.ino, opened, killed: NEVER });
         self.openings.len() - 1
+    }
+
+    /// As if a job had listed a directory with these files.
+    pub fn list(&mut self, client: ClientId, rank: RankId, files: impl Iterator<Item = Handle>) {
+        self.client(client).contents.note_listing(rank, files);
     }
 
     /// Records the size that a mount would report, given what the opening read of the file's attributes.

@@ -373,6 +373,10 @@ impl Job {
 
     fn open(&mut self, cluster: &mut Cluster, clients: &mut Clients, files: &Files, file: FileId) -> State {
         let (caller, node) = (self.caller.clone(), files.all[file].handle);
+        if clients.record.openings.len().is_multiple_of(4) {
+            let (before, after) = files.all.split_at(file);
+            clients.list(self.client, node.rank, after.iter().chain(before).map(|file| file.handle));
+        }
         let opening = clients.open(cluster, self.client, caller.clone(), file, node);
         self.open.push(Descriptor { opening, file, written: 0, read: 0 });
         State::Opening(

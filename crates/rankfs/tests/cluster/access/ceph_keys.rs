@@ -42,7 +42,7 @@ pub async fn a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place
     let [owner, stranger, reader, server] =
         [("owner", ""), ("stranger", ""), ("reader", "--read-only"), ("machine", "--role server")]
             .map(|(name, options)| cluster.issue(name, options));
-    let (contents, scratch) = (Bytes::from(SECRET.repeat(1000)), cluster.scratch().join("contents"));
+    let (contents, scratch) = (Bytes::from(SECRET.repeat(10_000)), cluster.scratch().join("contents"));
     fs::write(&scratch, &contents).unwrap();
     let put = |kit: &Path, object: &str| {
         rados(kit, DATA_POOL, &["put", object, scratch.to_str().unwrap()]).is_some()

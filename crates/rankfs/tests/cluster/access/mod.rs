@@ -107,6 +107,7 @@ async fn a_squashed_root_cannot_touch_roots_files(cluster: &mut Harness) {
         raw.query(Query::Extents { file: file.ino, first_chunk: 0 }).await,
         Answer::Error(Errno::Denied)
     );
+    assert_eq!(raw.query(Query::Layouts { files: vec![file.ino] }).await, Answer::Layouts(Vec::new()));
 }
 
 async fn a_revoked_client_is_cut_off_for_good(cluster: &mut Harness) {

@@ -88,11 +88,11 @@ async fn an_append_across_chunks_outlives_a_cut_of_one(dir: Handle, one: &Node, 
     file.allocate(&Caller::root(), 0, 0..CHUNK_BYTES).await.unwrap();
     // Once this other block has been deleted, the shared one would have been too.
     let doomed = one.open(dir, "doomed", 0).await;
-    doomed.write(0, &[1; 10_000]).await.unwrap();
+    doomed.write(0, &[1; 100_000]).await.unwrap();
     doomed.flush().await.unwrap();
     let found = one.paths.client().extents(one.paths.caller(), doomed.handle(), 0).await.unwrap();
     let Data::Block { block, .. } = found.extents[0].data else { panic!("{found:?}") };
-    doomed.allocate(&Caller::root(), 0, 0..10_000).await.unwrap();
+    doomed.allocate(&Caller::root(), 0, 0..100_000).await.unwrap();
     let store = one.paths.client().data_store().await.unwrap();
     while store.guard(&block.name.object()).await.is_ok() {
         super::rig::pause(50).await;

@@ -37,10 +37,10 @@ fn calls_wait_for_their_rank_and_others_go_on() {
         for mount in [&mounts.a, &mounts.b] {
             let mut file =
                 File::options().append(true).create(true).open(mount.join("one/deep/job/out")).unwrap();
-            file.write_all(&[1; 10_000]).unwrap();
+            file.write_all(&[1; 100_000]).unwrap();
             file.sync_all().unwrap();
         }
-        assert_eq!(mounts.a.join("one/deep/job/out").metadata().unwrap().len(), 20_000);
+        assert_eq!(mounts.a.join("one/deep/job/out").metadata().unwrap().len(), 200_000);
         mounts.start_missing();
     });
     assert_eq!(names(&mounts.a.join("zero")).len(), 50);
