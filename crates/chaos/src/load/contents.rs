@@ -9,7 +9,7 @@ pub const LENGTHS: Range<usize> = 2..4096;
 
 /// A quarter of the files stay in their rank's tables, a quarter go into its packs, and half need a block.
 pub fn encode(slot: Slot, value: u64) -> Vec<u8> {
-    value.to_le_bytes().repeat([1, 8200, 600, 8200][slot as usize % 4])
+    value.to_le_bytes().repeat([1, 8200, 600, 8200][slot % 4])
 }
 
 /// Bytes that nobody wrote come out as a value that nobody set.

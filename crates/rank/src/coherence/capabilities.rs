@@ -29,6 +29,14 @@ struct Cache {
     held: usize,
 }
 
+struct Contention {
+    until: Instant,
+    /// Whose change was the last to be answered early, and whether the one before was its too. It then seems to work
+    /// there alone, as a task does in its directory. It gives a capability back with each change, which costs no revoke.
+    author: Option<SessionNo>,
+    is_alone: bool,
+}
+
 pub struct Capabilities {
     /// `shards` and `reclaimed` hold resources as scrambled with this.
     seed: u64,
@@ -37,7 +45,7 @@ pub struct Capabilities {
     caches: FxHashMap<CacheId, Cache>,
     last_cache: CacheId,
     /// Resources that a change is waiting for. They are not leased, so readers cannot starve it.
-    contended: FxHashMap<Resource, Instant>,
+    contended: FxHashMap<Resource, Contention>,
     /// How many clients have yet to answer a revoke of each resource.
     revoking: FxHashMap<Resource, u32>,
     next_sweep: usize,
@@ -165,18 +173,25 @@ impl Capabilities {
         sessions
     }
 
-    pub fn is_contended(&self, resource: Resource, now: Instant) -> bool {
-        self.contended.get(&resource).is_some_and(|&until| now < until) || self.is_revoking(resource)
+    pub fn is_contended(&self, resource: Resource, reader: SessionNo, now: Instant) -> bool {
+        let bars = |it: &Contention| now < it.until && !(it.is_alone && it.author == Some(reader));
+        self.contended.get(&resource).is_some_and(bars) || self.is_revoking(resource)
     }
 
     /// Lasts until the change is made, or for as long as a revoke can take.
     pub fn contend(&mut self, resource: Resource, now: Instant) {
-        self.contended.insert(resource, now + SLOW_STORE_CACHE_LEASE + 2 * COOLING);
+        let until = now + SLOW_STORE_CACHE_LEASE + 2 * COOLING;
+        self.contended.insert(resource, Contention { until, author: None, is_alone: false });
     }
 
-    pub fn changed(&mut self, resource: Resource, mode: Mode, now: Instant) {
+    pub fn changed(&mut self, resource: Resource, mode: Mode, early_for: Option<SessionNo>, now: Instant) {
         match self.contended.get_mut(&resource) {
-            Some(until) if mode == Mode::Intent => *until = now + COOLING,
+            Some(contention) if mode == Mode::Intent => {
+                contention.until = now + COOLING;
+                if early_for.is_some() {
+                    (contention.is_alone, contention.author) = (contention.author == early_for, early_for);
+                }
+            }
             Some(_) => _ = self.contended.remove(&resource),
             None => {}
         }
@@ -212,7 +227,7 @@ impl Capabilities {
 
     /// Forgets old contention, enters some of what was reclaimed, and clears the next shard of closed caches.
     pub fn sweep(&mut self, now: Instant) {
-        self.contended.retain(|_, until| now < *until);
+        self.contended.retain(|_, contention| now < contention.until);
         self.enter_some_reclaimed();
         if self.sweeps_due == 0 {
             return;
@@ -250,6 +265,16 @@ mod tests {
             assert_eq!(table.take(shared)[..], [1, 2]);
             assert_eq!(table.take(released)[..], [2]);
             assert_eq!((table.take(shared).len(), table.total()), (0, 2));
+        }
+    }
+
+    #[test]
+    fn counts_that_keep_changing_are_leased_only_to_one_who_changes_them_alone() {
+        let (mut table, counts, now) = (Capabilities::new(7), Resource(1), Instant(0));
+        table.contend(counts, now);
+        for (author, may_lease) in [(1, [false, false]), (1, [true, false]), (2, [false, false])] {
+            table.changed(counts, Mode::Intent, Some(author), now);
+            assert_eq!([1, 2].map(|reader| !table.is_contended(counts, reader, now)), may_lease);
         }
     }
 

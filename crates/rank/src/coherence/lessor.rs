@@ -39,7 +39,7 @@ impl Coherence {
         let cacheable = lessor.cache.is_some_and(|cache| {
             self.has_read_grant(lessor, ledger, offer.scope, offer.worth_a_grant)
                 && offer.steady
-                && !self.capabilities.is_contended(offer.resource, now)
+                && !self.capabilities.is_contended(offer.resource, lessor.session, now)
                 && self.capabilities.add(cache, &[offer.resource])
         });
         lessor.leased += usize::from(cacheable);
@@ -47,7 +47,7 @@ impl Coherence {
     }
 
     pub fn would_lease(&self, lessor: &mut Lessor, ledger: &Ledger, now: Instant, offer: Offer) -> bool {
-        !self.capabilities.is_contended(offer.resource, now)
+        !self.capabilities.is_contended(offer.resource, lessor.session, now)
             && lessor.cache.is_some()
             && self.has_read_grant(lessor, ledger, offer.scope, offer.worth_a_grant)
     }

@@ -79,7 +79,7 @@ impl Coherence {
     ) {
         for (resource, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
             self.undurable.hide(resource, seq, early_for);
-            self.capabilities.changed(resource, mode, now);
+            self.capabilities.changed(resource, mode, early_for, now);
         }
     }
 
