@@ -38,10 +38,21 @@ pub struct Piece {
     late: Option<Seen>,
 }
 
+impl Piece {
+    /// The session that its blocks belong to.
+    fn session(&self) -> Option<SessionId> {
+        match self.stage {
+            Stage::Uploading(session) => session,
+            _ => self.reserved.as_ref().map(|reserved| reserved.session),
+        }
+    }
+}
+
 enum Stage {
     /// With the runs of each block that it will make. Only an append makes more than one.
     Sealed(Vec<Vec<Parts>>),
-    Uploading,
+    /// Under ids of this session, unless none could be had.
+    Uploading(Option<SessionId>),
     /// Or small enough to go with its commit.
     Stored,
 }
@@ -89,7 +100,7 @@ impl Commit {
 
     /// Takes one more piece, if it can.
     fn add(&mut self, piece: &Piece, settings: &Settings) -> bool {
-        let session = piece.reserved.as_ref().map(|reserved| reserved.session);
+        let session = piece.session();
         let load = self.loads.get(&piece.chunk).copied().unwrap_or_default().plus(Load::of(&piece.extents));
         let chunks = match piece.chunk {
             LAST_CHUNK => load.extents + 1,
@@ -318,13 +329,15 @@ impl Backlog {
         })
     }
 
-    /// Returns that piece's serial, and the runs of each of its blocks. It is committed soon if `urgent`.
-    pub fn begin_upload(&mut self, urgent: bool) -> Option<(u64, Vec<Vec<Parts>>)> {
+    /// Returns that piece's serial, and the runs of each of its blocks. It is committed soon if ids are scarce.
+    pub fn begin_upload(&mut self, ids: Option<&Reserved>) -> Option<(u64, Vec<Vec<Parts>>)> {
         let piece = self.pieces.iter_mut().find(|piece| matches!(piece.stage, Stage::Sealed(_)))?;
-        let Stage::Sealed(blocks) = std::mem::replace(&mut piece.stage, Stage::Uploading) else {
+        let Stage::Sealed(blocks) =
+            std::mem::replace(&mut piece.stage, Stage::Uploading(ids.map(|ids| ids.session)))
+        else {
             return None;
         };
-        self.awaited.extend(urgent.then_some(piece.serial));
+        self.awaited.extend(ids.filter(|ids| ids.scarce).map(|_| piece.serial));
         Some((piece.serial, blocks))
     }
 
@@ -350,7 +363,7 @@ impl Backlog {
 
     /// The pieces that are not with the rank, and whose blocks can no longer be committed.
     pub fn stranded(&self, is_live: impl Fn(SessionId) -> bool) -> Vec<u64> {
-        let is_stranded = |piece: &&Piece| piece.reserved.as_ref().is_some_and(|ids| !is_live(ids.session));
+        let is_stranded = |piece: &&Piece| piece.session().is_some_and(|session| !is_live(session));
         self.pieces.range(self.committing..).filter(is_stranded).map(|piece| piece.serial).collect()
     }
 

@@ -123,8 +123,8 @@ impl Contents {
                     Taker::Writer,
                 );
                 let Some(taken) = taken.transpose() else { return false };
-                let urgent = taken.as_ref().is_ok_and(|reserved| reserved.scarce);
-                let (serial, blocks) = file.backlog.begin_upload(urgent).expect("it has a next upload");
+                let (serial, blocks) =
+                    file.backlog.begin_upload(taken.as_ref().ok()).expect("it has a next upload");
                 match taken {
                     Ok(reserved) => self.upload(ino, Some(serial), share, reserved, blocks),
                     Err(errno) => self.lose_piece(ino, serial, errno),

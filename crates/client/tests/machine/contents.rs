@@ -22,8 +22,13 @@ struct Writers {
 
 impl Writers {
     fn new(stage: Stage) -> Writers {
-        let settings =
-            Settings { reserved_blocks: 9, compactions: 1, inline_bytes: 0, ..Settings::default() };
+        let settings = Settings {
+            reserved_blocks: 9,
+            compactions: 1,
+            inline_bytes: 0,
+            small_file_bytes: 0,
+            ..Settings::default()
+        };
         Writers { stage, contents: Contents::new(settings, [0; 32]), last_id: 0 }
     }
 

@@ -10,11 +10,11 @@ use rankfs_client::{
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
-    Attr, Caller, Errno, Handle, Instant, RankId,
+    Attr, Caller, Errno, Handle, Instant, RankId, Timestamp,
     content::{Data, Extent},
     machine::{Effect, Job},
     mark,
-    ops::{Change, Outcome, SetAttr},
+    ops::{Change, Outcome, SetAttr, SetTime},
 };
 use rankfs_store::SharedStore;
 
@@ -32,6 +32,7 @@ use crate::{
 
 /// A machine that needs more rounds than this to come to rest is spinning.
 const MOST_ROUNDS: usize = 10_000;
+const TOUCHED: Timestamp = Timestamp { seconds: 7, nanos: 7 };
 const PATIENCE: Duration = seconds(30);
 
 pub struct Clients {
@@ -195,6 +196,10 @@ impl Clients {
             Action::Flush => Op::Flush { opening },
             Action::Fsync => Op::Fsync { opening },
             Action::Commit => Op::Commit { file: file.ino },
+            Action::Touch => {
+                let set = SetAttr { mtime: Some(SetTime::To(TOUCHED)), ..SetAttr::default() };
+                Op::SetAttr { caller, file, set }
+            }
             Action::Sync => Op::Sync,
         }
     }
@@ -285,7 +290,10 @@ impl Clients {
     fn perform(&mut self, cluster: &mut Cluster, id: ClientId, output: Output) {
         let (node, tick) = (cluster.clients[id], self.record.tick());
         match output {
-            Output::Done { op, result } => {
+            Output::Done { op, mut result } => {
+                if let Call { action: Action::Touch, opening, .. } = self.record.calls[op as usize] {
+                    result = check_touch(&self.openings[opening].1, result);
+                }
                 let found =
                     |done| if let Done::Bytes(parts) = done { parts.into_bytes() } else { Bytes::new() };
                 let (call, result) = (&mut self.record.calls[op as usize], result.map(found));
@@ -405,6 +413,18 @@ impl Client {
     ) -> T {
         let (node, now) = (cluster.clients[id], cluster.world.clock(cluster.clients[id]));
         input(&mut self.contents, cluster.world.machine_mut(node).expect("clients are never killed"), now)
+    }
+}
+
+/// Returns any error that the caller did not bring on itself.
+fn check_touch(caller: &Caller, result: Result<Done, Errno>) -> Result<Done, Errno> {
+    match result {
+        Err(Errno::NotPermitted) if !caller.is_root() => Ok(Done::Nothing),
+        Ok(Done::Attr(attr)) => {
+            promise!(caller.is_root() && attr.counts.mtime == TOUCHED, "a touch by {caller:?} gave {attr:?}");
+            result
+        }
+        result => result,
     }
 }
 

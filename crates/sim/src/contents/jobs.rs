@@ -322,6 +322,7 @@ impl Workload {
             && u64::from(*stamp) * self.longest_write >= WHOLE_LOG / 2;
         let may_change =
             *stamp < Stamp::MAX && !is_long && !matches!(file.usage, Usage::Private(owner) if owner != job);
+        let is_even = stamp.is_multiple_of(2);
         let mut write = |offset, appends, length| {
             *stamp += 1;
             Action::Write { stamp: *stamp, offset, length, appends }
@@ -330,7 +331,8 @@ impl Workload {
         match (step, file.usage) {
             (Step::Flush, _) => Action::Flush,
             (Step::Fsync, _) => Action::Fsync,
-            (Step::Commit, _) => Action::Commit,
+            (Step::Commit, _) if is_even => Action::Commit,
+            (Step::Commit, _) => Action::Touch,
             (Step::Sync, _) => Action::Sync,
             (Step::Write | Step::Continue | Step::Append, Usage::Log { .. }) if may_change => {
                 write(None, true, length)

@@ -40,6 +40,8 @@ pub enum Action {
     Flush,
     Fsync,
     Commit,
+    /// Sets the mtime, which only root may. Like a commit, it waits for the file's writes.
+    Touch,
     Sync,
 }
 
