@@ -178,4 +178,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `race_a_late_replay`'s last assertion is a `promise!` | With `NoGrants` planted, the rival's create no longer waits for a read grant until the replay is back, so this line notices first. Its condition is the same | Not checked yet |
 | Three tests in the client's `connections.rs` silence the client's monitor before they expect it to dial the others, and allow it a second (`an_overdue_request_…`, `a_prompt_takeover_…`, `extra_subscriptions_…`) | The rule changed: a worried client first asks its own monitor ([132](132-twelve-thousand-cold-clients.md)). The first now also demands that a monitor which answers is enough | Not checked yet |
 | Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
+| Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs`, `mount/exits.c` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
 | In chaos, the lasting files that had 4,800 bytes have 65,600, and half of those that had 8 have 4,800. Half the runs of `outputs` write after a hole of 64 KiB. In the simulator, half the jobs' bare commits set the mtime as well, and every fourth opening follows a listing | To keep blocks in those loads, and to cover packs, reading ahead and times that go with a commit. No judge is changed, and one is added for those times | Not checked yet |

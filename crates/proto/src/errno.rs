@@ -56,6 +56,9 @@ pub enum Errno {
     /// The write would leave a chunk in too many pieces: compact it first.
     #[error("the chunk is too fragmented")]
     Fragmented = 75,
+    /// The rank has nowhere to keep a small file's bytes: upload them as a block.
+    #[error("the rank takes no contents for now")]
+    Bulky = 90,
     #[error("not supported")]
     Unsupported = 95,
     /// The handle's inode was deleted and has been purged.

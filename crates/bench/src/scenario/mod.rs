@@ -15,6 +15,7 @@ mod long_journal;
 mod mdtest;
 mod pipeline;
 mod programs;
+mod random_io;
 mod saturation;
 mod sealing;
 mod silent;
@@ -42,6 +43,8 @@ pub enum Scenario {
     Workflow,
     /// Through mounts: unpack, read, start, hard-link and delete a real software tree
     Programs,
+    /// Through mounts: pages of a large file are written at random, each with fsync, and then read at random
+    RandomIo,
     /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
     Command,
     /// Genomics jobs: stage by link, work, poll for another node's output, publish, sweep
@@ -92,6 +95,7 @@ impl Scenario {
         let (shape, script): (Shape, Script) = match self {
             Scenario::Workflow => (warm(4), workflow::run),
             Scenario::Programs => (warm(4), programs::run),
+            Scenario::RandomIo => (warm(1), random_io::run),
             Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
             Scenario::Mdtest => (warm(2), mdtest::run),
@@ -114,7 +118,8 @@ impl Scenario {
             Scenario::Balance => (warm(4), balance::run),
         };
         let usual_files = matches!(self, Scenario::Archive).then(|| options.scaled(archive::FILES));
-        let needs_mounts = matches!(self, Scenario::Workflow | Scenario::Programs | Scenario::Command);
+        let needs_mounts =
+            matches!(self, Scenario::Workflow | Scenario::Programs | Scenario::RandomIo | Scenario::Command);
         let target = match &options.target {
             Target::Rankfs if needs_mounts => Target::RankfsMount,
             Target::Cephfs if needs_mounts => Target::CephFuse,

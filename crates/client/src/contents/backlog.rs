@@ -53,8 +53,10 @@ enum Stage {
     Sealed(Vec<Vec<Parts>>),
     /// Under ids of this session, unless none could be had.
     Uploading(Option<SessionId>),
-    /// Or small enough to go with its commit.
+    /// Or small enough to go with any commit.
     Stored,
+    /// A small file's bytes, which go with their commit unless the rank refuses them.
+    Bulky,
 }
 
 /// What a commit adds to a chunk, at most.
@@ -86,16 +88,12 @@ pub struct Commit {
     pub loads: BTreeMap<u64, Load>,
     pub session: Option<SessionId>,
     pub late: Option<Seen>,
+    pub is_bulky: bool,
 }
 
 impl Commit {
     pub fn appends(&self) -> bool {
         self.loads.contains_key(&LAST_CHUNK)
-    }
-
-    /// Whether it carries more bytes than it could for a large file.
-    pub fn is_bulky(&self, settings: &Settings) -> bool {
-        self.loads.values().any(|load| load.inline_bytes > settings.room.inline_bytes as usize / 2)
     }
 
     /// Takes one more piece, if it can.
@@ -116,6 +114,7 @@ impl Commit {
             return false;
         }
         (self.pieces, self.session, self.late) = (self.pieces + 1, self.session.or(session), piece.late);
+        self.is_bulky |= matches!(piece.stage, Stage::Bulky);
         self.loads.insert(piece.chunk, load);
         true
     }
@@ -220,11 +219,7 @@ impl Backlog {
     fn seal(&mut self, (chunk, writer): (u64, OpeningId), settings: &Settings) {
         let Some(buffer) = self.buffers.remove(&(chunk, writer)) else { return };
         self.gathering -= buffer.cost();
-        let inline_bytes = if self.stays_small(chunk, &buffer, settings) {
-            settings.inline_bytes.max(settings.small_file_bytes as usize)
-        } else {
-            settings.inline_bytes
-        };
+        let is_small_file = self.stays_small(chunk, &buffer, settings);
         let groups = buffer.groups(settings);
         // Appended bytes must land together.
         let pieces = if chunk == LAST_CHUNK {
@@ -235,12 +230,14 @@ impl Backlog {
         let last = self.last_serial + pieces.len() as u64;
         for blocks in pieces {
             let runs = || blocks.iter().flatten();
-            let (extents, stage) = if runs().map(Parts::length).sum::<usize>() <= inline_bytes {
+            let bytes = runs().map(Parts::length).sum::<usize>();
+            let is_bulky = is_small_file && bytes > settings.inline_bytes;
+            let (extents, stage) = if is_bulky || bytes <= settings.inline_bytes {
                 let inline = |run: &Parts| Extent {
                     offset: run.range().start,
                     data: Data::Inline(run.slices().concat().into()),
                 };
-                (runs().map(inline).collect(), Stage::Stored)
+                (runs().map(inline).collect(), if is_bulky { Stage::Bulky } else { Stage::Stored })
             } else {
                 (
                     runs().flat_map(|run| within(buffer.extents(), run.range())).collect(),
@@ -249,6 +246,8 @@ impl Backlog {
             };
             self.last_serial += 1;
             let serial = self.last_serial;
+            // Later uploads wait for its commit.
+            self.awaited.extend(is_bulky.then_some(serial));
             // The pieces share the buffer's memory, so the last of them pays for it.
             let cost = if serial == last { buffer.cost() } else { 0 };
             self.pieces.push_back(Piece {
@@ -321,11 +320,13 @@ impl Backlog {
         self.buffers.last_key_value().is_some_and(|(&(chunk, _), _)| chunk == LAST_CHUNK)
     }
 
-    /// How many ids the next piece to upload needs.
+    /// How many ids the next piece to upload needs. None goes before a bulky one, which may yet need an id itself.
     pub fn next_upload(&self) -> Option<usize> {
-        self.pieces.iter().find_map(|piece| match &piece.stage {
-            Stage::Sealed(blocks) => Some(blocks.len()),
-            _ => None,
+        self.pieces.iter().take_while(|piece| !matches!(piece.stage, Stage::Bulky)).find_map(|piece| {
+            match &piece.stage {
+                Stage::Sealed(blocks) => Some(blocks.len()),
+                _ => None,
+            }
         })
     }
 
@@ -376,8 +377,10 @@ impl Backlog {
 
     /// The next commit, if somebody waits for it or it can grow no more.
     pub fn begin_commit(&mut self, most_pieces: usize, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
-        let mut commit = Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None };
-        let mut stored = self.pieces.iter().take_while(|piece| matches!(piece.stage, Stage::Stored));
+        let mut commit =
+            Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None, is_bulky: false };
+        let mut stored =
+            self.pieces.iter().take_while(|piece| matches!(piece.stage, Stage::Stored | Stage::Bulky));
         let is_full = !stored.all(|piece| commit.pieces < most_pieces && commit.add(piece, settings));
         let last = self.pieces[commit.pieces.checked_sub(1)?].serial;
         if !is_full && self.awaited.first().is_none_or(|&awaited| awaited > last) {
@@ -396,6 +399,14 @@ impl Backlog {
     /// The commit is to be tried again.
     pub fn cancel_commit(&mut self) {
         self.committing = 0;
+    }
+
+    /// The commit is to be tried again once its bulky pieces have been uploaded.
+    pub fn upload_instead(&mut self) {
+        let refused = self.pieces.range_mut(..std::mem::take(&mut self.committing));
+        for piece in refused.filter(|piece| matches!(piece.stage, Stage::Bulky)) {
+            piece.stage = Stage::Sealed(vec![Parts::runs(&piece.extents)]);
+        }
     }
 
     pub fn end_commit(&mut self) -> Vec<Piece> {

@@ -60,7 +60,7 @@ impl Contents {
             }
         }
         // Others may have made the file large since its pieces were sealed, and those must fit all the same.
-        let is_small_file = settings.is_small(file.seen().size) || commit.is_bulky(&settings);
+        let is_small_file = settings.is_small(file.seen().size) || commit.is_bulky;
         let rider = file.rider.as_mut().filter(|rider| {
             file.backlog.is_committing_up_to(rider.after)
                 && commit.late.is_none()
@@ -79,6 +79,7 @@ impl Contents {
             mtime: Some(SetTime::To(file.written)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
             superseded: file.backlog.superseded(&commit),
+            is_bulky: commit.is_bulky,
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
@@ -121,6 +122,11 @@ impl Contents {
                 file.backlog.cancel_commit();
                 file.has_compacted = true;
                 return file.compactor.need(commit.loads.into_keys());
+            }
+            Err(Errno::Bulky) if commit.is_bulky => {
+                mark!("contents: a small file is sent round its rank");
+
+                return file.backlog.upload_instead();
             }
             // What a commit costs depends on how crowded its chunks are, and on whether the file is being moved.
             Err(Errno::TooBig) if commit.pieces > 1 => {

@@ -1,5 +1,6 @@
 //! From a request for a change to a plan that nothing stands in the way of.
 
+use rankfs_database::ContentsRoom;
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
@@ -8,7 +9,9 @@ use rankfs_namespace::{
     require,
 };
 use rankfs_proto::{
-    Errno, mark,
+    Errno,
+    content::inline_bytes,
+    mark,
     ops::{Change, Outcome},
     session::Request,
 };
@@ -18,8 +21,11 @@ use crate::{
     context::Proposal,
     host::Actor,
     ledger::{Edit, Edits},
-    tasks::{ChangeTask, Progress},
+    tasks::{ChangeTask, Progress, Wait},
 };
+
+/// A write of up to this much costs the journal little more than any other change.
+const BYTES_LIKE_METADATA: usize = 1024;
 
 impl Rank {
     pub(super) fn attempt_change(
@@ -47,9 +53,11 @@ impl Rank {
             Change::ReserveBlocks { count, .. } => Some(ledger.reserve_blocks(self.cx.id, no, count)),
             _ => None,
         };
+        let mut room = Ok(());
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit()?;
+            room = room_for(&request.change, self.cx.db.room_for_contents())?;
         }
 
         let mut edits = Edits::new();
@@ -60,7 +68,8 @@ impl Rank {
                 view.budget.allow_repetition();
                 view.time = time;
             } else {
-                grounds = permit(view, task).inspect_err(|_| view.plan.safe_only = true)?;
+                grounds =
+                    room.and_then(|()| permit(view, task)).inspect_err(|_| view.plan.safe_only = true)?;
             }
             let outcome = match reservation {
                 Some(reservation) => {
@@ -101,6 +110,20 @@ impl Rank {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }
         Ok(Some(Proposal { plan, edits, tombstones: Vec::new(), outcome }))
+    }
+}
+
+/// A flood of small files waits, so that the journal stays quick for others and short for a successor. While the data
+/// pool takes no packs, they are refused instead, and their clients upload them.
+fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
+    let Change::Write { write, .. } = change else { return Ok(Ok(())) };
+    match room {
+        ContentsRoom::Soon if write.is_bulky || inline_bytes(&write.extents) > BYTES_LIKE_METADATA => {
+            mark!("rank: a small file waits for room in the journal");
+            Err(Wait::RoomForContents.into())
+        }
+        ContentsRoom::None => Ok(require(!write.is_bulky, Errno::Bulky)),
+        ContentsRoom::Now | ContentsRoom::Soon => Ok(Ok(())),
     }
 }
 

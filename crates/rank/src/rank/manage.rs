@@ -145,6 +145,7 @@ impl Rank {
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Quarantine => "`rankfs rank resume`".into(),
+            Wait::RoomForContents => "the journal and the packs to catch up with small files".into(),
             Wait::Throttle => "the journal and the tables to catch up".into(),
             Wait::LockSweep(_) => "the file locks of ended sessions to be dropped".into(),
             Wait::Until(_) => "another try, after the last was refused".into(),

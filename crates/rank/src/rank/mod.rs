@@ -10,7 +10,7 @@ mod tasks;
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_database::{Database, Halt, Seq};
+use rankfs_database::{ContentsRoom, Database, Halt, Seq};
 use rankfs_namespace::{
     Budget, WorkLimits,
     queries::ReadyPages,
@@ -200,6 +200,9 @@ impl Rank {
         self.cx.db.take_warmed().into_iter().for_each(|block| self.cx.tasks.wake(Wait::Block(block)));
         if !self.cx.db.throttled() {
             self.cx.tasks.wake(Wait::Throttle);
+        }
+        if self.cx.db.room_for_contents() != ContentsRoom::Soon {
+            self.cx.tasks.wake(Wait::RoomForContents);
         }
     }
 

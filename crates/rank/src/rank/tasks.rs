@@ -108,7 +108,7 @@ impl Rank {
                         }
                     }
                     Wait::LockSweep(file) => self.background.sweep_locks(cx, file),
-                    Wait::Throttle => cx.counters.throttled_total += 1,
+                    Wait::Throttle | Wait::RoomForContents => cx.counters.throttled_total += 1,
                     _ => {}
                 }
                 self.txns.keep_place(cx, &mut task, wait);

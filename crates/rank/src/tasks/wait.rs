@@ -24,6 +24,8 @@ pub enum Wait {
     /// For a background task to be let out of quarantine.
     Quarantine,
     Throttle,
+    /// For the journal to have room for more of files' bytes.
+    RoomForContents,
     Until(Instant),
 }
 

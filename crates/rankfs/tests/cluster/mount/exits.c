@@ -20,7 +20,7 @@ static void at_the_very_end(void) {
 }
 
 int main(void) {
-    static char block[1 << 16];
+    static char block[1 << 17];
     atexit(at_the_very_end);
     assert(rankfs_connect(NULL, NULL, &fs) == 0);
     int file = rankfs_open(fs, "/exits", O_CREAT | O_WRONLY, 0644);
