@@ -62,6 +62,9 @@ pub struct Options {
     /// Import as many into every other rank
     #[arg(long, help_heading = "Sizes", requires = "files")]
     pub everywhere: bool,
+    /// The median size of the files of small-files and flood. None is over 64 KiB
+    #[arg(long, help_heading = "Sizes", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub file_bytes: u32,
     /// Give every rank the same share of the pipeline's jobs, to measure how throughput scales
     #[arg(long, help_heading = "Sizes")]
     pub even: bool,

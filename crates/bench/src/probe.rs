@@ -21,7 +21,7 @@ use rankfs_proto::RankId;
 use super::{
     clock::{self, Micros},
     layout::{Layout, Needs, Place},
-    session::{Call, Node, Reply, Session},
+    session::{Call, Contents, Node, Reply, Session},
     tally::{TICK, Tally},
 };
 
@@ -159,6 +159,17 @@ impl Probe {
         self.change(file.needs, Call::Create { path: &file.path, mode }).await
     }
 
+    pub async fn write_file(&mut self, file: &Place, contents: &[u8]) -> Result<()> {
+        self.change(file.needs, Call::Write { path: &file.path, contents: Contents(contents) }).await
+    }
+
+    pub async fn expect_contents(&mut self, file: &Place, expected: &[u8]) -> Result<()> {
+        let read =
+            self.read(file, Call::Read(&file.path)).await.with_context(|| format!("reading {file}"))?;
+        ensure!(matches!(read, Reply::Contents(found) if found == expected), "{file} has the wrong contents");
+        Ok(())
+    }
+
     pub async fn mkdir(&mut self, dir: &Place) -> Result<()> {
         self.change(dir.needs, Call::Mkdir(&dir.path)).await
     }
@@ -218,7 +229,7 @@ impl Probe {
         let start = self.wait_until_due().await;
         self.board.calling_since[self.slot].store(start.actual, Relaxed);
         let (result, waited) = noting_waits(self.session.call(call)).await;
-        let is_read = matches!(call, Call::Stat(_) | Call::List(_));
+        let is_read = matches!(call, Call::Stat(_) | Call::List(_) | Call::Read(_));
         let hit = is_read && !waited && self.board.sees_hits;
         let end = clock::now();
         {

@@ -10,7 +10,7 @@ impl LocalCluster {
     /// the nodes.
     pub async fn start_missing(&self) -> Result<()> {
         if let Some(ceph) = self.ceph() {
-            start_ceph(ceph).await?;
+            start_ceph(ceph, Default::default()).await?;
         }
         self.nodes().iter().try_for_each(|name| self.start_node(name))
     }

@@ -12,8 +12,8 @@ use rankfs_proto::{Identity, Role};
 use rankfs_store::{StoreConfig, replace_file};
 
 use super::{
-    Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, free_address, own_ceph, server_name,
-    start_ceph,
+    Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, ceph::Options, free_address, own_ceph,
+    server_name, start_ceph,
 };
 
 impl LocalCluster {
@@ -30,7 +30,7 @@ impl LocalCluster {
         let address = |name: &str| free_address(&launch, name);
         let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
         Layout {
-            own_ceph: matches!(plan.store, StoreChoice::OwnCeph),
+            own_ceph: matches!(plan.store, StoreChoice::OwnCeph { .. }),
             mounts: Default::default(),
             servers: servers.collect::<Result<_>>()?,
         }
@@ -80,9 +80,9 @@ fn create_default_clients_key(store: &StoreConfig) -> Result<()> {
 async fn create_store(dir: &Path, choice: StoreChoice) -> Result<StoreConfig> {
     Ok(match choice {
         StoreChoice::Folder => StoreConfig::Local { dir: dir.join("store") },
-        StoreChoice::OwnCeph => {
+        StoreChoice::OwnCeph { erasure_coded } => {
             let ceph = own_ceph(dir);
-            start_ceph(ceph.clone()).await?;
+            start_ceph(ceph.clone(), Options { erasure_coded, ..Options::default() }).await?;
             ceph.store_config()
         }
         StoreChoice::Given(store) => store,

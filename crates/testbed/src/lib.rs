@@ -148,8 +148,8 @@ fn own_ceph(dir: &Path) -> LocalCeph {
     LocalCeph::new(dir.join("ceph"))
 }
 
-async fn start_ceph(ceph: LocalCeph) -> Result<()> {
-    tokio::task::spawn_blocking(move || ceph.start(&Default::default())).await?
+async fn start_ceph(ceph: LocalCeph, options: ceph::Options) -> Result<()> {
+    tokio::task::spawn_blocking(move || ceph.start(&options)).await?
 }
 
 fn server_name(index: usize) -> String {

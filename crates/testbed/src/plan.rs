@@ -30,7 +30,9 @@ pub enum StoreChoice {
     #[default]
     Folder,
     /// RADOS, on a Ceph cluster in `ceph` in the cluster's folder, which starts and stops with it.
-    OwnCeph,
+    OwnCeph {
+        erasure_coded: bool,
+    },
     Given(StoreConfig),
 }
 
@@ -54,6 +56,8 @@ enum StoreKind {
     Local,
     /// Ceph's object store
     Rados,
+    /// The same, with an erasure-coded data pool
+    RadosEc,
 }
 
 impl StoreArgs {
@@ -62,8 +66,11 @@ impl StoreArgs {
         Ok(match (self.store, self.ceph_conf.as_ref().zip(self.pool.as_ref())) {
             (None, None) => None,
             (Some(StoreKind::Local), None) => Some(StoreChoice::Folder),
-            (Some(StoreKind::Rados), None) => Some(StoreChoice::OwnCeph),
-            (Some(StoreKind::Local), Some(_)) => bail!("--ceph-conf and --pool go with --store rados"),
+            (Some(StoreKind::Rados), None) => Some(StoreChoice::OwnCeph { erasure_coded: false }),
+            (Some(StoreKind::RadosEc), None) => Some(StoreChoice::OwnCeph { erasure_coded: true }),
+            (Some(StoreKind::Local | StoreKind::RadosEc), Some(_)) => {
+                bail!("--ceph-conf and --pool go with --store rados")
+            }
             (_, Some((file, pool))) => {
                 Some(StoreChoice::Given(StoreConfig::rados(path::absolute(file)?, pool)))
             }

@@ -20,6 +20,7 @@ mod saturation;
 mod sealing;
 mod silent;
 mod slow_store;
+mod small_files;
 mod storm;
 mod workflow;
 mod worst_day;
@@ -83,6 +84,10 @@ pub enum Scenario {
     BigDirectory,
     /// Jobs that all start on one rank and are left to the balancer, against the same pinned by hand
     Balance,
+    /// 10 million small files are written and read, and nine in ten deleted: what they take in the store
+    SmallFiles,
+    /// As many small files as one rank will take, beside other clients and through takeovers, the last one cold
+    Flood,
 }
 
 type Script = fn(&mut Conductor) -> Result<()>;
@@ -116,6 +121,8 @@ impl Scenario {
             Scenario::Archive => (warm(1), archive::run),
             Scenario::BigDirectory => (warm(2), big_directory::run),
             Scenario::Balance => (warm(4), balance::run),
+            Scenario::SmallFiles => (Shape { standbys: 1, ..warm(2) }, small_files::run),
+            Scenario::Flood => (warm(3), small_files::flood),
         };
         let usual_files = matches!(self, Scenario::Archive).then(|| options.scaled(archive::FILES));
         let needs_mounts =

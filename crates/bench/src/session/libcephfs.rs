@@ -151,6 +151,9 @@ impl CephMount {
                 Call::Unlink(path) => (api.ceph_unlink)(mount, text(path)?.as_ptr()),
                 Call::Rmdir(path) => (api.ceph_rmdir)(mount, text(path)?.as_ptr()),
                 Call::Seal(_) | Call::RemoveSealed(_) => return Err(super::only_the_library_seals()),
+                Call::Write { .. } | Call::Read(_) => {
+                    return Err(io::Error::other("CephFS's file contents are measured through ceph-fuse"));
+                }
                 Call::Sync(path) => {
                     let dir = check((api.ceph_open)(mount, text(path)?.as_ptr(), libc::O_RDONLY, 0))?;
                     let synced = (api.ceph_fsync)(mount, dir, 0);

@@ -2,16 +2,19 @@
 
 use std::io;
 
-use rankfs_client::{Client, Error, Paths, SealProgress};
+use rankfs_client::{
+    Client, Error, Paths, SealProgress,
+    file::{Access, Files},
+};
 use rankfs_proto::{Caller, ops::RenameMode};
 
 use super::{Call, Counters, Node, Reply};
 
-pub struct Library(Paths);
+pub struct Library(Paths, Files);
 
 impl Library {
     pub fn new(client: Client) -> Library {
-        Library(client.paths(Caller::root()))
+        Library(client.paths(Caller::root()), Files::new(client))
     }
 
     pub async fn call(&self, call: Call<'_>) -> io::Result<Reply> {
@@ -38,6 +41,9 @@ impl Library {
                 return Ok(Reply::Names(names.collect()));
             }
             Call::Create { path, mode } => _ = paths.create(path, mode as u16).await?,
+            // These are boxed for the same reason as sealing.
+            Call::Write { path, contents } => Box::pin(self.write(path, contents.0)).await?,
+            Call::Read(path) => return Box::pin(self.read(path)).await.map(Reply::Contents),
             Call::Mkdir(path) => _ = paths.mkdir(path, 0o755).await?,
             Call::Link { from, to } => _ = paths.link(from, to).await?,
             Call::Rename { from, to } => _ = paths.rename(from, to, RenameMode::Replace).await?,
@@ -57,6 +63,21 @@ impl Library {
             Call::Sync(_) => paths.client().sync().await?,
         }
         Ok(Reply::Done)
+    }
+
+    async fn write(&self, path: &str, contents: &[u8]) -> Result<(), Error> {
+        let (Library(paths, files), access) = (self, Access { write: true, ..Access::default() });
+        let place = paths.resolve_parent(path.as_bytes()).await?;
+        let (file, _) = files.create(paths.caller(), place, 0o644, access, true).await?;
+        file.write(0, contents).await?;
+        Ok(file.flush().await?)
+    }
+
+    async fn read(&self, path: &str) -> Result<Vec<u8>, Error> {
+        let (Library(paths, files), access) = (self, Access { read: true, ..Access::default() });
+        let (file, core) =
+            files.open(paths.caller(), paths.resolve(path, true).await?.handle, access).await?;
+        Ok(file.read(0, core.size as usize).await?.into())
     }
 
     pub fn counters(&self) -> Counters {

@@ -4,7 +4,7 @@ pub mod libcephfs;
 mod library;
 pub mod posix;
 
-use std::{io, path::PathBuf};
+use std::{fmt, io, path::PathBuf};
 
 use anyhow::Result;
 use rankfs_client::{Connector, Options};
@@ -40,6 +40,13 @@ pub enum Call<'a> {
         path: &'a str,
         mode: u32,
     },
+    /// Makes a file, writes these bytes and closes it.
+    Write {
+        path: &'a str,
+        contents: Contents<'a>,
+    },
+    /// Opens a file, reads all of it and closes it.
+    Read(&'a str),
     Mkdir(&'a str),
     Link {
         from: &'a str,
@@ -58,6 +65,16 @@ pub enum Call<'a> {
     RemoveSealed(&'a str),
 }
 
+/// An error names its call, and should not print these.
+#[derive(Clone, Copy)]
+pub struct Contents<'a>(pub &'a [u8]);
+
+impl fmt::Debug for Contents<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
 fn only_the_library_seals() -> io::Error {
     io::Error::other("--seal needs rankfs through its library")
 }
@@ -67,6 +84,7 @@ pub enum Reply {
     Done,
     Node(Node),
     Names(Vec<String>),
+    Contents(Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

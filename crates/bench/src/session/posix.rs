@@ -39,6 +39,8 @@ impl Posix {
             Call::Create { path, mode } => {
                 File::options().write(true).create_new(true).mode(mode).open(at(path)).map(|_| Reply::Done)
             }
+            Call::Write { path, contents } => fs::write(at(path), contents.0).map(done),
+            Call::Read(path) => fs::read(at(path)).map(Reply::Contents),
             Call::Mkdir(path) => fs::create_dir(at(path)).map(done),
             Call::Link { from, to } => fs::hard_link(at(from), at(to)).map(done),
             Call::Rename { from, to } => fs::rename(at(from), at(to)).map(done),

@@ -106,6 +106,11 @@ pub trait Testbed {
         bail!(ONLY_RANKFS)
     }
 
+    /// Each pool's name, objects and bytes, by listing and reading it.
+    fn pools(&mut self) -> Result<Vec<(&'static str, usize, u64)>> {
+        bail!(ONLY_RANKFS)
+    }
+
     fn set_balancer(&mut self, _on: bool) -> Result<()> {
         bail!(ONLY_RANKFS)
     }

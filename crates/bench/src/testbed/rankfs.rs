@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, StreamExt, stream};
 use rankfs_admin::{
     Admin,
     import::{Archive, Source, import},
@@ -18,7 +19,7 @@ use rankfs_proto::{
     Caller, RankId,
     control::{Action, ClusterStatus, Phase, RankInfo},
 };
-use rankfs_store::StoreConfig;
+use rankfs_store::{SharedStore, StoreConfig};
 use rankfs_testbed::{Launch, LocalCluster, Plan, StoreChoice};
 use tokio::runtime::Handle;
 
@@ -30,6 +31,8 @@ use crate::{
 
 /// Only for the holders that grow a long journal, which would otherwise search hundreds of runs for each row.
 const HELD_MEMTABLE_BYTES: usize = 128 << 20;
+
+const POOL_READS_AT_ONCE: usize = 8;
 
 pub struct Rankfs {
     mounts: Mounts,
@@ -128,6 +131,23 @@ impl Testbed for Rankfs {
         let imported =
             self.as_admin(async |paths| import(paths, store, source, top.path.as_bytes(), Some(rank)).await);
         Ok(imported.with_context(|| format!("cannot import {top}"))?.stored_bytes)
+    }
+
+    fn pools(&mut self) -> Result<Vec<(&'static str, usize, u64)>> {
+        let pools = ClusterConfig::load(&self.dir)?.pools();
+        let measure = |(pool, store): (_, SharedStore)| {
+            let names = wait(store.list(""))?;
+            // An object that has gone since the listing takes no space.
+            let sizes = stream::iter(&names)
+                .map(|name| store.load(name).map(|it| it.map_or(0, |it| it.0.len() as u64)));
+            let bytes =
+                wait(sizes.buffer_unordered(POOL_READS_AT_ONCE).fold(0, async |sum, size| sum + size));
+            Ok((pool, names.len(), bytes))
+        };
+        [("metadata", pools.open_metadata()?), ("data", pools.open_data()?)]
+            .into_iter()
+            .map(measure)
+            .collect()
     }
 
     fn set_balancer(&mut self, on: bool) -> Result<()> {

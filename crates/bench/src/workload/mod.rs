@@ -11,6 +11,7 @@ mod imports;
 mod mdtest;
 mod pipeline;
 mod shuttle;
+mod small_files;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ pub use self::{
     mdtest::{Mdtest, Sharing},
     pipeline::{Pipeline, Placement},
     shuttle::Shuttle,
+    small_files::SmallFiles,
 };
 use super::{layout::Layout, probe::Probe};
 
@@ -61,6 +63,7 @@ pub enum Workload {
     Readers(Readers),
     Heap(Heap),
     Commons(Commons),
+    SmallFiles(SmallFiles),
 }
 
 impl Workload {
@@ -73,6 +76,7 @@ impl Workload {
             | Workload::Shuttle(Shuttle { clients, .. })
             | Workload::Readers(Readers { clients, .. })
             | Workload::Heap(Heap { clients, .. })
+            | Workload::SmallFiles(SmallFiles { clients, .. })
             | Workload::Imports(Imports { clients, .. }) => *clients,
         }
     }
@@ -115,6 +119,7 @@ impl Workload {
             Workload::Readers(readers) => vec![Script::Readers(readers.client(layout, team))],
             Workload::Commons(commons) => vec![Script::Commons(commons.client(layout, team))],
             Workload::Heap(heap) => vec![Script::Heap(heap.client(layout, team))],
+            Workload::SmallFiles(files) => vec![Script::SmallFiles(files.client(layout, team))],
         };
         (team * self.team_size()..).zip(scripts).collect()
     }
@@ -129,6 +134,7 @@ pub enum Script {
     Readers(archive::Client),
     Heap(heap::Client),
     Commons(commons::Client),
+    SmallFiles(small_files::Client),
 }
 
 impl Script {
@@ -141,6 +147,7 @@ impl Script {
             Script::Readers(client) => client.run(stage, probe).await,
             Script::Commons(client) => client.run(stage, probe).await,
             Script::Heap(client) => client.run(stage, probe).await,
+            Script::SmallFiles(client) => client.run(stage, probe).await,
             Script::Imports(client) => client.run(stage, probe).await,
         }
     }

@@ -54,8 +54,8 @@ impl Testbed {
         }
         let prefixes =
             launch.places.iter().map(|(name, place)| (name.clone(), place.prefix.clone())).collect();
-        let ceph =
-            matches!(store, StoreChoice::OwnCeph).then(|| TiedCeph(LocalCeph::new(folder.join("ceph"))));
+        let ceph = matches!(store, StoreChoice::OwnCeph { .. })
+            .then(|| TiedCeph(LocalCeph::new(folder.join("ceph"))));
         if let Some(TiedCeph(ceph)) = &ceph {
             let usual = ceph::Options::default();
             let host = network.as_ref().map_or(usual.host, |network| network.address(network::STORE));

@@ -52,7 +52,7 @@ fn check_store(cluster: &LocalCluster, wanted: Option<StoreChoice>) -> Result<()
     let same = match wanted {
         None => true,
         Some(StoreChoice::Folder) => matches!(store, StoreConfig::Local { .. }),
-        Some(StoreChoice::OwnCeph) => matches!(store, StoreConfig::Rados { .. }),
+        Some(StoreChoice::OwnCeph { .. }) => matches!(store, StoreConfig::Rados { .. }),
         Some(StoreChoice::Given(given)) => given == store,
     };
     ensure!(

@@ -136,6 +136,13 @@ fn a_big_directory_goes_through_every_stage() {
 }
 
 #[test]
+fn small_files_are_counted_in_the_store_and_flood_a_rank_through_takeovers() {
+    let result = finish(start("small-files --scale 0.0002 --clients 4"));
+    assert!(result["written_files"] == 2000.0 && is_positive(&result["kept_metadata_mib"]));
+    finish(start("flood --scale 0.01 --clients 4 --rate 500 --faults 2 --calm 0.5"));
+}
+
+#[test]
 fn a_wrong_answer_is_counted_and_fails_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let run = start_on_directory(dir.path());

@@ -1,4 +1,5 @@
-//! The same scenarios on RADOS. They share one cluster, because Ceph is slow to start.
+//! The same scenarios on RADOS. They share one cluster, because Ceph is slow to start. Its data pool is erasure-coded,
+//! which allows less than a replicated one.
 
 use rankfs_testbed::{Plan, StoreChoice};
 
@@ -18,7 +19,8 @@ macro_rules! one_after_another {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_scenario() {
-    let mut cluster = Harness::start(Plan { store: StoreChoice::OwnCeph, ..small_plan() }).await;
+    let mut cluster =
+        Harness::start(Plan { store: StoreChoice::OwnCeph { erasure_coded: true }, ..small_plan() }).await;
     one_after_another!(cluster:
         access::ceph_keys::a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place,
         mount::c_interface::librados_has_stopped_before_exit_destroys_it,

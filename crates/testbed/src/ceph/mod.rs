@@ -42,13 +42,20 @@ pub struct Options {
     pub host: Ipv4Addr,
     /// Of each OSD's sparse file. The pools can hold a little less than this together.
     pub osd_bytes: u64,
+    /// The data pool keeps two halves and their parity, in place of three copies.
+    pub erasure_coded: bool,
     /// Lines for the end of `ceph.conf`, in `[global]` unless they say otherwise.
     pub extra_conf: String,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { host: Ipv4Addr::LOCALHOST, osd_bytes: 8 << 30, extra_conf: String::new() }
+        Self {
+            host: Ipv4Addr::LOCALHOST,
+            osd_bytes: 8 << 30,
+            erasure_coded: false,
+            extra_conf: String::new(),
+        }
     }
 }
 
@@ -82,7 +89,7 @@ impl LocalCeph {
             let osds: Vec<_> = (0..OSDS).map(|id| scope.spawn(move || self.start_osd(id))).collect();
             osds.into_iter().try_for_each(|osd| osd.join().expect("starting an OSD does not panic"))
         })?;
-        self.create_pools_and_users(&admin)?;
+        self.create_pools_and_users(&admin, options)?;
         [METADATA_POOL, DATA_POOL].into_iter().try_for_each(|pool| self.wait_for_pool(pool))
     }
 
@@ -166,7 +173,10 @@ impl LocalCeph {
         Ok(rankfs_store::replace_file(&self.keyring(entity), &key)?)
     }
 
-    fn create_pools_and_users(&self, admin: &Admin) -> Result<()> {
+    fn create_pools_and_users(&self, admin: &Admin, options: &Options) -> Result<()> {
+        if options.erasure_coded && !admin.has_pool(DATA_POOL)? {
+            admin.create_erasure_coded_pool(DATA_POOL)?;
+        }
         for pool in [METADATA_POOL, DATA_POOL] {
             admin.create_pool(pool, "rankfs")?;
         }
@@ -214,8 +224,26 @@ impl Admin {
         Ok(self.0.query(Service::Monitor, command)?)
     }
 
+    fn has_pool(&self, pool: &str) -> Result<bool> {
+        Ok(items(&self.query(json!({"prefix": "osd pool ls"}))?).any(|name| name == pool))
+    }
+
+    /// Without `allow_ec_overwrites`, since nothing in the data pool is ever overwritten.
+    fn create_erasure_coded_pool(&self, pool: &str) -> Result<()> {
+        let profile = ["k=2", "m=1", "crush-failure-domain=osd"];
+        self.run(json!({"prefix": "osd erasure-code-profile set", "name": pool, "profile": profile}))?;
+        self.run(json!({
+            "prefix": "osd pool create", "pool": pool, "pg_num": PLACEMENT_GROUPS,
+            "pool_type": "erasure", "erasure_code_profile": pool,
+        }))?;
+        // It goes on with any one of the three OSDs down.
+        self.run(json!({"prefix": "osd pool set", "pool": pool, "var": "min_size", "val": "2"})).map(drop)
+    }
+
     fn create_pool(&self, pool: &str, application: &str) -> Result<()> {
-        self.run(json!({"prefix": "osd pool create", "pool": pool, "pg_num": PLACEMENT_GROUPS}))?;
+        if !self.has_pool(pool)? {
+            self.run(json!({"prefix": "osd pool create", "pool": pool, "pg_num": PLACEMENT_GROUPS}))?;
+        }
         self.run(json!({"prefix": "osd pool application enable", "pool": pool, "app": application})).map(drop)
     }
 }
