@@ -18,6 +18,7 @@ mod monitors;
 mod mount;
 mod operating;
 mod package;
+mod packs;
 mod purge;
 mod quarantine;
 mod rados;

@@ -6,7 +6,7 @@ use rankfs_testbed::{Plan, StoreChoice};
 use crate::{
     access, bad_input, bad_store, exactly_once, fencing,
     harness::{Harness, small_plan},
-    monitors, mount, ranks, takeover,
+    monitors, mount, packs, ranks, takeover,
 };
 
 macro_rules! one_after_another {
@@ -24,6 +24,7 @@ async fn every_scenario() {
     one_after_another!(cluster:
         access::ceph_keys::a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place,
         mount::c_interface::librados_has_stopped_before_exit_destroys_it,
+        packs::small_files_share_packs_that_show_nothing_and_whose_damage_stays_small,
         takeover::twenty_kills_in_a_row,
         takeover::killing_the_successor_in_each_phase,
         takeover::killing_every_process_at_once,

@@ -19,6 +19,7 @@ mod handles;
 mod health;
 mod monitors;
 mod outages;
+mod packs;
 mod regressions;
 mod scene;
 mod sealing;
