@@ -180,3 +180,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
 | Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs`, `mount/exits.c` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
 | In chaos, the lasting files that had 4,800 bytes have 65,600, and half of those that had 8 have 4,800. Half the runs of `outputs` write after a hole of 64 KiB. In the simulator, half the jobs' bare commits set the mtime as well, and every fourth opening follows a listing | To keep blocks in those loads, and to cover packs, reading ahead and times that go with a commit. No judge is changed, and one is added for those times | Not checked yet |
+| The scenarios on RADOS (`rados.rs`) run with an erasure-coded data pool | It allows less than a replicated one, and a second Ceph cluster would add two minutes. The store's own tests, and chaos on RADOS, keep the replicated pool | Not checked yet |
+| The simulator's check of the data pool lists only `block.*` for blocks, and checks packs apart: none lost, none miscounted, none leaked | Packs lie in that pool too ([137](137-packs.md)). A retired rank is only checked for the packs that its manifest knows | Not checked yet |
