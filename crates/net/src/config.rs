@@ -55,6 +55,8 @@ pub struct Tuning {
     pub hold_checkpoints: Option<bool>,
     /// Threads for clients' connections.
     pub threads: Option<usize>,
+    /// How many other servers must have a change before it is answered early.
+    pub witnesses: Option<usize>,
 }
 
 impl ClusterConfig {

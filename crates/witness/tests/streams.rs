@@ -42,7 +42,7 @@ impl Rig {
     /// Says whether the early reply can leave without the store.
     fn change(&mut self, bytes: usize) -> bool {
         let (record, mut out) = (self.record(bytes), Out::new());
-        self.streams.await_cover(self.last);
+        self.streams.must_await(self.last);
         self.streams.send(self.now, record, &mut out);
         self.deliver(out);
         self.streams.covered() >= self.last

@@ -37,10 +37,25 @@ fn ranks(status: &ClusterStatus) -> String {
             or_dash(rank.address.as_ref()),
             or_dash(counters.map(|counters| counters.sessions)),
             or_dash(counters.map(|counters| counters.inodes)),
+            or_dash(counters.map(|counters| counters.witnesses)),
             rank.status.as_ref().map_or(String::new(), |status| phases(&status.phase_micros)),
         ]
     });
-    table(["RANK", "PHASE", "EPOCH", "SERVER", "PID", "ADDRESS", "CLIENTS", "INODES", "TAKEOVER (ms)"], rows)
+    table(
+        [
+            "RANK",
+            "PHASE",
+            "EPOCH",
+            "SERVER",
+            "PID",
+            "ADDRESS",
+            "CLIENTS",
+            "INODES",
+            "WITNESSES",
+            "TAKEOVER (ms)",
+        ],
+        rows,
+    )
 }
 
 fn packs(status: &ClusterStatus) -> String {

@@ -18,7 +18,11 @@ pub enum UnusableTail {
 }
 
 impl<L: Ledger> Database<L> {
-    /// The records that were committed since the last call. The first call finds none, and starts the copying.
+    pub fn start_copying(&mut self) {
+        self.journal.unsent.start_copying();
+    }
+
+    /// The records that were committed since the last call, or since the copying started.
     pub fn take_copies(&mut self) -> Option<Records> {
         self.journal.unsent.take_copies()
     }

@@ -58,8 +58,12 @@ impl Unsent {
         self.record_start = self.open.len();
     }
 
+    pub fn start_copying(&mut self) {
+        self.copies = Some((self.last, BytesMut::new()));
+    }
+
     pub fn take_copies(&mut self) -> Option<Records> {
-        let (taken, copies) = self.copies.get_or_insert_with(|| (self.last, BytesMut::new()));
+        let (taken, copies) = self.copies.as_mut()?;
         let after = std::mem::replace(taken, self.last);
         (after < self.last).then(|| Records { after, last: self.last, bytes: copies.split().freeze() })
     }

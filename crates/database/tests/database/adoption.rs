@@ -9,7 +9,7 @@ use crate::world::World;
 fn die_with_a_tail(world: &mut World, steps: usize) -> (Records, Vec<usize>) {
     let holder = world.cold_takeover();
     world.write(holder, 10);
-    assert_eq!(world.database(holder).take_copies(), None);
+    world.database(holder).start_copying();
     for record in 0..40 {
         world.commit_random(holder);
         world.run(usize::from(record < steps));

@@ -54,6 +54,8 @@ pub struct RankCounters {
     pub queries_total: u64,
     pub changes_total: u64,
     pub early_replies_total: u64,
+    /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.
+    pub late_witnesses_total: u64,
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,
@@ -62,6 +64,9 @@ pub struct RankCounters {
     pub inodes: u64,
     pub sessions: u64,
     pub absent_sessions: u64,
+    /// Those of the absent sessions that may have had early replies which no witness kept. They hold locks.
+    pub sessions_owing_replays: u64,
+    pub witnesses: u64,
     pub capabilities: u64,
     pub prepared_transactions: u64,
     pub blocked_requests: u64,

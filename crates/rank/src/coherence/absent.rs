@@ -30,11 +30,6 @@ impl Absent {
         self.absent.contains(&session)
     }
 
-    /// Whether the session's write grants keep others out.
-    pub fn blocks(&self, session: SessionNo) -> bool {
-        self.contains(session) && !Breach::NoGrants.planted()
-    }
-
     pub fn remove(&mut self, session: SessionNo) {
         self.absent.remove(&session);
     }
@@ -43,7 +38,7 @@ impl Absent {
     pub fn maker_of(&self, ledger: &Ledger, rank: RankId, ino: Ino) -> Option<SessionNo> {
         let could_make =
             |no: &SessionNo| ledger.sessions.get(no).is_some_and(|record| record.could_make(rank, ino));
-        self.absent.iter().copied().find(could_make)
+        ledger.owe_replays.iter().copied().find(could_make)
     }
 }
 
@@ -66,7 +61,9 @@ impl Coherence {
         actor: Option<SessionNo>,
         area: Area,
     ) -> Option<SessionNo> {
-        let blocks = |session: &SessionNo| Some(*session) != actor && self.absent.blocks(*session);
+        let blocks = |session: &SessionNo| {
+            Some(*session) != actor && ledger.owe_replays.contains(session) && !Breach::NoGrants.planted()
+        };
         let writer = |dir| ledger.write_grants.get(&dir).copied();
         let sharer = |dir, portion| {
             let sharers = ledger.prefix_grants.get(&dir)?;

@@ -132,7 +132,8 @@ impl Coherence {
         self.writers.recent.retain(|_, recent| now < recent.idle_at.max(recent.shared_until));
         let in_use = |dir| self.writers.recent.get(dir).is_some_and(|recent| now < recent.idle_at);
         let grants = cx.db.ledger().write_grants.iter();
-        let idle = grants.filter(|&(dir, &session)| !self.absent.contains(session) && !in_use(dir));
+        let idle =
+            grants.filter(|&(dir, &session)| !cx.db.ledger().owe_replays.contains(&session) && !in_use(dir));
         edits.extend(idle.map(|(&dir, _)| Edit::DropWriteGrant { dir }));
         // The rest are still idle at the next upkeep.
         edits.truncate(cx.budget.limits().step);

@@ -83,7 +83,9 @@ impl Coherence {
         let grants = cx.db.ledger().prefix_grants.iter();
         grants
             .flat_map(|(&dir, sharers)| sharers.sessions().map(move |session| (dir, session)))
-            .filter(|grant| !self.absent.contains(grant.1) && !self.naming.0.contains_key(grant))
+            .filter(|grant| {
+                !cx.db.ledger().owe_replays.contains(&grant.1) && !self.naming.0.contains_key(grant)
+            })
             .map(|(dir, session)| Edit::PrefixGrants { session, dir, prefixes: Vec::new() })
             .collect()
     }

@@ -7,8 +7,10 @@ use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
     BlockId, Ino, Name, TxnId,
     ops::Outcome,
+    probe::Breach,
     session::{Acked, RequestId, SessionToken},
 };
+use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -113,6 +115,15 @@ pub enum Edit {
         is_behind: bool,
     },
     LongLeases(bool),
+    Cover(Cover),
+    /// Every early reply of the last holder's is in the records before this one.
+    TailAdopted,
+    /// Only the clients know the last holder's early replies.
+    TailAbandoned,
+    /// The session's replays are in the records before this one.
+    Replayed {
+        session: SessionNo,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -159,6 +170,13 @@ impl rankfs_database::Ledger for Ledger {
                 self.edit(session, |record| ids.iter().for_each(|id| record.blocks.remove(id)))
             }
             Edit::Uptime { seconds } => self.uptime_seconds = seconds,
+            Edit::Cover(cover) => self.cover = cover,
+            Edit::TailAdopted => {
+                self.cover = Cover::Nothing;
+                self.owe_replays.retain(|_| !Breach::AdoptionForgives.planted());
+            }
+            Edit::TailAbandoned => self.abandon_tail(),
+            Edit::Replayed { session } => _ = self.owe_replays.remove(&session),
             Edit::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Edit::Finish { txn } => _ = self.prepared.remove(&txn),
             Edit::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),

@@ -6,14 +6,19 @@ mod prefixes;
 mod session;
 mod transactions;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     BlockId, Errno, Ino, RankId, TxnId,
     ops::{MAX_RESERVED_BLOCKS, Outcome},
+    probe::Breach,
     session::SessionToken,
 };
+use rankfs_witness::Cover;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +48,10 @@ pub struct Ledger {
     pub(crate) write_grants: FxHashMap<Ino, SessionNo>,
     /// By directory, and only in those where nobody has a write grant.
     pub(crate) prefix_grants: FxHashMap<Ino, Sharers>,
+    pub(crate) cover: Cover,
+    /// The sessions that may have had early replies which no holder knows of, since a tail was abandoned. Only their
+    /// own replays or their eviction take them out of here. A later tail that is adopted says nothing of that one.
+    pub(crate) owe_replays: BTreeSet<SessionNo>,
     pub(crate) prepared: BTreeMap<TxnId, Arc<Prepared>>,
     pub(crate) decisions: BTreeMap<TxnId, Decision>,
     pub(crate) inodes: u64,
@@ -115,7 +124,15 @@ impl Ledger {
         }
     }
 
+    fn abandon_tail(&mut self) {
+        self.cover = Cover::Nothing;
+        let sharers = self.prefix_grants.values().flat_map(Sharers::sessions);
+        let writers = self.write_grants.values().copied().chain(sharers);
+        self.owe_replays.extend(writers.filter(|_| !Breach::NothingOwed.planted()));
+    }
+
     fn end(&mut self, session: SessionNo, tombstone: bool) {
+        self.owe_replays.remove(&session);
         self.write_grants.retain(|_, holder| *holder != session);
         self.prefix_grants.retain(|_, sharers| sharers.set(session, Vec::new()));
         if let Some(mut record) = self.sessions.remove(&session) {

@@ -4,45 +4,24 @@
 //! runs from when an append was sent, but is known of only when that append has succeeded. Behind a slow store it is
 //! therefore always over by the time that it is known of.
 //!
-//! So the holder does not wait for its lease. It works as if it had one, and a message waits here until an append shows
-//! that the lease did cover the moment at which the message was made. To its receiver that is no different from a
-//! slow network. A deposed holder's appends all fail, so its messages never leave. With a prompt store nothing waits.
-
-use std::collections::{BTreeMap, VecDeque};
+//! So the holder does not wait for its lease. It works as if it had one, and a message waits in line until an append shows
+//! that the lease did cover the moment at which the message was made. A deposed holder's appends all fail, so its
+//! messages never leave. With a prompt store nothing waits.
 
 use rankfs_proto::{
-    Instant, Message,
-    machine::Conn,
-    mark,
+    Instant,
     probe::Breach,
     time::{HOLDER_LEASE, Latency},
 };
-
-/// When the waiting messages take this much memory, no more tasks run until some have left.
-const MAX_WAITING_BYTES: usize = 64 << 20;
-
-struct Waiting {
-    /// The moment that the lease must cover. None if it waits only for those before it on its connection.
-    made: Option<Instant>,
-    message: Message,
-    bytes: usize,
-}
 
 #[derive(Default)]
 pub struct Lease {
     /// As of the last look at the database.
     end: Instant,
     appends: Latency,
-    waiting: BTreeMap<Conn, VecDeque<Waiting>>,
-    waiting_bytes: usize,
 }
 
 impl Lease {
-    /// Whether the holder has its lease, or can keep what it would say until it has.
-    pub fn allows_work(&self, now: Instant) -> bool {
-        self.covers(Some(now)) || self.waiting_bytes < MAX_WAITING_BYTES
-    }
-
     /// Whether the store has stopped answering, as opposed to being as slow as it has been lately.
     pub fn is_stalled(&self, now: Instant) -> bool {
         // The lease dates from when the last append was sent, and the next is back two appends after that.
@@ -63,37 +42,13 @@ impl Lease {
         })
     }
 
-    pub fn forget(&mut self, conn: Conn) {
-        self.waiting_bytes -= self.waiting.remove(&conn).iter().flatten().map(|it| it.bytes).sum::<usize>();
-    }
-
-    /// Keeps a message until the lease covers it and those before it on its connection have left.
-    pub fn keep(&mut self, made: Option<Instant>, conn: Conn, message: Message) {
-        mark!("rank: a message waits for an append to prove the lease");
-        let encoded = postcard::experimental::serialized_size(&message).unwrap_or_default();
-        let bytes = size_of::<Waiting>() + encoded;
-        self.waiting_bytes += bytes;
-        self.waiting.entry(conn).or_default().push_back(Waiting { made, message, bytes });
-    }
-
-    pub fn lets_through(&self, made: Option<Instant>, conn: Conn) -> bool {
-        self.covers(made) && !self.waiting.contains_key(&conn)
-    }
-
-    /// Takes the database's word for the lease's end, and sends what that now covers.
-    pub fn extend(&mut self, now: Instant, end: Instant, mut send: impl FnMut(Conn, Message)) {
-        if end <= std::mem::replace(&mut self.end, end) {
-            return;
+    /// Takes the database's word for the lease's end, and returns whether that is later than it was.
+    pub fn extend(&mut self, now: Instant, end: Instant) -> bool {
+        let is_later = end > std::mem::replace(&mut self.end, end);
+        if is_later {
+            self.appends.record(now + HOLDER_LEASE - end);
         }
-        self.appends.record(now + HOLDER_LEASE - end);
-        self.waiting.retain(|&conn, line| {
-            let covered = line.iter().take_while(|it| it.made < Some(end)).count();
-            for Waiting { message, bytes, .. } in line.drain(..covered) {
-                self.waiting_bytes -= bytes;
-                send(conn, message);
-            }
-            !line.is_empty()
-        });
+        is_later
     }
 
     pub fn covers(&self, made: Option<Instant>) -> bool {

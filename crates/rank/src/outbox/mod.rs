@@ -1,24 +1,35 @@
 //! The rank's connections, and all that is on its way out.
 //!
-//! A message may wait here for three things: for a record to be durable, for the holder's lease (`lease.rs`), and, if
-//! it is the result of a transaction, for every participant to have applied that.
+//! A message may be held here until a record is durable or, if it is the result of a transaction, until every participant
+//! has applied that. It then joins its connection's line, where it may wait for the holder's lease and, if it is an early
+//! reply, for witnesses.
 
 mod lease;
+mod lines;
 
 use std::collections::BTreeMap;
 
-use rankfs_database::{Done, Seq};
+use rankfs_database::{Database, Done, Seq};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Epoch, Identity, Instant, Message, RankId, Role, TxnId,
     machine::{Conn, Effect, Job},
     mark,
-    session::RequestId,
+    probe::Breach,
+    session::{RequestId, ToClient},
+    witness::FromWitness,
 };
+use rankfs_witness::Streams;
 use rustc_hash::FxHashMap;
 
 pub use self::lease::Lease;
-use crate::{collector::Collected, ledger::Ledger, quarantine::Incidents, tasks::BackgroundTask};
+use self::lines::{Lines, Needs};
+use crate::{
+    collector::Collected,
+    ledger::{Edit, Ledger},
+    quarantine::Incidents,
+    tasks::BackgroundTask,
+};
 
 pub enum RankDone {
     Database(Done<Ledger>),
@@ -52,18 +63,26 @@ pub enum Held {
     Background(Box<BackgroundTask>),
 }
 
-#[derive(Default)]
 pub struct Outbox {
     links: FxHashMap<Conn, Link>,
     /// With the record that each waits for, and when it was made.
     held: Vec<(Seq, Instant, Held)>,
     /// The results of transactions that must not be told yet, and where to tell each.
     withheld: BTreeMap<(SessionNo, RequestId), Option<Conn>>,
+    lines: Lines,
     lease: Lease,
+    witnesses: Streams,
+    /// As of the last time that the lines advanced.
+    covered: Seq,
     effects: Vec<Effect<RankDone>>,
 }
 
 impl Outbox {
+    pub fn new(witnesses: Streams) -> Outbox {
+        let (links, held, withheld, lines, lease, effects) = Default::default();
+        Outbox { links, held, withheld, lines, lease, witnesses, covered: 0, effects }
+    }
+
     pub fn link(&self, conn: Conn) -> Option<&Link> {
         self.links.get(&conn)
     }
@@ -88,11 +107,12 @@ impl Outbox {
     }
 
     pub fn closed(&mut self, conn: Conn) -> Option<Link> {
-        self.lease.forget(conn);
+        self.lines.forget(conn);
         self.links.remove(&conn)
     }
 
     pub fn close_all(self, out: &mut Vec<Effect<RankDone>>) {
+        self.witnesses.close_all(out);
         out.extend(self.effects.into_iter().filter(|effect| !matches!(effect, Effect::Run(_))));
         out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
     }
@@ -109,17 +129,77 @@ impl Outbox {
         &self.lease
     }
 
-    pub fn extend_lease(&mut self, now: Instant, end: Instant) {
-        self.lease.extend(now, end, |conn, message| self.effects.push(Effect::Send { conn, message }));
+    /// Whether the holder can keep what it would say, until it may say it.
+    pub fn has_room(&self) -> bool {
+        !self.lines.are_full()
+    }
+
+    /// Sends all that the last append, or the last word from a witness, allows.
+    pub fn advance(&mut self, now: Instant, db: &Database<Ledger>) {
+        self.witnesses.set_durable(db.durable());
+        let (is_renewed, covered) = (self.lease.extend(now, db.lease_end()), self.witnesses.covered());
+        if covered != std::mem::replace(&mut self.covered, covered) || is_renewed {
+            self.lines.advance(
+                |needs| self.lease.covers(needs.made) && needs.record <= covered,
+                |conn, message| self.effects.push(Effect::Send { conn, message }),
+            );
+        }
     }
 
     /// It leaves once the lease covers the moment at which it was `made`, and keeps its place in line.
     pub fn send_as_of(&mut self, made: Option<Instant>, conn: Conn, message: impl Into<Message>) {
-        if self.lease.lets_through(made, conn) {
+        self.send_in_turn(Needs { made, record: 0 }, conn, message.into());
+    }
+
+    /// An early reply also waits until any successor would find its record, or would know to wait for a replay.
+    pub fn send_early(&mut self, now: Instant, record: Seq, conn: Conn, reply: ToClient) {
+        let must_wait = !Breach::Unwitnessed.planted() && self.witnesses.must_await(record);
+        self.send_in_turn(
+            Needs { made: Some(now), record: if must_wait { record } else { 0 } },
+            conn,
+            reply.into(),
+        );
+    }
+
+    fn send_in_turn(&mut self, needs: Needs, conn: Conn, message: Message) {
+        let has_lease = self.lease.covers(needs.made);
+        let is_next = !self.lines.has_one(conn)
+            || matches!(message, Message::ToClient(ToClient::Answer { .. }))
+                && Breach::OvertakenEarlyReply.planted();
+        if has_lease && needs.record == 0 && is_next {
             self.send_at_once(conn, message);
         } else if self.links.contains_key(&conn) {
-            self.lease.keep(made, conn, message.into());
+            if !has_lease {
+                mark!("rank: a message waits for an append to prove the lease");
+            }
+            self.lines.join(conn, needs, message);
         }
+    }
+
+    pub fn witnesses(&self) -> &Streams {
+        &self.witnesses
+    }
+
+    pub fn offer_witnesses(&mut self, addresses: &[String]) {
+        self.witnesses.set_candidates(addresses);
+    }
+
+    pub fn hear_witness(&mut self, now: Instant, conn: Conn, message: FromWitness) {
+        self.witnesses.hear(now, conn, message);
+    }
+
+    pub fn lose_witness(&mut self, now: Instant, conn: Conn) {
+        self.witnesses.closed(now, conn);
+    }
+
+    /// Sends them this turn's records, and journals any change in who they are. Returns when to come back.
+    pub fn tend_witnesses(&mut self, now: Instant, db: &mut Database<Ledger>) -> Instant {
+        if let Some(cover) = self.witnesses.review(now, &mut self.effects) {
+            self.witnesses.journaled(db.commit([], [Edit::Cover(cover.clone())]), cover);
+        }
+        self.witnesses.send(now, db.take_copies(), &mut self.effects);
+        self.witnesses.overdue(now).into_iter().for_each(|record| db.hurry(record));
+        self.witnesses.wake(now)
     }
 
     /// For a message that says only that this process lives. It overtakes those that wait.

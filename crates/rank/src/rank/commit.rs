@@ -162,10 +162,10 @@ impl Rank {
         }
     }
 
-    /// Replies now, and says that the request is safe once record `seq` is durable.
+    /// Replies as soon as the witnesses allow, and says that the request is safe once record `seq` is durable.
     fn reply_early(&mut self, (no, conn): (SessionNo, Conn), id: RequestId, seq: Seq, reply: ToClient) {
         self.cx.counters.early_replies_total += 1;
-        self.cx.send(conn, reply);
+        self.cx.outbox.send_early(self.cx.now.instant, seq, conn, reply);
         self.cx.hold(seq, Held::Safe(conn, id));
         self.sessions.replied_early(no, seq);
     }

@@ -17,7 +17,7 @@ use rankfs_namespace::{
     rows::{self, Directory, Inode, Key, Place, StoredCounts},
 };
 use rankfs_proto::{
-    Core, Counts, Epoch, Handle, Ino, Instant, Kind, Now, RankId,
+    Core, Counts, Epoch, Handle, Ino, Instant, Kind, Message, Now, RankId,
     control::{Phase, RankCounters, RankMap},
     machine::{Effect, Event, Machine},
     probe::Breach,
@@ -25,6 +25,7 @@ use rankfs_proto::{
     token::ClusterKey,
 };
 use rankfs_store::SharedStore;
+use rankfs_witness::{Cover, Streams};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -62,7 +63,7 @@ impl Limits {
 pub struct Setup {
     pub rank: RankId,
     pub epoch: Epoch,
-    /// Sealed and replayed.
+    /// Sealed and replayed, and with the last holder's tail adopted or abandoned.
     pub database: Database<Ledger>,
     pub data: SharedStore,
     pub map: Arc<RankMap>,
@@ -72,6 +73,7 @@ pub struct Setup {
     pub replay_took: Duration,
     /// The rank numbers the connections that it dials from here up.
     pub first_dial: u64,
+    pub witnesses: Streams,
 }
 
 pub struct Rank {
@@ -100,8 +102,20 @@ enum Handover {
 
 impl Rank {
     pub fn new(now: Now, setup: Setup) -> Rank {
-        let Setup { rank, epoch, database, data, map, key, limits, quarantine, replay_took, first_dial } =
-            setup;
+        let Setup {
+            rank,
+            epoch,
+            mut database,
+            data,
+            map,
+            key,
+            limits,
+            quarantine,
+            replay_took,
+            first_dial,
+            witnesses,
+        } = setup;
+        database.start_copying();
         let mut cx = Context {
             id: rank,
             epoch,
@@ -110,7 +124,7 @@ impl Rank {
             key,
             db: database,
             tasks: Tasks::default(),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(witnesses),
             budget: Budget::new(limits.work),
             accounts: Accounts::new(limits.memory),
             quarantine,
@@ -164,6 +178,10 @@ impl Rank {
         self.hears_monitors = hears;
     }
 
+    pub fn offer_witnesses(&mut self, addresses: &[String]) {
+        self.cx.outbox.offer_witnesses(addresses);
+    }
+
     /// Stops serving and journals that it has, so that the successor need not outwait the lease.
     pub fn hand_over(&mut self) {
         if self.handover == Handover::No {
@@ -181,8 +199,7 @@ impl Rank {
 
     /// Whether requests may be worked on. Their answers may still have to wait for the lease.
     fn is_serving(&self) -> bool {
-        self.takeover.phase() >= Phase::ClientReplay
-            && self.cx.outbox.lease().allows_work(self.cx.now.instant)
+        self.takeover.phase() >= Phase::ClientReplay && self.cx.outbox.has_room()
     }
 
     fn has_stopped(&self) -> bool {
@@ -190,7 +207,7 @@ impl Rank {
     }
 
     fn notice_database(&mut self) {
-        self.cx.outbox.extend_lease(self.cx.now.instant, self.cx.db.lease_end());
+        self.cx.outbox.advance(self.cx.now.instant, &self.cx.db);
         if self.durable < self.cx.db.durable() {
             self.durable = self.cx.db.durable();
             self.coherence.became_durable(self.durable);
@@ -281,6 +298,8 @@ impl Rank {
             };
         if active && self.handover == Handover::Wanted {
             self.handover = Handover::Begun;
+            // The successor then needs no witness, and expects no replay.
+            self.cx.edit_ledger(Edit::Cover(Cover::Nothing));
             self.cx.db.hand_over();
         }
         if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
@@ -306,6 +325,14 @@ impl Machine for Rank {
                 self.cx.quarantine.learn(now.instant, incidents);
                 self.cx.tasks.wake(Wait::Quarantine);
             }
+            Event::Message { conn, message: Message::FromWitness(it) }
+                if self.cx.outbox.witnesses().owns(conn) =>
+            {
+                self.cx.outbox.hear_witness(now.instant, conn, it)
+            }
+            Event::Closed { conn } if self.cx.outbox.witnesses().owns(conn) => {
+                self.cx.outbox.lose_witness(now.instant, conn)
+            }
             Event::Message { conn, message } => {
                 self.message(conn, message).unwrap_or_else(|why| self.reject(conn, why))
             }
@@ -319,7 +346,10 @@ impl Machine for Rank {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {
         self.cx.now = now;
-        let due = if self.has_stopped() { Instant::NEVER } else { self.work() };
+        let mut due = if self.has_stopped() { Instant::NEVER } else { self.work() };
+        if !self.has_stopped() {
+            due = due.min(self.cx.outbox.tend_witnesses(now.instant, &mut self.cx.db));
+        }
         let mut jobs = Vec::new();
         let database_due = self.cx.db.poll(now.instant, &mut jobs);
         self.cx.outbox.flush(out);

@@ -18,6 +18,9 @@ impl Rank {
             inodes: ledger.inodes,
             sessions: self.sessions.numbers().len() as u64,
             absent_sessions: self.coherence.absent().sessions().len() as u64,
+            sessions_owing_replays: ledger.owe_replays.len() as u64,
+            witnesses: ledger.cover.sources().len() as u64,
+            late_witnesses_total: self.cx.outbox.witnesses().late_replies(),
             capabilities: self.coherence.total_capabilities(),
             prepared_transactions: ledger.prepared.len() as u64,
             blocked_requests: self.cx.tasks.parked().count() as u64,
@@ -62,6 +65,11 @@ impl Rank {
     /// How many bytes this holder keeps for a credential.
     pub fn kept_for(&self, credential: &str) -> usize {
         self.cx.accounts.total(credential)
+    }
+
+    /// Their addresses.
+    pub fn witnesses(&self) -> impl Iterator<Item = &str> {
+        self.cx.db.ledger().cover.sources().iter().map(|source| source.address.as_str())
     }
 
     pub fn prepared_transactions(&self) -> usize {
@@ -112,9 +120,13 @@ impl Rank {
         waits.extend(self.trouble());
         let absent = self.coherence.absent().sessions().len();
         if absent > 0 && waits.is_empty() {
-            waits.push(format!(
-                "{absent} absent clients, whose grants stay locked until they return or are evicted"
-            ));
+            waits.push(match self.cx.db.ledger().owe_replays.len() {
+                0 => format!("{absent} absent clients, whose caches and file locks last until they return or lapse"),
+                owing => format!(
+                    "{absent} absent clients. No witness kept the early replies of {owing}, so what those may have \
+                     written is locked until they return or are evicted"
+                ),
+            });
         }
         waits.extend(self.longest_block());
         waits.extend(self.sessions.silent_clients(&self.cx));

@@ -118,6 +118,13 @@ impl Backlog {
         peer
     }
 
+    /// Lets go of a connection that has not said hello, if it is a server's whose credential stands.
+    pub fn take_server(&mut self, conn: Conn) -> bool {
+        let peer = self.guests.get(&conn).and_then(|guest| guest.peer.as_ref());
+        peer.is_some_and(|peer| peer.role == Role::Server && !self.map.revoked.contains(&peer.name))
+            && self.take_newcomer(conn).is_some()
+    }
+
     fn turn_away(&mut self, conn: Conn, out: &mut Out) {
         self.remove(conn);
         out.push(Effect::Close { conn });

@@ -18,6 +18,8 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, Watch};
 
+use rankfs_witness::Witness;
+
 use self::{backlog::Backlog, monitors::Monitors, post::Post, probe::Probes};
 use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
@@ -37,6 +39,8 @@ pub struct ServerConfig {
     pub monitors: Vec<String>,
     pub tuning: Tuning,
     pub limits: Limits,
+    /// How many other servers must have a record before it is answered early, if there are that many.
+    pub witnesses: usize,
 }
 
 /// What a server's jobs return.
@@ -69,6 +73,7 @@ pub struct Server {
     orders: Option<Orders>,
     post: Post,
     backlog: Backlog,
+    witness: Witness,
     monitors: Monitors,
     probes: Probes,
     metadata_watch: Watch,
@@ -96,8 +101,10 @@ impl Server {
                 data_watch.over(data),
                 config.tuning,
                 config.limits,
+                config.witnesses,
             ),
             backlog: Backlog::default(),
+            witness: Witness::default(),
             monitors: Monitors::new(config.monitors),
             probes: Probes::new(metadata),
             metadata_watch,
@@ -261,6 +268,11 @@ impl Machine for Server {
                     self.relay(conn, wait, out);
                 }
             }
+            Event::Message { conn, message: Message::ToWitness(message) }
+                if self.witness.owns(conn) || self.backlog.take_server(conn) =>
+            {
+                self.witness.hear(now.instant, conn, message, out)
+            }
             Event::Message { conn, message } if self.backlog.has(conn) => {
                 self.backlog.hear(conn, message, out)
             }
@@ -273,6 +285,7 @@ impl Machine for Server {
             }
             Event::Closed { conn } => {
                 self.backlog.remove(conn);
+                self.witness.closed(conn);
                 self.post.deliver(now, Event::Closed { conn }, out);
             }
             Event::Done(ServerDone(Done::Probe { object, answered })) => {
@@ -290,7 +303,7 @@ impl Machine for Server {
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
-        let wake = self.post.poll(now, self.monitors.any_heard(self.awake), out);
+        let wake = self.post.poll(now, self.monitors.any_heard(self.awake), &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
         let feeding = self.rank().is_some() && self.backlog.has_backlog();

@@ -1,5 +1,5 @@
 //! The server's present job, and the moves from one to the next:
-//! standby → replaying → holding → released → standby. A newer map can cut any of them short.
+//! standby → replaying → adopting → holding → released → standby. A newer map can cut any of them short.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -13,15 +13,20 @@ use rankfs_proto::{
     token::ClusterKey,
 };
 use rankfs_store::SharedStore;
+use rankfs_witness::{Streams, Witness};
 
 use super::{Done, Out, ServerDone, backlog::Seat, monitors::DIALS_PER_TERM};
 use crate::{
     Ledger, Limits, Rank, RankDone, Setup,
     quarantine::{Activity, Quarantine},
+    takeover::Adoption,
 };
 
 /// A standby that has found damage reports it for this long, then reads the rank afresh.
 const REREAD_AFTER: Duration = Duration::from_secs(10);
+/// Of a term's numbers for connections, the rank's peers have the first third, its streams to witnesses the second, and
+/// the search for its predecessor's witnesses the last.
+const DIALS_PER_PART: u64 = DIALS_PER_TERM / 3;
 
 struct Following {
     rank: RankId,
@@ -35,6 +40,7 @@ enum State {
     Idle,
     Following(Following),
     Replaying { seat: Seat, follower: Box<Follower<Ledger>>, since: Instant },
+    Adopting { seat: Seat, adoption: Box<Adoption>, since: Instant },
     Holding { seat: Seat, rank: Box<Rank> },
     Released { seat: Seat, why: Release },
 }
@@ -44,6 +50,8 @@ pub struct Post {
     data: SharedStore,
     tuning: Tuning,
     limits: Limits,
+    witnesses_wanted: usize,
+    witnesses_offered: Vec<String>,
     pub activity: Activity,
     map: Arc<RankMap>,
     key: ClusterKey,
@@ -54,12 +62,20 @@ pub struct Post {
 }
 
 impl Post {
-    pub fn new(metadata: SharedStore, data: SharedStore, tuning: Tuning, limits: Limits) -> Post {
+    pub fn new(
+        metadata: SharedStore,
+        data: SharedStore,
+        tuning: Tuning,
+        limits: Limits,
+        witnesses_wanted: usize,
+    ) -> Post {
         Post {
             metadata,
             data,
             tuning,
             limits,
+            witnesses_wanted,
+            witnesses_offered: Vec::new(),
             activity: Activity::default(),
             map: Arc::default(),
             key: ClusterKey::default(),
@@ -71,15 +87,19 @@ impl Post {
 
     pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
         self.key = orders.key;
+        self.witnesses_offered.clone_from(&orders.witnesses);
         let new_map = mem::replace(&mut self.map, orders.map.clone()).version != orders.map.version;
         match (self.map.held_by(id), &mut self.state) {
             (Some(given), State::Holding { seat, rank, .. }) if given == *seat => {
+                rank.offer_witnesses(&orders.witnesses);
                 if new_map {
                     rank.set_map(orders.map.clone());
                 }
             }
-            (Some(given), State::Replaying { seat, .. } | State::Released { seat, .. }) if given == *seat => {
-            }
+            (
+                Some(given),
+                State::Replaying { seat, .. } | State::Adopting { seat, .. } | State::Released { seat, .. },
+            ) if given == *seat => {}
             (Some(given), _) => self.take_over(now, given, out),
             (None, _) => self.stand_by(now, orders.follow, out),
         }
@@ -125,6 +145,7 @@ impl Post {
         match mem::replace(&mut self.state, State::Idle) {
             State::Following(following) => return Some(following),
             State::Replaying { .. } => mark!("server: left a rank during replay"),
+            State::Adopting { mut adoption, .. } => adoption.stop(out),
             State::Holding { seat: (number, epoch), rank, .. } => {
                 tracing::info!(rank = number, epoch, "no longer the holder");
                 rank.close_all(&mut self.effects);
@@ -148,16 +169,20 @@ impl Post {
         match &mut self.state {
             State::Holding { rank, .. } => rank.hand_over(),
             // It has promised nobody anything yet, so it can simply walk away.
-            &mut State::Replaying { seat, .. } => self.release(seat, Release::HandedOver, out),
+            &mut (State::Replaying { seat, .. } | State::Adopting { seat, .. }) => {
+                self.release(seat, Release::HandedOver, out)
+            }
             _ => {}
         }
     }
 
     pub fn deliver(&mut self, now: Now, event: Event<RankDone>, out: &mut Out) {
-        if let State::Holding { rank, .. } = &mut self.state {
-            rank.handle(now, event, &mut self.effects);
-            self.pass_on(out);
+        match &mut self.state {
+            State::Adopting { adoption, .. } => adoption.handle(now.instant, event),
+            State::Holding { rank, .. } => rank.handle(now, event, &mut self.effects),
+            _ => {}
         }
+        self.pass_on(out);
     }
 
     pub fn finish(&mut self, now: Now, term: u64, done: RankDone, out: &mut Out) {
@@ -174,7 +199,7 @@ impl Post {
         }
     }
 
-    pub fn poll(&mut self, now: Now, hears_monitors: bool, out: &mut Out) -> Instant {
+    pub fn poll(&mut self, now: Now, hears_monitors: bool, witness: &mut Witness, out: &mut Out) -> Instant {
         let wake = match &mut self.state {
             State::Idle | State::Released { .. } => Instant::NEVER,
             State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
@@ -184,17 +209,18 @@ impl Post {
                 out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(wrap))));
                 wake
             }
+            State::Adopting { adoption, .. } => adoption.poll(now.instant, &mut self.effects),
             State::Holding { rank, .. } => {
                 rank.set_hears_monitors(hears_monitors);
                 rank.poll(now, &mut self.effects)
             }
         };
         self.pass_on(out);
-        if self.move_on(now, out) { now.instant } else { wake }
+        if self.move_on(now, witness, out) { now.instant } else { wake }
     }
 
     /// Says whether the job has changed.
-    fn move_on(&mut self, now: Now, out: &mut Out) -> bool {
+    fn move_on(&mut self, now: Now, witness: &mut Witness, out: &mut Out) -> bool {
         let (seat, halt) = match &mut self.state {
             State::Idle | State::Released { .. } => return false,
             State::Following(following) => {
@@ -208,9 +234,14 @@ impl Post {
                 return reread;
             }
             State::Replaying { follower, .. } if follower.is_ready() => {
+                self.start_adoption(now.instant, witness, out);
+                return true;
+            }
+            State::Adopting { adoption, .. } if adoption.is_complete() => {
                 self.build_rank(now);
                 return true;
             }
+            State::Adopting { seat, adoption, .. } => (*seat, adoption.halted()),
             State::Replaying { seat, follower, .. } => (*seat, follower.halted()),
             State::Holding { seat, rank, .. } => (*seat, rank.halted()),
         };
@@ -224,22 +255,36 @@ impl Post {
         true
     }
 
-    fn build_rank(&mut self, now: Now) {
+    fn start_adoption(&mut self, now: Instant, witness: &mut Witness, out: &mut Out) {
         let State::Replaying { seat, follower, since } = mem::replace(&mut self.state, State::Idle) else {
-            unreachable!("only a replay ends in a rank");
+            unreachable!("only a replay ends in a database");
         };
         self.term += 1;
+        let first_dial = self.term * DIALS_PER_TERM + 2 * DIALS_PER_PART;
+        let adoption = Adoption::start(now, follower.into_database(), witness, first_dial, out);
+        self.state = State::Adopting { seat, adoption: Box::new(adoption), since };
+    }
+
+    fn build_rank(&mut self, now: Now) {
+        let State::Adopting { seat, adoption, since } = mem::replace(&mut self.state, State::Idle) else {
+            unreachable!("only an adoption ends in a rank");
+        };
+        let first_dial = self.term * DIALS_PER_TERM;
+        let mut witnesses =
+            Streams::new(now.instant, seat.0, seat.1, self.witnesses_wanted, first_dial + DIALS_PER_PART);
+        witnesses.set_candidates(&self.witnesses_offered);
         let setup = Setup {
             rank: seat.0,
             epoch: seat.1,
-            database: follower.into_database(),
+            database: adoption.into_database(),
             data: self.data.clone(),
             map: self.map.clone(),
             key: self.key,
             limits: self.limits,
             quarantine: Quarantine::new(self.metadata.clone(), seat, self.activity.clone()),
             replay_took: now.instant - since,
-            first_dial: self.term * DIALS_PER_TERM,
+            first_dial,
+            witnesses,
         };
         self.state = State::Holding { seat, rank: Box::new(Rank::new(now, setup)) };
     }
@@ -253,7 +298,9 @@ impl Post {
 
     pub fn holding(&self) -> Option<(RankId, Epoch, Phase)> {
         match &self.state {
-            State::Replaying { seat, .. } => Some((seat.0, seat.1, Phase::Replay)),
+            State::Replaying { seat, .. } | State::Adopting { seat, .. } => {
+                Some((seat.0, seat.1, Phase::Replay))
+            }
             State::Holding { seat, rank, .. } => Some((seat.0, seat.1, rank.phase())),
             _ => None,
         }
@@ -271,7 +318,7 @@ impl Post {
         match self.state {
             State::Idle => Duty::Standby { following: None, warm: false },
             State::Following(Following { rank, warm, .. }) => Duty::Standby { following: Some(rank), warm },
-            State::Replaying { seat: (rank, epoch), .. } => {
+            State::Replaying { seat: (rank, epoch), .. } | State::Adopting { seat: (rank, epoch), .. } => {
                 Duty::Holding { rank, epoch, active: false, drained: false }
             }
             State::Holding { seat: (number, epoch), ref rank, .. } => {
@@ -287,18 +334,20 @@ impl Post {
     }
 
     pub fn status(&self, now: Instant) -> Option<RankStatus> {
-        match &self.state {
-            State::Replaying { follower, since, .. } => Some(RankStatus {
-                stuck: Vec::new(),
-                set_aside: Vec::new(),
-                hot_subtrees: Vec::new(),
-                phase: Phase::Replay,
-                phase_micros: vec![(Phase::Replay, (now - *since).as_micros() as u64)],
-                waiting_for: vec![follower.progress()],
-                counters: RankCounters::default(),
-            }),
-            _ => self.rank().map(Rank::status),
-        }
+        let (since, awaited) = match &self.state {
+            State::Replaying { follower, since, .. } => (*since, follower.progress()),
+            State::Adopting { adoption, since, .. } => (*since, adoption.progress()),
+            _ => return self.rank().map(Rank::status),
+        };
+        Some(RankStatus {
+            stuck: Vec::new(),
+            set_aside: Vec::new(),
+            hot_subtrees: Vec::new(),
+            phase: Phase::Replay,
+            phase_micros: vec![(Phase::Replay, (now - since).as_micros() as u64)],
+            waiting_for: vec![awaited],
+            counters: RankCounters::default(),
+        })
     }
 
     pub fn progress(&self) -> String {
@@ -318,6 +367,7 @@ impl Post {
                     follower.trouble()
                 }
             }
+            State::Adopting { adoption, .. } => adoption.trouble(),
             _ => self.rank()?.trouble(),
         }
     }

@@ -207,8 +207,8 @@ impl Sessions {
             } else {
                 mark!("rank: replays an early change that the journal lost");
             }
-            // Only a predecessor's early replies can be missing from the results.
-            let replay = time.filter(|_| coherence.absent().contains(no));
+            // Only the early replies in an abandoned tail can be missing from the results.
+            let replay = time.filter(|_| cx.db.ledger().owe_replays.contains(&no));
             if let Err(violation) = self.accept_change(cx, (no, conn), request, replay, charge) {
                 violation.report(cx.id, conn);
                 return self.close(cx, coherence, conn);
@@ -223,6 +223,9 @@ impl Sessions {
     pub fn settle(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) -> bool {
         if self.sessions.get(&no).is_none_or(|session| session.conn != Some(conn)) {
             return false;
+        }
+        if cx.db.ledger().owe_replays.contains(&no) {
+            cx.edit_ledger(Edit::Replayed { session: no });
         }
         coherence.is_back(cx, no);
         let durable = cx.db.submitted() <= cx.db.durable();

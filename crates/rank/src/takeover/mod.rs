@@ -3,6 +3,7 @@
 //! Each phase waits only briefly. What it cannot finish stays behind as a lock on the few names concerned:
 //! a prepared transaction's own locks, or an absent session's grants.
 
+mod adopt;
 mod client_replay;
 mod reconnect;
 mod rejoin;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Instant, control::Phase, mark};
 
+pub use self::adopt::Adoption;
 use crate::{
     coherence::Coherence,
     context::Context,

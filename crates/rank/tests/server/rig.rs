@@ -41,6 +41,7 @@ impl Rig {
             monitors: vec!["a".into()],
             tuning: Tuning::default(),
             limits: Default::default(),
+            witnesses: 1,
         };
         let mut rig = Rig {
             server: Server::new(config, Arc::new(store.clone()), Arc::new(MemoryStore::new())),

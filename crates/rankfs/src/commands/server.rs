@@ -12,6 +12,8 @@ use tokio::{select, time::sleep};
 use super::daemon::{self, DaemonArgs};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+/// Each further one slows every early reply, and helps only if the holder and a witness are lost at the same moment.
+const USUAL_WITNESSES: usize = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,6 +58,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         monitors,
         tuning: database_tuning(&tuning),
         limits: Default::default(),
+        witnesses: tuning.witnesses.unwrap_or(USUAL_WITNESSES),
     };
     let server = Server::new(config, metadata.clone(), data);
     super::watchdog::start(server.activity(), metadata);

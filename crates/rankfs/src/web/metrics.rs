@@ -15,10 +15,13 @@ type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.
 type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
 
-const TOTALS: [Field; 8] = [
+const TOTALS: [Field; 9] = [
     ("queries", "Requests that read", |counters| counters.queries_total),
     ("changes", "Requests that change", |counters| counters.changes_total),
     ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
+    ("late_witnesses", "Early replies that the store allowed before a witness did", |counters| {
+        counters.late_witnesses_total
+    }),
     ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
     ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
     ("evictions", "Sessions evicted", |counters| counters.evictions_total),
@@ -34,6 +37,10 @@ const LEVELS: [Field; 12] = [
     ("inodes", "Inodes on the rank", |counters| counters.inodes),
     ("sessions", "Clients with a session", |counters| counters.sessions),
     ("absent_sessions", "Sessions not back since the takeover", |counters| counters.absent_sessions),
+    ("sessions_owing_replays", "Absent sessions whose early replies no witness kept", |counters| {
+        counters.sessions_owing_replays
+    }),
+    ("witnesses", "Other servers that keep what is not yet durable", |counters| counters.witnesses),
     ("capabilities", "What clients may have cached", |counters| counters.capabilities),
     ("prepared_transactions", "Cross-rank operations in doubt", |counters| counters.prepared_transactions),
     ("blocked_requests", "Requests that wait", |counters| counters.blocked_requests),

@@ -8,6 +8,7 @@ use rankfs_proto::{
     control::{Control, Phase, RankMap},
     ops::Outcome,
     session::{RequestId, SessionToken, ToClient, ToRank},
+    witness::ToWitness,
 };
 use rankfs_rank::PeerMessage;
 use rankfs_store::Guard;
@@ -43,6 +44,11 @@ pub enum CueKind {
     Census,
     GoodbyeArrives,
     PrepareArrives,
+    /// To a witness.
+    RecordsArrive,
+    StreamOpens,
+    /// A successor asks a witness on another server.
+    TailIsAskedFor,
 }
 
 #[derive(Default)]
@@ -125,6 +131,11 @@ impl Watcher for Wiretap {
         match message {
             Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),
+            Message::ToWitness(ToWitness::Keep { records: Some(_), .. }) => {
+                self.cue(CueKind::RecordsArrive, route)
+            }
+            Message::ToWitness(ToWitness::Open(_)) => self.cue(CueKind::StreamOpens, route),
+            Message::ToWitness(ToWitness::Take(_)) => self.cue(CueKind::TailIsAskedFor, route),
             Message::ToRank(ToRank::Goodbye) => self.cue(CueKind::GoodbyeArrives, route),
             Message::Peer(bytes) => {
                 self.cue(CueKind::PeerReceives, route);

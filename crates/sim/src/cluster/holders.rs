@@ -78,6 +78,12 @@ impl Cluster {
         ranks.any(|rank| rank.status().counters.absent_sessions > 0)
     }
 
+    /// Those that this holder last named in its journal.
+    pub fn witnesses_of(&self, holder: NodeId) -> Vec<NodeId> {
+        let rank = self.world.machine::<Server>(holder).and_then(Server::rank);
+        rank.into_iter().flat_map(Rank::witnesses).filter_map(|address| self.server_named(address)).collect()
+    }
+
     fn server_named(&self, name: &str) -> Option<NodeId> {
         self.servers.iter().copied().find(|&node| self.world.name(node) == name)
     }

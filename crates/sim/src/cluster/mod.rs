@@ -51,6 +51,8 @@ const TINY_LARGEST_OBJECT: u64 = 16 << 10;
 pub struct Shape {
     pub ranks: RankId,
     pub standbys: usize,
+    /// How many each holder wants.
+    pub witnesses: usize,
     pub tuning: Tuning,
     pub limits: Limits,
     pub weather: Weather,
@@ -58,7 +60,14 @@ pub struct Shape {
 
 impl Shape {
     pub fn new(ranks: RankId, standbys: usize) -> Shape {
-        Shape { ranks, standbys, tuning: Tuning::tiny(), limits: Limits::default(), weather: Weather::FAIR }
+        Shape {
+            ranks,
+            standbys,
+            witnesses: 0,
+            tuning: Tuning::tiny(),
+            limits: Limits::default(),
+            weather: Weather::FAIR,
+        }
     }
 }
 
@@ -178,6 +187,7 @@ impl Cluster {
                 monitors,
                 tuning: self.shape.tuning.clone(),
                 limits: self.shape.limits,
+                witnesses: self.shape.witnesses,
             };
             self.world.start(node, Server::new(config, metadata, data));
         }

@@ -43,6 +43,8 @@ pub enum Jobs {
     LittleMemory,
     /// Trees are sealed, read and removed, while clients try to change them and move them between ranks
     Sealing,
+    /// Any call, while witnesses lag, restart and are replaced, just as their holders die
+    Witnesses,
 }
 
 #[derive(Clone, Debug)]
@@ -93,6 +95,7 @@ impl Plan {
             Jobs::Large => plan.large(dice),
             Jobs::Zombies => plan.zombies(),
             Jobs::Leases => plan.leases(dice),
+            Jobs::Witnesses => plan.witnesses(dice),
         }
     }
 
@@ -101,6 +104,14 @@ impl Plan {
         self.blows.extend(swarm(dice, Blow::AMONG_LARGE_THINGS));
         self.calls.extend(swarm(dice, &[(Kind::Write, 20), (Kind::Lock, 10), (Kind::MoveDirectory, 10)]));
         Plan { jobs: Jobs::Large, ..self }
+    }
+
+    fn witnesses(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(swarm(dice, Blow::FOR_WITNESSES));
+        self.shape.standbys = dice.one_of(&[1, 2, 3]);
+        self.shape.witnesses = dice.one_of(&[1, 2]);
+        self.calls.push((Kind::Create, dice.one_of(&[10, 100])));
+        Plan { spared: None, burst: 50, read_back: dice.one_of(&[0.2, 1.0]), ..self }
     }
 
     fn zombies(mut self) -> Plan {
@@ -160,6 +171,7 @@ impl Plan {
         let shape = Shape {
             ranks,
             standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]),
+            witnesses: dice.one_of(&[0, 1, 1, 1, 2, 2]),
             tuning,
             limits,
             weather: weather(dice),

@@ -9,7 +9,7 @@ use rankfs_sim::{
     world::Trace,
 };
 
-use crate::{absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, store_limits};
+use crate::{absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, store_limits, witnesses};
 
 const MOST_SEEDS: u64 = 2000;
 
@@ -147,4 +147,91 @@ fn a_loss_is_reported_only_once() {
 #[test]
 fn a_killed_jobs_write_lands_on_its_reruns() {
     is_noticed_by_chance(Breach::LateOnTop, Jobs::Contents, "and its job was killed");
+}
+
+#[test]
+fn unwitnessed() {
+    is_noticed_among(Jobs::Witnesses, Breach::Unwitnessed, witnesses::lose_a_holder_whose_witness_lags);
+}
+
+#[test]
+fn one_witness_of_two() {
+    is_noticed_among(Jobs::Witnesses, Breach::OneWitnessOfTwo, witnesses::lose_a_holder_whose_witness_lags);
+}
+
+#[test]
+fn overtaken_early_reply() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::OvertakenEarlyReply,
+        witnesses::lose_a_holder_whose_witness_lags,
+    );
+}
+
+#[test]
+fn old_witness_ignored() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::OldWitnessIgnored,
+        witnesses::lose_a_holder_that_has_given_up_its_witness,
+    );
+}
+
+#[test]
+fn new_witness_ignored() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::NewWitnessIgnored,
+        witnesses::lose_a_holder_that_has_just_found_a_witness,
+    );
+}
+
+#[test]
+fn restarted_witness_answers() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::RestartedWitnessAnswers,
+        witnesses::lose_a_holder_and_its_witness,
+    );
+}
+
+#[test]
+fn nothing_owed() {
+    is_noticed_among(Jobs::Witnesses, Breach::NothingOwed, witnesses::lose_a_holder_and_its_witness);
+}
+
+#[test]
+fn adoption_forgives() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::AdoptionForgives,
+        witnesses::adopt_a_tail_after_one_was_abandoned,
+    );
+}
+
+#[test]
+fn witness_not_fenced() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::WitnessNotFenced,
+        witnesses::write_through_a_holder_whose_tail_was_taken,
+    );
+}
+
+#[test]
+fn witness_forgets_once_asked() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::WitnessForgetsOnceAsked,
+        witnesses::lose_a_successor_with_the_tail_that_it_took,
+    );
+}
+
+#[test]
+fn hasty_verdict() {
+    is_noticed_among(
+        Jobs::Witnesses,
+        Breach::HastyVerdict,
+        witnesses::lose_a_decision_that_a_successor_had_adopted,
+    );
 }

@@ -31,3 +31,4 @@ mod store_limits;
 mod takeover;
 mod undone;
 mod whole_directories;
+mod witnesses;

@@ -1,6 +1,7 @@
 //! A small cluster in fair weather, and the words that scripts are written in.
 
 use std::{
+    cell::Cell,
     ops::{Deref, DerefMut},
     time::Duration,
 };
@@ -27,6 +28,10 @@ use rankfs_sim::{
 pub const A: ClientId = 0;
 pub const B: ClientId = 1;
 pub const C: ClientId = 2;
+
+thread_local! {
+    static WITNESSES: Cell<usize> = const { Cell::new(0) };
+}
 
 pub struct Scene {
     cluster: Cluster,
@@ -91,7 +96,12 @@ pub fn at_every_step(at_least: usize, mut script: impl FnMut(usize) -> bool) {
 
 impl Scene {
     pub fn new(ranks: RankId, standbys: usize) -> Scene {
-        Scene::with(Shape::new(ranks, standbys), 0)
+        Scene::with(Shape { witnesses: WITNESSES.get(), ..Shape::new(ranks, standbys) }, 0)
+    }
+
+    /// For the scenes that this test goes on to make.
+    pub fn give_each_a_witness() {
+        WITNESSES.set(1);
     }
 
     pub fn with(shape: Shape, seed: u64) -> Scene {

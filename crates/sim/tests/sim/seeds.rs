@@ -159,3 +159,9 @@ fn seeds_that_found_stale_contents_pass() {
         run_one(seed, Jobs::Contents, Trace::OFF).map(drop).unwrap();
     }
 }
+
+#[test]
+fn sixty_seeds_with_failing_witnesses_pass() {
+    let total = all_pass(0..60, Jobs::Witnesses);
+    assert!(total.takeovers > 120 && total.early_replies > 2000, "too tame: {total:?}");
+}

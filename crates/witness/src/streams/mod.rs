@@ -43,8 +43,9 @@ pub struct Streams {
     covers: VecDeque<(Seq, Cover)>,
     tail: Tail,
     durable: Seq,
-    /// The last record whose early reply has had to wait.
-    awaited: Seq,
+    /// The records whose early replies wait, in order.
+    awaited: VecDeque<Seq>,
+    late_replies: u64,
     /// When it last had a witness, or began to look for its first.
     last_witnessed: Instant,
     review_at: Instant,
@@ -63,7 +64,8 @@ impl Streams {
             covers: [(0, Cover::Nothing)].into(),
             tail: Tail::default(),
             durable: 0,
-            awaited: 0,
+            awaited: VecDeque::new(),
+            late_replies: 0,
             last_witnessed: now,
             review_at: now,
         }
@@ -86,6 +88,7 @@ impl Streams {
             self.review_at = now;
         }
         stream.acknowledged(now, through);
+        self.forget_covered();
     }
 
     pub fn closed(&mut self, now: Instant, conn: Conn) {
@@ -107,12 +110,28 @@ impl Streams {
     }
 
     pub fn set_durable(&mut self, durable: Seq) {
-        self.durable = durable;
+        if durable == std::mem::replace(&mut self.durable, durable) {
+            return;
+        }
         self.tail.forget_through(durable);
         let is_durable = |&(seq, _): &(Seq, Cover)| seq <= durable || Breach::OldWitnessIgnored.planted();
         while self.covers.get(1).is_some_and(is_durable) {
             self.covers.pop_front();
         }
+        self.late_replies += self.awaited.partition_point(|&record| record <= durable) as u64;
+        self.forget_covered();
+    }
+
+    fn forget_covered(&mut self) {
+        if !self.awaited.is_empty() {
+            let covered = self.covered();
+            self.awaited.drain(..self.awaited.partition_point(|&record| record <= covered));
+        }
+    }
+
+    /// How many early replies have waited until their records were durable.
+    pub fn late_replies(&self) -> u64 {
+        self.late_replies
     }
 
     /// Any successor will have the records up to this one, or will know that it has to wait for their clients.
@@ -131,9 +150,11 @@ impl Streams {
         limits.min().unwrap_or(0).max(self.durable)
     }
 
-    /// Says that an early reply waits for this record to be covered.
-    pub fn await_cover(&mut self, record: Seq) {
-        self.awaited = record;
+    /// Whether the early reply to this record, the newest, has to wait. If so, the witnesses will be sent the record.
+    pub fn must_await(&mut self, record: Seq) -> bool {
+        let must = record > self.covered();
+        self.awaited.extend(must.then_some(record));
+        must
     }
 
     /// Opens and ends streams. Returns the cover that should be journaled now, if that is a new one.
@@ -174,7 +195,7 @@ impl Streams {
         let has_room = self.tail.bytes() <= MAX_TAIL_BYTES / 2;
         for stream in self.streams.iter_mut().filter(|stream| stream.state != State::Ended) {
             let is_named = self.covers.iter().any(|(_, cover)| cover.sources().contains(&stream.source));
-            if is_named && has_room && self.awaited > stream.sent.max(self.durable) {
+            if is_named && has_room && self.awaited.back() > Some(&stream.sent) {
                 stream.send(now, Some(self.tail.beyond(stream.sent)), self.durable, out);
             } else if now >= stream.ping_at() {
                 stream.send(now, None, self.durable, out);
@@ -184,7 +205,7 @@ impl Streams {
 
     /// The record that the journal should append at once, because its witnesses may be slower than the store.
     pub fn overdue(&self, now: Instant) -> Option<Seq> {
-        (now >= self.hopes_until()).then_some(self.awaited)
+        self.awaited.back().copied().filter(|_| now >= self.hopes_until())
     }
 
     /// When it next has something to do.
@@ -199,13 +220,11 @@ impl Streams {
 
     /// Until when the waiting early replies can be expected to leave before an append would be back.
     fn hopes_until(&self) -> Instant {
-        if self.awaited <= self.covered() {
-            return Instant::NEVER;
-        }
+        let Some(&awaited) = self.awaited.back() else { return Instant::NEVER };
         let named = self.covers.iter().flat_map(|(_, cover)| self.streams_of(cover.sources()));
-        let lagging = named.filter(|stream| stream.kept < self.awaited);
+        let lagging = named.filter(|stream| stream.kept < awaited);
         let is_stopped = self.covers.iter().any(|(_, cover)| *cover == Cover::Nothing);
-        let until = lagging.map(|stream| stream.is_prompt_until(self.awaited)).min();
+        let until = lagging.map(|stream| stream.is_prompt_until(awaited)).min();
         until.filter(|_| !is_stopped).unwrap_or(Instant(0))
     }
 

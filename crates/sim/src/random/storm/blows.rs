@@ -8,7 +8,7 @@ use rankfs_database::inspect::Inspector;
 use rankfs_proto::{Instant, RankId, control::Action};
 use rankfs_store::Guard;
 
-use super::{Due, Storm};
+use super::{Due, Storm, witnesses::ToWitnesses};
 use crate::{
     cluster::{Cluster, Fault, Ways},
     dice::{millis, seconds},
@@ -23,6 +23,7 @@ const MOST_RANKS: usize = 7;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blow {
     Server(ToServer),
+    Witnesses(ToWitnesses),
     Network(ToNetwork),
     Store(ToStore),
     Monitor(ToMonitor),
@@ -120,6 +121,9 @@ impl Blow {
         (Blow::Server(ToServer::Pause), 16),
         (Blow::Server(ToServer::WallJump), 3),
         (Blow::Server(ToServer::KillEverything), 3),
+        (Blow::Witnesses(ToWitnesses::Upset), 10),
+        (Blow::Witnesses(ToWitnesses::DieWithTheHolder), 20),
+        (Blow::Witnesses(ToWitnesses::LagAsTheHolderDies), 10),
         (Blow::Network(ToNetwork::Isolate), 12),
         (Blow::Network(ToNetwork::Depose), 12),
         (Blow::Network(ToNetwork::Strand), 10),
@@ -154,6 +158,16 @@ impl Blow {
         (Blow::Client(ToClient::DiesWithEarlyReplies), 100),
         (Blow::Admin(ByAdmin::Drain), 15),
         (Blow::Admin(ByAdmin::Evict), 10),
+    ];
+
+    /// Besides the first.
+    pub const FOR_WITNESSES: &[(Blow, u32)] = &[
+        (Blow::Witnesses(ToWitnesses::Upset), 40),
+        (Blow::Witnesses(ToWitnesses::DieWithTheHolder), 60),
+        (Blow::Witnesses(ToWitnesses::LagAsTheHolderDies), 100),
+        (Blow::Witnesses(ToWitnesses::ChangeAsTheHolderDies), 100),
+        (Blow::Witnesses(ToWitnesses::ServeADeposedHolder), 60),
+        (Blow::Witnesses(ToWitnesses::OutliveTwoHolders), 100),
     ];
 
     /// Only a drain moves a large file.
@@ -198,12 +212,12 @@ impl Blow {
 
 /// Whom a blow hits if it needs a node of that kind, in which directions, and for how long.
 #[derive(Clone, Copy)]
-struct Target {
-    server: NodeId,
-    client: NodeId,
+pub(super) struct Target {
+    pub server: NodeId,
+    pub client: NodeId,
     monitor: NodeId,
-    ways: Ways,
-    lasts: Duration,
+    pub ways: Ways,
+    pub lasts: Duration,
 }
 
 impl Target {
@@ -228,6 +242,7 @@ impl Storm {
         }
         match blow {
             Blow::Server(blow) => self.strike_server(cluster, blow, target),
+            Blow::Witnesses(blow) => self.strike_witnesses(cluster, blow, target),
             Blow::Network(blow) => self.strike_network(cluster, blow, target),
             Blow::Store(blow) => self.strike_store(cluster, blow, target),
             Blow::Monitor(blow) => self.strike_monitor(cluster, blow, target),
@@ -261,7 +276,11 @@ impl Storm {
     }
 
     /// Returns when it dies.
-    fn jam_and_kill(&mut self, cluster: &mut Cluster, Target { server, lasts, .. }: Target) -> Instant {
+    pub(super) fn jam_and_kill(
+        &mut self,
+        cluster: &mut Cluster,
+        Target { server, lasts, .. }: Target,
+    ) -> Instant {
         let jam = self.dice.any_scale(millis(20), millis(600));
         self.inflict(cluster, Fault::StoreStall(Objects::JournalsFrom(server)), jam + seconds(4));
         self.agenda.add(cluster.now() + jam, Due::Inflict(Fault::Kill(server), lasts));

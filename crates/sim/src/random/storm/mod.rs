@@ -1,6 +1,7 @@
 //! Aims faults. Each lies in wait for some step of a protocol, and hits a node that has just taken part in it.
 
 mod blows;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const AIMS: &[(CueKind, usize)] = &[
     (CueKind::EarlyReply, 10),
     (CueKind::EarlyReply, 3),
     (CueKind::SafeReply, 20),
+    (CueKind::RecordsArrive, 10),
     (CueKind::Revoke, 5),
     (CueKind::PeerSends, 40),
     (CueKind::PeerReceives, 40),
@@ -37,6 +39,9 @@ const AIMS: &[(CueKind, usize)] = &[
 const TAKEOVER_AIMS: &[(CueKind, usize)] = &[
     (CueKind::Enters(Phase::Replay), 1),
     (CueKind::Stored(Verb::Seal), 3),
+    (CueKind::TailIsAskedFor, 1),
+    (CueKind::Stored(Verb::Append), 3),
+    (CueKind::StreamOpens, 2),
     (CueKind::Enters(Phase::Resolve), 1),
     (CueKind::Enters(Phase::Reconnect), 1),
     (CueKind::Enters(Phase::Rejoin), 1),
