@@ -22,6 +22,9 @@ pub struct Options {
     /// scenario's program does its own sealing, and imports has no upgrade
     #[arg(long)]
     pub seal: bool,
+    /// On a rankfs cluster that is started for the run, how many witnesses each holder wants
+    #[arg(long, value_name = "N")]
+    pub witnesses: Option<usize>,
     /// Chooses the names, modes and traffic [default: random]
     #[arg(long)]
     pub seed: Option<u64>,

@@ -60,6 +60,9 @@ pub struct Args {
     store: StoreArgs,
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=16))]
     ranks: u16,
+    /// How many witnesses each holder wants. With none, every takeover waits for replays
+    #[arg(long, value_name = "N")]
+    witnesses: Option<usize>,
     /// Inflict only these [default: all but lose-changes]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     faults: Vec<Kind>,
@@ -117,7 +120,9 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     let (load, history) = (Load::new(&args.load, args.ranks), folder.join("history"));
     let wanted = if args.faults.is_empty() { &Kind::usual() } else { &args.faults };
     let store = args.store.choice()?.unwrap_or_default();
-    let testbed = Testbed::start(folder, &load.layout, store, wanted.contains(&Kind::JumpClock)).await?;
+    let testbed =
+        Testbed::start(folder, &load.layout, store, args.witnesses, wanted.contains(&Kind::JumpClock))
+            .await?;
     let kinds = possible(wanted, &testbed);
     let (clients, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
 

@@ -37,7 +37,7 @@ fn ranks(status: &ClusterStatus) -> String {
             or_dash(rank.address.as_ref()),
             or_dash(counters.map(|counters| counters.sessions)),
             or_dash(counters.map(|counters| counters.inodes)),
-            or_dash(counters.map(|counters| counters.witnesses)),
+            or_dash(Some(status.witnesses_of(rank).join(",")).filter(|names| !names.is_empty())),
             rank.status.as_ref().map_or(String::new(), |status| phases(&status.phase_micros)),
         ]
     });

@@ -156,7 +156,8 @@ pub fn start(
         }
         (_, Some(cluster)) => Box::new(Rankfs::join(cluster, scratch, shape, mounts)?),
         (_, None) => {
-            Box::new(Rankfs::start(scratch, shape, options.store.choice()?.unwrap_or_default(), mounts)?)
+            let store = options.store.choice()?.unwrap_or_default();
+            Box::new(Rankfs::start(scratch, shape, store, options.witnesses, mounts)?)
         }
     })
 }

@@ -43,14 +43,20 @@ pub struct Rankfs {
 }
 
 impl Rankfs {
-    pub fn start(scratch: &Path, shape: Shape, store: StoreChoice, mounts: u16) -> Result<Rankfs> {
+    pub fn start(
+        scratch: &Path,
+        shape: Shape,
+        store: StoreChoice,
+        witnesses: Option<usize>,
+        mounts: u16,
+    ) -> Result<Rankfs> {
         let dir = scratch.join("cluster");
         let held = Tuning {
             hold_checkpoints: Some(true),
             memtable_bytes: Some(HELD_MEMTABLE_BYTES),
             ..Tuning::default()
         };
-        let tuning = if shape.hold_checkpoints { held } else { Tuning::default() };
+        let tuning = Tuning { witnesses, ..if shape.hold_checkpoints { held } else { Tuning::default() } };
         let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
         let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
         Rankfs::new(dir, Some(local), scratch, mounts)
@@ -218,7 +224,7 @@ impl Testbed for Rankfs {
     fn start_cold_standbys(&mut self, count: u16) -> Result<()> {
         let local = self.local.as_ref().context("the cluster is not on this machine")?;
         let mut config = local.config()?;
-        config.tuning = Tuning::default();
+        config.tuning = Tuning { witnesses: config.tuning.witnesses, ..Tuning::default() };
         config.save(&self.dir)?;
         (0..count).try_for_each(|_| local.add_server().map(drop))
     }

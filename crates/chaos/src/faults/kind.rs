@@ -41,6 +41,14 @@ pub enum Kind {
     FlappingPartition,
     /// Cut a holder and some clients off from the monitors, but not from each other, and seldom from the store
     Zombie,
+    /// Kill or pause a holder's witness, or cut it off from the holder
+    UpsetWitness,
+    /// Kill a holder whose last changes only its witnesses and some cut-off clients know of, and often its successor too
+    KillWitnessed,
+    /// The same, but a witness misses those changes too
+    KillPastWitness,
+    /// The same, but the witnesses are killed with the holder, and start again at once
+    KillWithWitnesses,
     KillOsd,
     PauseOsd,
     WipeOsd,
@@ -55,7 +63,7 @@ pub enum Kind {
     JumpClock,
     /// Turn a standby into a further rank, move directories there, and drain it until it retires
     AddAndDrain,
-    /// Cut the holders off from the store, then kill them and every client, so that nobody replays what they lose
+    /// Cut the holders off from the store, then kill them, their witnesses and every client, so that nobody replays what they lose
     LoseChanges,
 }
 
@@ -87,6 +95,7 @@ impl Kind {
         use Kind::*;
         match self {
             Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges | CutFromOsd
+            | UpsetWitness | KillWitnessed | KillPastWitness | KillWithWitnesses
                 if testbed.network.is_none() =>
             {
                 Some("root, iproute2, nftables and a store of the run's own")

@@ -11,6 +11,7 @@ mod partitions;
 mod ranks;
 mod stage;
 mod store;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -89,6 +90,10 @@ impl Injector<'_> {
             Kind::LoseChanges => self.lose_changes().await,
             Kind::CutFromOsd => self.cut_from_osd().await,
             Kind::Zombie => self.zombie().await,
+            Kind::UpsetWitness => self.upset_witness().await,
+            Kind::KillWitnessed | Kind::KillPastWitness | Kind::KillWithWitnesses => {
+                self.kill_with_a_tail(kind).await
+            }
             Kind::KillOsd
             | Kind::PauseOsd
             | Kind::WipeOsd

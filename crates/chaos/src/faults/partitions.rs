@@ -113,15 +113,17 @@ impl Injector<'_> {
         if holders.is_empty() {
             return Ok(false);
         }
-        let victims = [holders.clone(), self.clients()].concat();
+        // Any standby may become a witness meanwhile, and a successor would adopt what it kept.
+        let servers = [holders.clone(), self.free(Role::Standby)].concat();
+        let victims = [servers.clone(), self.clients()].concat();
         let Some(harm) = stage.harm(Kind::LoseChanges, &victims) else { return Ok(false) };
         let paths = both_ways(&holders, &[STORE.to_owned()]);
         network.set_cut(&paths, true)?;
         sleep(HOLDER_LEASE).await;
         join_all(stage.seats().into_iter().map(|seat| stage.clients.kill(seat))).await;
-        join_all(holders.iter().map(|name| cluster.kill(name))).await;
+        join_all(servers.iter().map(|name| cluster.kill(name))).await;
         network.set_cut(&paths, false)?;
-        holders.iter().try_for_each(|name| cluster.start_node(name))?;
+        servers.iter().try_for_each(|name| cluster.start_node(name))?;
         try_join_all(stage.seats().into_iter().map(|seat| stage.clients.seat(Some(seat)))).await?;
         drop(harm);
         // Until the dead clients' read grants have lapsed, there would be few changes to lose.
@@ -129,14 +131,14 @@ impl Injector<'_> {
         Ok(true)
     }
 
-    async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {
+    pub(super) async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {
         let network = self.stage.testbed.network.as_ref().expect("it was checked");
         network.set_cut(paths, true)?;
         self.wait(least, most).await;
         network.set_cut(paths, false).map(|()| true)
     }
 
-    fn clients(&self) -> Vec<String> {
+    pub(super) fn clients(&self) -> Vec<String> {
         self.stage.seats().into_iter().map(client_name).collect()
     }
 }
@@ -145,6 +147,6 @@ fn one_way(from: &[String], to: &[String]) -> Vec<Path> {
     from.iter().flat_map(|from| to.iter().map(|to| (from.clone(), to.clone()))).collect()
 }
 
-fn both_ways(side: &[String], other: &[String]) -> Vec<Path> {
+pub(super) fn both_ways(side: &[String], other: &[String]) -> Vec<Path> {
     [one_way(side, other), one_way(other, side)].concat()
 }

@@ -38,6 +38,7 @@ impl Testbed {
         folder: &Path,
         layout: &Layout,
         mut store: StoreChoice,
+        witnesses: Option<usize>,
         clocks: bool,
     ) -> Result<Testbed> {
         let hosts = hosts(layout);
@@ -62,7 +63,12 @@ impl Testbed {
             ceph.start(&ceph::Options { host, ..usual })?;
             store = StoreChoice::Given(ceph.store_config());
         }
-        let plan = Plan { ranks: layout.ranks, standbys: STANDBYS, store, tuning: restless() };
+        let plan = Plan {
+            ranks: layout.ranks,
+            standbys: STANDBYS,
+            store,
+            tuning: Tuning { witnesses, ..restless() },
+        };
         let cluster = LocalCluster::start(folder, plan, launch).await?;
         Ok(Testbed { cluster, ceph, network, clocks, prefixes })
     }

@@ -77,6 +77,7 @@ impl Puppet {
         let status = |phase| RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            witnesses: Vec::new(),
             hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, 7)],

@@ -37,6 +37,8 @@ pub struct RankStatus {
     pub stuck: Vec<String>,
     /// The background tasks that are not run, because holders in turn hung or died in them.
     pub set_aside: Vec<String>,
+    /// The addresses of the servers that keep a copy of what is not yet durable.
+    pub witnesses: Vec<String>,
     pub counters: RankCounters,
     /// Where most of the last few seconds' requests went, the busiest first.
     pub hot_subtrees: Vec<HotSubtree>,
@@ -66,7 +68,6 @@ pub struct RankCounters {
     pub absent_sessions: u64,
     /// Those of the absent sessions that may have had early replies which no witness kept. They hold locks.
     pub sessions_owing_replays: u64,
-    pub witnesses: u64,
     pub capabilities: u64,
     pub prepared_transactions: u64,
     pub blocked_requests: u64,

@@ -48,6 +48,19 @@ impl ClientWait {
 }
 
 impl ClusterStatus {
+    /// By name, or by address if the monitors no longer know one.
+    pub fn witnesses_of<'a>(&'a self, rank: &'a RankInfo) -> Vec<&'a str> {
+        let holders = self.ranks.iter().filter_map(|it| it.address.as_ref().zip(it.server.as_ref()));
+        let servers = holders.chain(self.standbys.iter().map(|it| (&it.address, &it.server)));
+        let name =
+            |address| servers.clone().find(|(its, _)| *its == address).map_or(address, |(_, name)| name);
+        rank.status
+            .iter()
+            .flat_map(|status| &status.witnesses)
+            .map(|address| name(address).as_str())
+            .collect()
+    }
+
     /// The ranks that have not retired.
     pub fn living_ranks(&self) -> impl Iterator<Item = &RankInfo> {
         self.ranks.iter().filter(|rank| !rank.service.is_retired())

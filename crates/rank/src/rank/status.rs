@@ -19,7 +19,6 @@ impl Rank {
             sessions: self.sessions.numbers().len() as u64,
             absent_sessions: self.coherence.absent().sessions().len() as u64,
             sessions_owing_replays: ledger.owe_replays.len() as u64,
-            witnesses: ledger.cover.sources().len() as u64,
             late_witnesses_total: self.cx.outbox.witnesses().late_replies(),
             capabilities: self.coherence.total_capabilities(),
             prepared_transactions: ledger.prepared.len() as u64,
@@ -40,6 +39,7 @@ impl Rank {
             stuck: self.stuck_work(),
             set_aside: self.cx.quarantine.set_aside(),
             counters,
+            witnesses: self.witnesses().map(String::from).collect(),
             hot_subtrees: self.background.hottest().to_vec(),
         }
     }

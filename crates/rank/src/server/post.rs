@@ -342,6 +342,7 @@ impl Post {
         Some(RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            witnesses: Vec::new(),
             hot_subtrees: Vec::new(),
             phase: Phase::Replay,
             phase_micros: vec![(Phase::Replay, (now - since).as_micros() as u64)],

@@ -15,7 +15,7 @@ type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.
 type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
 
-const TOTALS: [Field; 9] = [
+const TOTALS: &[Field] = &[
     ("queries", "Requests that read", |counters| counters.queries_total),
     ("changes", "Requests that change", |counters| counters.changes_total),
     ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
@@ -33,14 +33,13 @@ const TOTALS: [Field; 9] = [
     }),
 ];
 
-const LEVELS: [Field; 12] = [
+const LEVELS: &[Field] = &[
     ("inodes", "Inodes on the rank", |counters| counters.inodes),
     ("sessions", "Clients with a session", |counters| counters.sessions),
     ("absent_sessions", "Sessions not back since the takeover", |counters| counters.absent_sessions),
     ("sessions_owing_replays", "Absent sessions whose early replies no witness kept", |counters| {
         counters.sessions_owing_replays
     }),
-    ("witnesses", "Other servers that keep what is not yet durable", |counters| counters.witnesses),
     ("capabilities", "What clients may have cached", |counters| counters.capabilities),
     ("prepared_transactions", "Cross-rank operations in doubt", |counters| counters.prepared_transactions),
     ("blocked_requests", "Requests that wait", |counters| counters.blocked_requests),
@@ -65,14 +64,14 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
     let label = |info: &RankInfo| vec![("rank", info.rank.to_string())];
     let by_phase = |info, phase: Phase| [label(info), vec![("phase", phase.to_string())]].concat();
     let reports = || status.living_ranks().filter_map(|info| Some((info, info.status.as_ref()?)));
-    for (name, help, value) in TOTALS {
+    for &(name, help, value) in TOTALS {
         let family = Family::<Labels, Counter>::default();
         reports().for_each(|(info, report)| {
             _ = family.get_or_create(&label(info)).inc_by(value(&report.counters))
         });
         registry.register(name, help, family);
     }
-    for (name, help, value) in LEVELS {
+    for &(name, help, value) in LEVELS {
         gauge(
             registry,
             name,
@@ -80,6 +79,8 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
             reports().map(|(info, report)| (label(info), value(&report.counters) as f64)),
         );
     }
+    let witnesses = reports().map(|(info, report)| (label(info), report.witnesses.len() as f64));
+    gauge(registry, "witnesses", "Other servers that keep what is not yet durable", witnesses);
     let epochs = status.living_ranks().map(|info| (label(info), info.epoch as f64));
     gauge(registry, "epoch", "Rises with each takeover", epochs);
     let phases = status.living_ranks().flat_map(|info| {

@@ -34,7 +34,7 @@ fn chaos(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value) -> bool)
 fn a_short_run_on_rados_keeps_every_promise() {
     // Without those that take half a minute or more.
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
-                  partition,one-way-partition,zombie,jump-clock";
+                  partition,one-way-partition,zombie,jump-clock,upset-witness,kill-witnessed";
     let words = format!("--store rados --seconds 15 --clients 3 --mounts 1 --no-jobs --faults {faults}");
     chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
 }
@@ -79,12 +79,16 @@ is_noticed! {
     a_shared_lock_is_noticed: NoLocks => Locks, "--seconds 3 --overlap 0 --mounts 0";
     #[ignore = "slow"] an_eager_sync_is_noticed: EagerSync => Fsync, "--seconds 20 --faults kill-holder";
     #[ignore = "slow"] a_false_safe_reply_is_noticed: EagerSafe => Linearizable, "--seconds 40 --faults kill-holder";
-    #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder";
+    #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder --witnesses 0";
     #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
     #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 30 --store rados --overlap 1 --faults lose-changes";
-    #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie";
+    #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie --witnesses 0";
+    #[ignore = "slow"] an_unwitnessed_reply_is_noticed: Unwitnessed => Linearizable, "--seconds 40 --store rados --faults kill-past-witness";
+    #[ignore = "slow"] one_witness_of_two_is_noticed: OneWitnessOfTwo => Linearizable, "--seconds 60 --store rados --overlap 1 --faults kill-past-witness --witnesses 2";
+    #[ignore = "slow"] a_witness_with_no_memory_is_noticed: RestartedWitnessAnswers => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
+    #[ignore = "slow"] a_forgotten_debt_is_noticed: NothingOwed => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
     #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";

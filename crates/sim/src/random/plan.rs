@@ -171,7 +171,7 @@ impl Plan {
         let shape = Shape {
             ranks,
             standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]),
-            witnesses: dice.one_of(&[0, 1, 1, 1, 2, 2]),
+            witnesses: dice.one_of(&[0, 0, 1, 1, 1, 2]),
             tuning,
             limits,
             weather: weather(dice),

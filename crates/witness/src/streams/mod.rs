@@ -114,8 +114,7 @@ impl Streams {
             return;
         }
         self.tail.forget_through(durable);
-        let is_durable = |&(seq, _): &(Seq, Cover)| seq <= durable || Breach::OldWitnessIgnored.planted();
-        while self.covers.get(1).is_some_and(is_durable) {
+        while self.covers.get(1).is_some_and(|&(seq, _)| seq <= durable) {
             self.covers.pop_front();
         }
         self.late_replies += self.awaited.partition_point(|&record| record <= durable) as u64;
@@ -136,9 +135,9 @@ impl Streams {
 
     /// Any successor will have the records up to this one, or will know that it has to wait for their clients.
     pub fn covered(&self) -> Seq {
-        let covers =
-            self.covers.iter().take(if Breach::NewWitnessIgnored.planted() { 1 } else { usize::MAX });
-        let limits = covers.map(|(seq, cover)| match cover {
+        let first = if Breach::OldWitnessIgnored.planted() { self.covers.len() - 1 } else { 0 };
+        let end = if Breach::NewWitnessIgnored.planted() { 1 } else { self.covers.len() };
+        let limits = self.covers.range(first..end).map(|(seq, cover)| match cover {
             Cover::Nothing => *seq,
             Cover::Clients => Seq::MAX,
             Cover::Witnesses(sources) => {

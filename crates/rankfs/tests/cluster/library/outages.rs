@@ -91,9 +91,17 @@ struct Accident {
     at: Instant,
 }
 
+#[derive(PartialEq)]
+enum Witness {
+    Lives,
+    Restarts,
+}
+
 impl Accident {
-    async fn happen() -> Accident {
+    async fn happen(witness: Witness) -> Accident {
         let rig = Rig::start(1, 1).await;
+        let named = rig.wait_for(|status| Some(status.witnesses_of(&status.ranks[0]).first()?.to_string()));
+        let standby = named.await.unwrap();
         rig.dir_on("/read", 0).await;
         rig.dir_on("/free", 0).await;
         let locked = rig.admin.create("/locked", 0o666).await.unwrap().outcome.handle;
@@ -120,13 +128,16 @@ impl Accident {
         // The server stops first, so that it cannot notice the client's silence and end its write grant.
         rig.pause(&holder);
         let (frozen, at) = (victim.freeze().await, Instant::now());
+        if witness == Witness::Restarts {
+            rig.restart(&standby).await.unwrap();
+        }
         rig.kill(&holder).await;
         Accident { rig, victim, frozen, creates, locked, at }
     }
 }
 
 async fn a_client_that_dies_with_the_server_blocks_only_its_own_until_it_is_evicted() {
-    let Accident { rig, victim, frozen, creates, locked, at } = Accident::happen().await;
+    let Accident { rig, victim, frozen, creates, locked, at } = Accident::happen(Witness::Restarts).await;
     let mut ends = victim.paths.client().session_ends();
     let other = rig.client().await;
     soon(other.create("/free/f", 0o644)).await.unwrap().safe().await.unwrap();
@@ -156,8 +167,29 @@ async fn a_client_that_dies_with_the_server_blocks_only_its_own_until_it_is_evic
     soon(victim.paths.create("/own/again", 0o644)).await.unwrap().safe().await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_a_witness_nobody_waits_for_a_client_that_dies_with_the_server() {
+    let Accident { rig, victim, frozen, creates, .. } = Accident::happen(Witness::Lives).await;
+    let answered = victim.paths.client().stats().early_replies;
+    let listed = soon(names(&rig.client().await, "/own")).await;
+    assert!(
+        listed.len() as u64 >= answered - 1,
+        "one reply made the directory, and the others are {listed:?}"
+    );
+    rig.wait_for_counters(0, |it| {
+        (it.absent_sessions, it.sessions_owing_replays, it.evictions_total) == (1, 0, 0)
+    })
+    .await;
+
+    drop(frozen);
+    let replies = creates.stop().await;
+    soon(victim.paths.client().sync()).await.unwrap();
+    assert!(replies.iter().all(Result::is_ok));
+    assert_eq!(names(&rig.admin, "/own").await.len(), replies.len());
+}
+
 async fn a_client_that_returns_after_40_seconds_loses_nothing() {
-    let Accident { rig, victim, frozen, creates, locked, at } = Accident::happen().await;
+    let Accident { rig, victim, frozen, creates, locked, at } = Accident::happen(Witness::Restarts).await;
     let other = rig.client().await;
     let listed = timeout(Duration::from_secs(40).saturating_sub(at.elapsed()), names(&other, "/own")).await;
     assert!(listed.is_err(), "its directory was read without its early replies");

@@ -127,6 +127,7 @@ impl Blow {
         (Blow::Network(ToNetwork::Isolate), 12),
         (Blow::Network(ToNetwork::Depose), 12),
         (Blow::Network(ToNetwork::Strand), 10),
+        (Blow::Network(ToNetwork::StrandAlone), 4),
         (Blow::Network(ToNetwork::Estrange), 12),
         (Blow::Network(ToNetwork::Partition), 8),
         (Blow::Network(ToNetwork::Flap), 6),

@@ -112,7 +112,7 @@ impl Storm {
         let raging = self.next_time() != Instant::NEVER;
         for cue in cluster.cues().iter().filter(|_| raging) {
             self.spring(cluster.now(), cue);
-            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active)) {
+            if matches!(cue.kind, CueKind::Enters(Phase::Replay | Phase::Active) | CueKind::StreamOpens) {
                 burst = self.plan.burst / 3;
             }
         }

@@ -89,7 +89,12 @@ impl Storm {
                 cluster.order(Action::Fail { rank, epoch: cluster.epoch(rank) });
             }
             ToWitnesses::OutliveTwoHolders => {
-                if self.dice.chance(0.3) {
+                if self.dice.chance(0.5) {
+                    // So that the successor is another server, and the witness outlives it.
+                    let unfit =
+                        Fault::Isolate { node: witness, from: cluster.monitors.clone(), ways: Ways::Both };
+                    self.inflict(cluster, unfit, seconds(4));
+                } else if self.dice.chance(0.5) {
                     witnesses.iter().for_each(|&node| self.inflict(cluster, Fault::Kill(node), millis(700)));
                 }
                 let death = self.jam_and_kill(cluster, target);
