@@ -182,3 +182,6 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | In chaos, the lasting files that had 4,800 bytes have 65,600, and half of those that had 8 have 4,800. Half the runs of `outputs` write after a hole of 64 KiB. In the simulator, half the jobs' bare commits set the mtime as well, and every fourth opening follows a listing | To keep blocks in those loads, and to cover packs, reading ahead and times that go with a commit. No judge is changed, and one is added for those times | Not checked yet |
 | The scenarios on RADOS (`rados.rs`) run with an erasure-coded data pool | It allows less than a replicated one, and a second Ceph cluster would add two minutes. The store's own tests, and chaos on RADOS, keep the replicated pool | Not checked yet |
 | The simulator's check of the data pool lists only `block.*` for blocks, and checks packs apart: none lost, none miscounted, none leaked | Packs lie in that pool too ([137](137-packs.md)). A retired rank is only checked for the packs that its manifest knows | Not checked yet |
+| `Accident`, in `library/outages.rs`, restarts the standby before it kills the holder, for its two older tests | They demand that a dead client's directory stays locked, which now happens only if the witness is lost too ([126](126-witnesses.md)). Their times and assertions are the same. A third test lets the witness live, and demands the opposite | Not checked yet |
+| The chaos tests of `NoReplay` and `NoGrants` pass `--witnesses 0`, and `lose-changes` also kills the standbys | With a witness a killed holder leaves nothing to replay, lock or lose, so they would notice nothing. The breaches, lengths and verdicts are the same | Not checked yet |
+| The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Not checked yet |

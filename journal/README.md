@@ -107,3 +107,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 117 [A version that was taken back, and a commit that was too much work](117-a-version-that-was-taken-back.md)
 - 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
 - 137 [Packs: file contents out of the tables](137-packs.md)
+- 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)

@@ -1,0 +1,51 @@
+# Witnesses: a stream is a connection, and the journal says who has it
+
+**Problem.** An early reply is given before its record is durable, so after a crash only the client knows of it. If that client died with the holder, as a rack's
+nodes and servers do, whatever it *may* have written stayed locked until its eviction: 45.5 s for anybody who listed or polled that directory.
+
+**Could the lock go without a third party?** No. The job may have told another node that its file is there, and reads must then see it or wait. So either somebody who
+survives has the change before the job is answered, or readers wait until the client has been silent for long enough to be evicted. [127](127-what-a-witness-costs.md) has
+the ways of making that cheap that we tried or weighed.
+
+## The plan, and what it became
+The plan had two witnesses with journaled incarnations, tails that a new witness had to be sent whole, witnesses that report gaps, tails by epoch, and no early replies
+without a witness. Writing the model showed that most of that follows from two smaller rules.
+
+| The plan | Now | Why that is enough |
+|---|---|---|
+| Incarnations in the journal and in each acknowledgement; a witness reports a restart or a gap | A **stream** is one connection, with an id that is never used again. The journal names streams | A connection delivers in order or breaks, so there are no gaps and nothing is sent twice. A restarted witness knows no id, and says so |
+| "The tail of the last epoch whose adoption is durable", and "an abandoned tail is never applied later" | The last **cover** record in the sealed journal, and the verdict is itself a cover | There is nothing else that a successor could ask for |
+| Every set in flight must have the whole tail | A reply waits only for the covers *before* its record | A journal that holds a later cover holds the record too |
+| No early replies without a witness | The cover `Clients` says that there is none, and a successor then abandons the tail | One server alone is as quick as before, and a dead witness slows a rank for a second at most |
+| The verdict names the next witnesses | It names the cover `Nothing`, under which there are no early replies. A handover journals the same | A takeover need not wait for a handshake, and a crash just after one locks nothing. After a handover nothing is locked even with no witness |
+| A session sees its own change only after the reply; replies go in journal order; no revoke overtakes a lease | An early reply waits in its connection's line, which the holder's lease had already | To the client that is a slow network. Nothing else in the rank knows of witnesses |
+| The monitors choose | They only offer candidates, computed from what they already record | The journal is the authority, so they need not be right, or up |
+
+Two more choices:
+- **The successor's rank does not exist until the verdict is durable.** The alternative was to hold back each kind of message, and decisions to commit are sent
+  without a lease. It costs one append, which the successor needs for its lease anyway.
+- **Records are sent only when an early reply waits for them,** with all that is still undurable before them. A rank that only runs transactions sends its witness a ping
+  five times a second, and nothing else.
+
+**Bounds.** A holder sends nothing while more than 8 MiB are undurable, and early replies then wait for the store. A witness keeps 1,024 streams and 256 MiB, and
+beyond that forgets the quietest, which is always safe. A successor waits a second for a witness that is silent.
+
+## The model
+`crates/models/src/witnesses`, with stateright: three holders, two sessions, two names, and changes that read what they do not write. A deposed holder streams and answers for
+ever, so no rule rests on a lease. Six scenes, of 3,000 to 1.3 million states, take about 20 s of processor time. **Each of 26 rules can be taken out, and a test
+demands the counter-example.**
+
+Its first version had 22 million states. Two observations cut that to 2.5 million. Whatever a deposed holder writes, it could have written just before the seal. And a
+witness's restart matters only when it is asked.
+
+It found no fault in the smaller design. It did show why three rules that look like caution are needed:
+- With two changes of witnesses in flight, the one *between* counts too. A successor may adopt a tail that holds both, store only the first, and die.
+- A change that follows the eviction of an absent session cannot be early until that eviction is durable. The next holder would take the session back, and replay both.
+- An adopted tail must not forgive replays that were owed since an earlier, abandoned one.
+
+**Left out:** caches and revokes, directories' counts, intents that a new directory inherits, and time. A transaction is only its decision. The simulator has those.
+
+## In the simulator and in chaos
+`rankfs-sim run N --jobs witnesses` aims six kinds of fault at them, and `witnesses.rs` has a script for each rule. Other scripts run without a witness, so that they still reach the
+replays and locks that they were written for. **The faults have to be aimed.** A killed holder's kernel still delivers what it had sent,
+so only a power cut loses a record on its way to a witness. And a client that comes back at once replays what the successor had missed before anybody looks.
