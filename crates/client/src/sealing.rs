@@ -68,6 +68,8 @@ pub enum SealError {
     Sealed(String),
     #[error("{0} has a permanent name, so it cannot be part of a sealed tree")]
     Permanent(String),
+    #[error("a file in {0} is in too many sealed trees already: copy it, or remove some of those")]
+    InTooManyTrees(String),
     #[error("{0} was imported without its contents")]
     LacksContents(String),
     #[error("{0} is open for writing: close it, and seal the tree again")]
@@ -85,6 +87,7 @@ impl SealError {
     pub fn errno(&self) -> Errno {
         match self {
             SealError::LacksContents(_) => Errno::Io,
+            SealError::InTooManyTrees(_) => Errno::TooManyLinks,
             SealError::OpenForWriting(_) | SealError::Changed => Errno::Busy,
             SealError::Failed(_, error) => error.errno(),
             _ => Errno::NotPermitted,
@@ -207,6 +210,7 @@ impl<C: Calls> Walk<'_, C> {
         let explained = match error {
             Error::Errno(Errno::NotPermitted | Errno::Io) if marks_files => self.blame_a_file(dir).await,
             Error::Errno(Errno::NotPermitted) => self.blame_directory(dir).await,
+            Error::Errno(Errno::TooManyLinks) => Some(SealError::InTooManyTrees(dir.path.clone())),
             Error::Errno(Errno::Busy) => Some(SealError::Sealed(dir.path.clone())),
             _ => None,
         };

@@ -163,7 +163,13 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let served = runtime.block_on(async {
         rankfs_net::spin_before_sleeping();
         let stop = StopRequests::new()?;
-        let mount = Mount::new(Client::connect(dir, client).await?, path, &options).await?;
+        let client = Client::connect(dir, client).await?;
+        let mount = Mount::new(client.clone(), path, &options).await;
+        if mount.is_err() {
+            // A session that is left behind holds up every seal and every purge, until it is evicted.
+            _ = client.close_within(super::session::CLOSE_PATIENCE).await;
+        }
+        let mount = mount?;
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
         if args.detached {
             _ = writeln!(io::stdout(), "{MOUNTED}");

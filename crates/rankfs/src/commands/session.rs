@@ -8,7 +8,7 @@ use rankfs_proto::Caller;
 use tokio::{select, signal::ctrl_c, time::sleep};
 
 const HINT_AFTER: Duration = Duration::from_secs(5);
-const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+pub const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Closes the sessions whatever happens, or the ranks would keep their grants until an eviction.
 pub async fn run(

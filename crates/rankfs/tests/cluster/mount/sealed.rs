@@ -268,3 +268,12 @@ fn a_confined_mount_can_read_a_sealed_file_long_after_its_look_up() {
         .sh("stat confined/env/file > /dev/null; ls confined/env/many > /dev/null; cat confined/env/file");
     assert_eq!(read, "text\n");
 }
+
+#[test]
+fn a_mount_that_is_refused_leaves_no_session_for_seals_to_wait_for() {
+    Mounts::start().sh(&format!(
+        "{REFUSED}; $RANKFS credential issue refused; mkdir own
+        refused 'not the top' $RANKFS --cluster refused mount --sealed /one own
+        [[ $($RANKFS client list) != *refused* ]]"
+    ));
+}
