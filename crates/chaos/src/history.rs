@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     check::Promise,
     faults::Kind,
-    jobs::{FileCall, Run},
+    jobs::{
+        FileCall, Run,
+        trees::{TreeCall, TreeId, TreeReply},
+    },
     layout::{Cell, Layout, Seat, Slot},
 };
 
@@ -123,6 +126,12 @@ pub enum Event {
     },
     /// With what a read found.
     FileReply(u32, Result<Vec<Run>, String>),
+    TreeCall {
+        id: u32,
+        tree: TreeId,
+        call: TreeCall,
+    },
+    TreeReply(u32, TreeReply),
     /// This file will not be read again.
     Removing(String),
     /// The job was killed, and is gone.

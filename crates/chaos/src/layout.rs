@@ -93,6 +93,8 @@ pub struct Layout {
     pub root: String,
     pub ranks: RankId,
     pub seats: Seat,
+    /// The seats below this go through mounts.
+    pub mounts: Seat,
     /// All the private cells are in one directory, where only prefix grants give early replies.
     pub together: bool,
     /// The kinds of job that write and read contents.

@@ -7,7 +7,7 @@ use rankfs_admin::output::say;
 use serde::Serialize;
 
 use super::{
-    check::{Call, Evidence, Finding, Promise, contents::Totals},
+    check::{Call, Evidence, Finding, Promise, contents::Totals, trees},
     faults::Kind,
     history::{Answer, Event, Fate, History},
 };
@@ -37,6 +37,7 @@ struct Report {
     evictions: usize,
     locks: usize,
     contents: Totals,
+    trees: trees::Totals,
     migrations: usize,
     takeovers: u64,
     faults: usize,
@@ -70,6 +71,7 @@ impl Report {
             evictions: events(|event| matches!(event, Event::Evicted(_))),
             locks: events(|event| matches!(event, Event::Locked { .. })),
             contents,
+            trees: trees::Totals::of(evidence.history),
             migrations: events(|event| matches!(event, Event::Migrated)),
             takeovers: holders.filter_map(|seen| seen.last()?.epoch.checked_sub(seen.first()?.epoch)).sum(),
             faults: evidence.timeline.faults.len(),
@@ -119,6 +121,12 @@ impl fmt::Display for Report {
             f,
             "jobs: {files} files, {writes} writes of {written} MiB, {reads} reads of {read} MiB, {locks} locks; \
              {killed_jobs} jobs killed, {failed_calls} calls failed"
+        )?;
+        let trees::Totals { sealed, removed, looks, changes_made, changes_refused } = &self.trees;
+        writeln!(
+            f,
+            "trees: {sealed} sealed, {removed} removed, {looks} looks; changes: {changes_made} made, \
+             {changes_refused} refused"
         )?;
         let Totals { timed_calls, longest_wait_ms, .. } = &self.contents;
         writeln!(

@@ -40,7 +40,7 @@ pub struct LoadArgs {
     /// Put every client's own names in one directory, rather than in one each
     #[arg(long)]
     together: bool,
-    /// Run only these jobs on file contents, on each mount and in two clients of the C library [default: all]
+    /// Run only these jobs on file contents and sealed trees, on each mount and in two clients of the C library [default: all]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     jobs: Vec<JobKind>,
     /// Run no such jobs
@@ -174,7 +174,6 @@ fn c_clients() -> Seat {
 struct Load {
     seed: u64,
     time: Duration,
-    mounts: Seat,
     seats_with_jobs: Seat,
     layout: Layout,
 }
@@ -199,11 +198,12 @@ impl Load {
             root: format!("chaos-{seed}"),
             ranks,
             seats: args.clients + mounts,
+            mounts,
             together: args.together,
             jobs: jobs.to_vec(),
             job_scale: args.job_scale,
         };
-        Load { seed, time: Duration::from_secs(args.seconds), mounts, seats_with_jobs, layout }
+        Load { seed, time: Duration::from_secs(args.seconds), seats_with_jobs, layout }
     }
 
     async fn start(
@@ -217,7 +217,7 @@ impl Load {
         load::prepare(cluster, &self.layout).await?;
         let recorder = Recorder::create(history, "conductor")?;
         let (cluster, history, scratch) = (cluster.into(), history.into(), scratch.into());
-        let Load { mounts, seats_with_jobs, .. } = *self;
+        let (mounts, seats_with_jobs) = (self.layout.mounts, self.seats_with_jobs);
         let setting = Setting { cluster, history, scratch, mounts, seats_with_jobs, prefixes };
         Ok((Clients::start(setting, self.layout.seats, self.seed).await?, recorder))
     }

@@ -10,6 +10,7 @@ mod service;
 #[cfg(test)]
 mod tests;
 mod timeline;
+pub mod trees;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub enum Promise {
     Appends,
     LossReported,
     KilledJobs,
+    SealedTrees,
+    RemovedTrees,
+    Versions,
     NoErrors,
     Intact,
     NoCrashes,
@@ -78,6 +82,7 @@ impl Evidence<'_> {
         answers::check(self, &mut findings);
         answers::check_locks(self, &mut findings);
         service::check(self, &mut findings);
+        trees::check(self, &mut findings);
         let totals = contents::check(self, &mut findings);
         findings.extend(self.history.events().filter_map(|(_, time, event)| match event {
             Event::Broken(promise, what) => Some(Finding { promise: *promise, time, what: what.clone() }),

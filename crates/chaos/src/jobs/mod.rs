@@ -3,7 +3,7 @@
 //! Beside each client's other calls runs a [`scheduler`], which starts one [`program`] after another in several
 //! lanes, kills some, and passes their outputs on to other clients through a [`queue`]. A program records each call
 //! on a [`file`] on its way to an [`interface`]. Every eight bytes that it writes carry a [`stamp`], so a reader can
-//! tell which write it has been shown.
+//! tell which write it has been shown. Other jobs seal [`trees`], and run from them.
 
 mod audit;
 mod bindings;
@@ -13,6 +13,7 @@ pub mod program;
 mod queue;
 pub mod scheduler;
 mod stamp;
+pub mod trees;
 
 pub use self::{
     audit::read_every_file,

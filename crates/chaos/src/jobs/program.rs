@@ -22,6 +22,7 @@ use super::{
     interface::{Descriptor, Interface, LockKind},
     queue::Queue,
     stamp::WORD,
+    trees::TreeJob,
 };
 use crate::{
     history::{Event, History, Recorder, SECOND, Time, now},
@@ -62,6 +63,12 @@ pub enum JobKind {
     Read,
     /// As another user of each mount, keep to one rank, and time each call
     Bystander,
+    /// Build a tree, seal it, point a link at it, and remove the one before
+    Publish,
+    /// Read and change a tree that is about to be sealed
+    Meddle,
+    /// Resolve such a link, and go on reading that version, linking to its files and trying to change it
+    Launch,
 }
 
 impl fmt::Display for JobKind {
@@ -79,7 +86,7 @@ pub struct Args {
     pub kind: JobKind,
     pub seed: u64,
     pub mount: PathBuf,
-    /// The files or the directory that it is to work on, if it does not choose them
+    /// The files, the directory or the client's link that it is to work on, if it does not choose them
     pub paths: Vec<String>,
     /// Only write at this offset of the standard output, which is a copy of the opening with this number
     #[arg(long, num_args = 2)]
@@ -121,7 +128,11 @@ pub fn run(interface: &Interface, args: &Args) -> Result<()> {
         File { opening: Opening { id, recorder: &recorder }, descriptor }.write(Some(at), Job::FORK_STEP);
         return Ok(());
     }
+    let mut tree_job = TreeJob { args, layout: &layout, recorder: &recorder, random: job.random.clone() };
     let outputs = match args.kind {
+        JobKind::Publish => return tree_job.publish(args.paths[0].parse()?),
+        JobKind::Meddle => return tree_job.meddle(),
+        JobKind::Launch => return tree_job.launch(),
         JobKind::Stream => job.stream(),
         JobKind::Outputs => job.outputs(),
         JobKind::Append => job.append(),

@@ -83,9 +83,9 @@ impl Scheduler {
     fn lanes(&self) -> Vec<(JobKind, u16)> {
         use JobKind::*;
         let lanes = |kind| match kind {
-            Mapping | Fork | Killed | Bystander if self.args.mount.is_none() => 0,
+            Mapping | Fork | Killed | Bystander | Publish | Meddle | Launch if self.args.mount.is_none() => 0,
             Bystander => self.layout.ranks,
-            Append | Lock | Read => 2,
+            Append | Lock | Read | Launch => 2,
             _ => 1,
         };
         self.layout.jobs.iter().flat_map(|&kind| (0..lanes(kind)).map(move |number| (kind, number))).collect()
@@ -117,6 +117,9 @@ impl Scheduler {
                 JobKind::Bystander => {
                     let paths = vec![self.layout.bystander_directory(self.args.seat, number)];
                     self.run_job(&program::Args { paths, ..job })?;
+                }
+                JobKind::Publish => {
+                    self.run_job(&program::Args { paths: vec![self.args.seat.to_string()], ..job })?
                 }
                 _ => self.run_job(&job)?,
             }
@@ -155,7 +158,7 @@ impl Scheduler {
             JobKind::Stream | JobKind::Outputs => 400 * self.layout.job_scale,
             JobKind::Mapping => 3000,
             JobKind::Ranges | JobKind::Fork | JobKind::Killed | JobKind::Lock | JobKind::Watch => 600,
-            JobKind::Append => 200,
+            JobKind::Append | JobKind::Publish | JobKind::Meddle | JobKind::Launch => 200,
             JobKind::Rerun | JobKind::Read | JobKind::Bystander => 20,
         })
     }

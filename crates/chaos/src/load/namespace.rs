@@ -84,6 +84,7 @@ async fn read_everything(cluster: &Path, session: &Session, paths: &Paths, histo
         }
     }
     jobs::read_every_file(paths, history, &session.recorder).await?;
+    jobs::trees::change_every_tree(paths, history, &session.recorder).await?;
     let verdict = check::check(paths.client()).await?;
     verdict.damage.iter().for_each(|damage| damaged(format!("`rankfs check` says: {damage}")));
     check::check_packs(cluster, &paths.client().map()).await?.into_iter().for_each(damaged);

@@ -50,6 +50,26 @@ fn a_short_run_of_jobs_keeps_every_promise_about_contents() {
     });
 }
 
+/// The jobs on sealed trees, with little else.
+const TREES: &str = "--jobs publish,meddle,launch --clients 1";
+
+#[test]
+fn a_short_run_keeps_every_promise_about_sealed_trees() {
+    let words = format!("{TREES} --seconds 15 --job-scale 5 --overlap 1 --faults kill-holder,kill-migrating");
+    chaos("", &words, |kept, report| {
+        kept && ["sealed", "looks", "changes_made"].iter().all(|of| report["trees"][of].as_u64() > Some(0))
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn what_would_let_a_sealed_tree_change_or_go_too_soon_is_noticed() {
+    for (breach, promise) in [("NoVoiding", "SealedTrees"), ("HeldTreeGoes", "RemovedTrees")] {
+        let words = format!("{TREES} --seconds 60 --mounts 3 --overlap 0");
+        chaos(breach, &words, |_, report| report["broken"].get(promise).is_some());
+    }
+}
+
 /// The run that must notice a glimpse, with the safeguard in place.
 #[test]
 #[ignore = "slow"]
