@@ -185,3 +185,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `Accident`, in `library/outages.rs`, restarts the standby before it kills the holder, for its two older tests | They demand that a dead client's directory stays locked, which now happens only if the witness is lost too ([126](126-witnesses.md)). Their times and assertions are the same. A third test lets the witness live, and demands the opposite | Not checked yet |
 | The chaos tests of `NoReplay` and `NoGrants` pass `--witnesses 0`, and `lose-changes` also kills the standbys | With a witness a killed holder leaves nothing to replay, lock or lose, so they would notice nothing. The breaches, lengths and verdicts are the same | Not checked yet |
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Not checked yet |
+| Chaos's usual jobs gain `publish`, `meddle` and `launch`, with rules of their own and a last change by the audit ([136](136-chaos-seals-trees.md)). So `a_short_run_of_jobs_keeps_every_promise_about_contents` runs them too | Chaos did not seal. No older rule, limit or job changed, but the same seed now draws other calls | Not checked yet |

@@ -55,6 +55,9 @@ const TREES: &str = "--jobs publish,meddle,launch --clients 1";
 
 #[test]
 fn a_short_run_keeps_every_promise_about_sealed_trees() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Skipped: chaos has mounts only as root");
+    }
     let words = format!("{TREES} --seconds 15 --job-scale 5 --overlap 1 --faults kill-holder,kill-migrating");
     chaos("", &words, |kept, report| {
         kept && ["sealed", "looks", "changes_made"].iter().all(|of| report["trees"][of].as_u64() > Some(0))
