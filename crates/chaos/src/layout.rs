@@ -95,7 +95,7 @@ pub struct Layout {
     pub seats: Seat,
     /// The seats below this go through mounts.
     pub mounts: Seat,
-    /// All the private cells are in one directory, where only prefix grants give early replies.
+    /// All the private cells are in one directory, where all have intents at once.
     pub together: bool,
     /// The kinds of job that write and read contents.
     pub jobs: Vec<JobKind>,

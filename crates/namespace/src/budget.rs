@@ -22,19 +22,29 @@ pub struct WorkLimits {
     pub small_file: usize,
     /// A directory is leased whole only if nothing in it has changed for about this long.
     pub quiet_seconds: u64,
+    /// A session that has lacked intents in this many branches of a directory gets one for all of it. With two or more,
+    /// that directory is sure to be inside its credential's path.
+    pub branches: usize,
 }
 
 impl Default for WorkLimits {
     /// A turn is a few milliseconds, and a step moves about a thousand small files.
     fn default() -> WorkLimits {
-        WorkLimits { turn: 4096, step: 16 << 10, task: 64 << 10, small_file: 1024, quiet_seconds: 2 }
+        WorkLimits {
+            turn: 4096,
+            step: 16 << 10,
+            task: 64 << 10,
+            small_file: 1024,
+            quiet_seconds: 2,
+            branches: 3,
+        }
     }
 }
 
 impl WorkLimits {
     /// So small that a directory of three names moves in steps.
     pub fn tiny() -> WorkLimits {
-        WorkLimits { turn: 32, step: 32, task: 512, small_file: 8, quiet_seconds: 0 }
+        WorkLimits { turn: 32, step: 32, task: 512, small_file: 8, quiet_seconds: 0, branches: 2 }
     }
 
     /// How many directories a request may walk up. It leaves room to do so more than once.

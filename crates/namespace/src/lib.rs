@@ -30,6 +30,6 @@ mod view;
 pub use budget::{Budget, Peaks, WorkLimits, cost_of_row};
 pub use stop::{Obstacle, Step, Stop, require};
 pub use view::{
-    Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, Portion, RemoteRows,
-    Rows, TaskName, View, Visitor, shadows,
+    Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows, Rows,
+    TaskName, View, Visitor, shadows,
 };

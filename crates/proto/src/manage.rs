@@ -44,7 +44,7 @@ pub struct ClientInfo {
     pub silent_ms: u64,
     pub capabilities: u64,
     pub read_grants: u64,
-    pub write_grants: u64,
+    pub intents: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -79,8 +79,14 @@ pub enum Breach {
     NoResolve,
     /// A rank serves nothing while another has no holder or is still unreachable.
     StallWithPeer,
-    /// A successor serves what an absent session's write grant covers.
-    NoGrants,
+    /// A successor serves what an absent session's intents cover.
+    NoIntentLocks,
+    /// A change is answered early although another session's undurable change has read what it writes.
+    NoReadConflicts,
+    /// A change is answered early under an intent that is not durable yet.
+    UndurableIntents,
+    /// A successor locks only the top of an absent session's subtree.
+    ShallowIntents,
     /// Others see a change before it is durable.
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.

@@ -31,7 +31,7 @@ const REQUEST_BYTES: usize = 1 << 10;
 /// Dearer than its size, because every checkpoint and every standby carries it too.
 const RESULT_BYTES: usize = 1 << 10;
 const CAPABILITY_BYTES: usize = 64;
-/// A read grant, or a range of reserved block ids.
+/// A read grant, an intent, or a range of reserved block ids.
 const LEDGER_ITEM_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -280,7 +280,8 @@ impl Accounts {
         for (account, record, capabilities) in sessions {
             let bytes = 2 * self.limits.prepaid
                 + record.results.len() * RESULT_BYTES
-                + (record.read_grants.len() + record.blocks.ranges()) * LEDGER_ITEM_BYTES
+                + (record.read_grants.len() + record.intents.len() + record.blocks.ranges())
+                    * LEDGER_ITEM_BYTES
                 + capabilities * CAPABILITY_BYTES;
             account.0.results.store(record.results.len(), Relaxed);
             account.0.credential.measured.fetch_add(bytes, Relaxed);

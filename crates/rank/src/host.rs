@@ -18,6 +18,8 @@ use crate::{
 pub enum Actor<'a> {
     Rank,
     Session(SessionNo),
+    /// It repeats an early change, which no other lost change can conflict with.
+    Replay(SessionNo),
     /// It may also cache what it is told.
     Reader(SessionNo, &'a mut Lessor),
 }
@@ -29,13 +31,14 @@ pub fn operate<T>(
     remote: &mut RemoteRows,
     operation: impl FnOnce(&mut View) -> T,
 ) -> (T, Plan) {
+    let is_replay = matches!(actor, Actor::Replay(_));
     let (actor, lessor) = match actor {
         Actor::Rank => (None, None),
-        Actor::Session(no) => (Some(no), None),
+        Actor::Session(no) | Actor::Replay(no) => (Some(no), None),
         Actor::Reader(no, lessor) => (Some(no), Some(lessor)),
     };
     let (rank, now, db, quarantine) = (cx.id, cx.now.instant, &mut cx.db, &cx.quarantine);
-    let mut host = RankHost { rank, now, db, quarantine, coherence, locks, actor, lessor };
+    let mut host = RankHost { rank, now, db, quarantine, coherence, locks, actor, is_replay, lessor };
     let mut view = View::new((rank, &cx.map), cx.now.wall, &mut host, &mut cx.budget, remote);
     (operation(&mut view), view.plan)
 }
@@ -48,6 +51,7 @@ struct RankHost<'a> {
     coherence: &'a mut Coherence,
     locks: &'a Locks,
     actor: Option<SessionNo>,
+    is_replay: bool,
     lessor: Option<&'a mut Lessor>,
 }
 
@@ -83,23 +87,15 @@ impl Host for RankHost<'_> {
     }
 
     fn awaits_writers(&self) -> bool {
-        !self.coherence.absent().is_empty()
+        !self.is_replay && !self.coherence.absent().is_empty()
     }
 
-    fn wait_for_writers(&self, area: Area) -> Step<()> {
+    fn wait_for_writers(&mut self, area: Area) -> Step<()> {
         if !self.awaits_writers() {
             return Ok(());
         }
-        let writer = self.coherence.absent_writer(self.db.ledger(), self.rank, self.actor, area);
+        let writer = self.coherence.absent_writer(self.db, self.rank, self.actor, area)?;
         writer.map_or(Ok(()), |session| Err(Obstacle::Writer(session).into()))
-    }
-
-    fn is_granted(&self, area: Area) -> bool {
-        self.coherence.is_granted(self.db.ledger(), self.rank, self.actor, area)
-    }
-
-    fn is_shared(&self, dir: Ino) -> bool {
-        self.db.ledger().prefix_grants.contains_key(&dir)
     }
 
     fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 
 use indicatif::HumanBytes;
-use rankfs_proto::control::{ClusterStatus, Phase, RankInfo, Service, Takeover};
+use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo, Service, Takeover};
 
 use crate::{
     output::{or_dash, table},
@@ -17,8 +17,14 @@ pub struct Report<'a>(pub &'a ClusterStatus);
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let status = self.0;
-        let mut sections =
-            vec![ranks(status), packs(status), standbys(status), monitors(status), takeovers(status)];
+        let mut sections = vec![
+            ranks(status),
+            replies(status),
+            packs(status),
+            standbys(status),
+            monitors(status),
+            takeovers(status),
+        ];
         sections.push(health(status));
         sections.retain(|section| !section.is_empty());
         f.write_str(&sections.join("\n\n"))
@@ -56,6 +62,24 @@ fn ranks(status: &ClusterStatus) -> String {
         ],
         rows,
     )
+}
+
+/// How many changes were answered early since each rank's last takeover, and why the rest were not.
+fn replies(status: &ClusterStatus) -> String {
+    let counters = || status.living_ranks().filter_map(|rank| Some(rank.status.as_ref()?.counters));
+    let total = |count: fn(RankCounters) -> u64| counters().map(count).sum::<u64>();
+    let shares = [
+        ("were answered early", total(|it| it.early_replies_total)),
+        ("reached another rank", total(|it| it.late_replies_total.across_ranks)),
+        ("were of a kind that always waits for the store", total(|it| it.late_replies_total.by_kind)),
+        ("raced with another client's", total(|it| it.late_replies_total.raced)),
+        ("were a client's first in a directory", total(|it| it.late_replies_total.no_intent)),
+    ];
+    let all: u64 = shares.iter().map(|(_, count)| count).sum();
+    let shown = shares.iter().filter(|(_, count)| *count > 0);
+    let shown: Vec<_> =
+        shown.map(|(what, count)| format!("{:.0}% {what}", 100.0 * *count as f64 / all as f64)).collect();
+    if all == 0 { String::new() } else { format!("of {all} changes: {}", shown.join(", ")) }
 }
 
 fn packs(status: &ClusterStatus) -> String {

@@ -1,4 +1,4 @@
-//! Saying goodbye to a rank. A session that the rank still has keeps its write grants through a takeover,
+//! Saying goodbye to a rank. A session that the rank still has keeps its intents through a takeover,
 //! and blocks others until it is evicted, so a goodbye that may have been lost is said again. No time is long
 //! enough to give that up, since a rank that is down evicts nobody.
 

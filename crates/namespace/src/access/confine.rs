@@ -79,8 +79,28 @@ pub fn check_change(
         return Ok(None);
     }
     let by_token = judge_change(view, identity, caller, change)?;
-    let fresh = Plan { earns_no_grant: by_token, safe_only: by_token, ..Plan::default() };
+    let fresh = Plan {
+        earns_no_intent: by_token,
+        safe_only: by_token,
+        depends_on: view.plan.depends_on,
+        ..Plan::default()
+    };
     Ok(Some(std::mem::replace(&mut view.plan, fresh)).filter(|_| !by_token))
+}
+
+/// A credential must not be able to lock a directory outside its path, as it could by linking a file that lives there.
+pub fn limit_intents(view: &mut View, identity: &Identity, change: &Change) {
+    let Some(path) = identity.path.as_ref().filter(|_| !matches!(change, Change::Make { .. })) else {
+        return;
+    };
+    let mut plan = std::mem::take(&mut view.plan);
+    plan.earns_no_intent |= plan.remote.is_empty()
+        && !plan.scopes().into_iter().skip(1).all(|ino| {
+            let dir = Handle { ino, rank: view.rank };
+            view.budget.spent_in_task() < view.budget.limits().task / 2
+                && matches!(position(view, path, dir), Ok(Position::Inside))
+        });
+    view.plan = plan;
 }
 
 /// A change at one rank is made in the turn in which it was judged. A transaction commits later, so it must keep
@@ -94,7 +114,7 @@ pub fn hold_to(grounds: Plan, plan: &mut Plan) {
     }
 }
 
-/// Returns whether the change is to a file whose own directory is outside, where the credential gets no grant.
+/// Returns whether the change is to a file whose own directory is outside, where the credential gets no intent.
 fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
     let Some(path) = &identity.path else { return Ok(false) };
     let home = match *change {

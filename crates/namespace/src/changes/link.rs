@@ -11,7 +11,6 @@ use crate::{
 const MAX_LINKS: u32 = 1 << 30;
 
 pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Name) -> Step<Outcome> {
-    view.plan.safe_only = true;
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;

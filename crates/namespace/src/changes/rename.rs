@@ -94,7 +94,8 @@ fn parent_links(node: &Node) -> i32 {
 /// Fails if `node`, a child of `parent`, is `dir` or lies above it. What this reads stays locked until the
 /// rename commits, so of two moves that would together close a loop, one sees the other.
 fn check_not_above(view: &mut View, node: &Node, parent: &Node, dir: &Node, errno: Errno) -> Step<()> {
-    view.plan.safe_only |= node.is_directory();
+    // A directory that changes parents may leave or enter the reach of an intent.
+    view.plan.safe_only |= node.is_directory() && parent.ino != dir.ino;
     if !node.is_directory() || parent.ino == dir.ino || dir.directory()?.removed {
         return Ok(());
     }

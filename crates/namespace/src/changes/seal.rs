@@ -26,7 +26,7 @@ const MANY_MARKS: usize = 16;
 const SEARCHABLE_BY_ALL: u16 = 0o111;
 
 pub fn seal(view: &mut View, author: &Author, ino: Ino, step: &SealStep) -> Step<Outcome> {
-    (view.plan.safe_only, view.plan.earns_no_grant) = (true, true);
+    (view.plan.safe_only, view.plan.earns_no_intent) = (true, true);
     let (caller, mut node) = (author.caller, view.home(ino)?);
     match *step {
         SealStep::Enter(seal) | SealStep::Mark(seal) | SealStep::Publish(seal)

@@ -2,7 +2,7 @@
 
 use rankfs_proto::{Attr, Counts, Handle, Ino, RankId, Resource, mark, ops::SetTime};
 
-use super::{Adjust, Claim, Mode, Node, Pending, Portion, View};
+use super::{Adjust, Claim, Mode, Node, Pending, View};
 use crate::{
     rows::{self, Key, StoredCounts},
     stop::{Obstacle, Step, Stop},
@@ -38,8 +38,7 @@ impl View<'_> {
 
     /// The counts as they were a moment ago, with this operation's own adjustments.
     pub fn rough_counts(&mut self, node: &Node) -> Step<Counts> {
-        // Each sharer's replay would find them different.
-        self.plan.safe_only |= self.host.is_shared(node.ino);
+        self.plan.glanced_at.push(Resource::counts(node.ino));
         let mut counts = Counts::from(self.stored_counts(node.handle())?);
         let adjusts = self.planned(node.rank).into_iter().flat_map(|part| &part.adjusts);
         adjusts.filter(|adjust| adjust.ino == node.ino).for_each(|adjust| adjust.apply(&mut counts));
@@ -71,8 +70,7 @@ impl View<'_> {
                 self.require_a_sure_link(adjust)?;
             }
             let revokes = is_directory || self.may_be_cached(handle)?;
-            let portion = if is_directory { Portion::Common } else { Portion::File(adjust.ino) };
-            self.claim(Claim::new(key.resource(), Mode::Intent, scope, revokes), portion)?;
+            self.claim(Claim::new(key.resource(), Mode::Adjusting, scope, revokes))?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())

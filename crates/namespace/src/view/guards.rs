@@ -2,7 +2,7 @@
 
 use rankfs_proto::{Entry, Ino, Kind};
 
-use super::{Area, Portion, View};
+use super::{Area, View};
 use crate::{
     rows::{self, Key},
     stop::Step,
@@ -11,7 +11,7 @@ use crate::{
 impl View<'_> {
     /// Waits if a lost change may have written this row.
     ///
-    /// A directory's own name and permissions change early only under grants on both it and its parent.
+    /// A directory's own name and permissions change early only under intents on both it and its parent.
     /// So paths still lead through a directory whose writer has died.
     pub(super) fn wait_for_row(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
         let (parent, dir) = match *key {
@@ -33,11 +33,7 @@ impl View<'_> {
                 None => return Ok(()),
             },
         };
-        let area = if parent == dir {
-            Area::In(dir, Portion::read(key, Some(dir)))
-        } else {
-            Area::Step { parent, dir }
-        };
+        let area = if parent == dir { Area::In(dir) } else { Area::Step { parent, dir } };
         self.host.wait_for_writers(area)
     }
 }

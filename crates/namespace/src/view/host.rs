@@ -3,10 +3,10 @@
 use std::fmt::{self, Debug};
 
 use rankfs_database::{Key as RawKey, Miss, Seq, Wanted};
-use rankfs_proto::{BlockId, Ino, Name, Resource};
+use rankfs_proto::{BlockId, Ino, Resource};
 
 use super::Mode;
-use crate::{rows::Key, stop::Step};
+use crate::stop::Step;
 
 pub trait Host {
     // The rank's own rows.
@@ -39,13 +39,7 @@ pub trait Host {
     fn awaits_writers(&self) -> bool;
 
     /// Waits if such a change may lie in this area.
-    fn wait_for_writers(&self, area: Area) -> Step<()>;
-
-    /// Whether the area is kept for this operation's author.
-    fn is_granted(&self, area: Area) -> bool;
-
-    /// Whether parts of the directory are kept for different authors.
-    fn is_shared(&self, dir: Ino) -> bool;
+    fn wait_for_writers(&mut self, area: Area) -> Step<()>;
 
     // Clients' caches.
 
@@ -107,55 +101,15 @@ impl Pending {
     }
 }
 
-/// A part of the namespace that one author can have to itself.
+/// A part of the namespace that a lost change may have touched.
 #[derive(Clone, Copy)]
-pub enum Area<'a> {
-    In(Ino, Portion<'a>),
+pub enum Area {
+    /// A directory's names and counts, and the files that were made in it or last renamed into it.
+    In(Ino),
     /// A directory's own name and permissions.
-    Step {
-        parent: Ino,
-        dir: Ino,
-    },
+    Step { parent: Ino, dir: Ino },
     /// An inode that has no row.
     Unmade(Ino),
-}
-
-/// What of a directory a row belongs to.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Portion<'a> {
-    Name(&'a Name),
-    File(Ino),
-    /// What every sharer may do at once: check the directory's permissions, and count its names.
-    Common,
-    Whole,
-}
-
-impl Portion<'_> {
-    pub fn written(key: &Key, dir: Option<Ino>) -> Portion<'_> {
-        match *key {
-            Key::Entry(_, ref name) => Portion::Name(name),
-            Key::Inode(ino)
-            | Key::Counts(ino)
-            | Key::Target(ino)
-            | Key::Xattrs(ino)
-            | Key::Marks(ino)
-            | Key::Locks(ino)
-            | Key::Lock(ino, _)
-            | Key::Chunk(ino, _)
-                if Some(ino) != dir =>
-            {
-                Portion::File(ino)
-            }
-            _ => Portion::Whole,
-        }
-    }
-
-    pub fn read(key: &Key, dir: Option<Ino>) -> Portion<'_> {
-        match Portion::written(key, dir) {
-            Portion::Whole if !matches!(key, Key::Counts(_)) => Portion::Common,
-            portion => portion,
-        }
-    }
 }
 
 /// What a background task is called. Every holder gives the same work the same name.

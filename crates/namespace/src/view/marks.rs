@@ -78,7 +78,7 @@ impl View<'_> {
             return Ok(());
         }
         // The top may lie in a directory that the author has no right to.
-        (self.plan.safe_only, self.plan.earns_no_grant) = (true, true);
+        (self.plan.safe_only, self.plan.earns_no_intent) = (true, true);
         for Mark { seal, .. } in self.marks(node)? {
             match self.standing(seal)? {
                 Standing::Published => return Err(Errno::NotPermitted.into()),

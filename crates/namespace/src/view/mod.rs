@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     chunks::blocks_in,
-    host::{Area, Holders, Host, Pending, Portion, TaskName, Visitor},
+    host::{Area, Holders, Host, Pending, TaskName, Visitor},
     lock_table::FileLocks,
     marks::Standing,
     nodes::Node,
@@ -65,7 +65,7 @@ pub struct View<'a> {
     recent: SmallVec<[(Ino, Option<Whereabouts>); 4]>,
 }
 
-/// What grants and capabilities need to know of a stored inode.
+/// What intents and capabilities need to know of a stored inode.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Whereabouts {
     core: Core,
@@ -200,7 +200,7 @@ impl<'a> View<'a> {
     pub fn rely_on(&mut self, rank: RankId, key: Key) -> Step<()> {
         if rank == self.rank {
             let scope = self.scope(&key)?;
-            return self.claim(Claim::reading(key.resource(), scope), Portion::read(&key, scope));
+            return self.claim(Claim::reading(key.resource(), scope));
         }
         if let Some(value) = self.remote.fetched.get(&(rank, key.clone())).cloned() {
             self.part(rank).reads.insert(key, value);
@@ -284,8 +284,8 @@ impl<'a> View<'a> {
 
     /// Keeps every name in a local directory, and every shadow name below it, as it is.
     pub fn claim_listing(&mut self, dir: Ino) -> Step<()> {
-        self.host.wait_for_writers(Area::In(dir, Portion::Whole))?;
-        self.claim(Claim::reading(Resource::counts(dir), Some(dir)), Portion::Whole)
+        self.host.wait_for_writers(Area::In(dir))?;
+        self.claim(Claim::reading(Resource::counts(dir), Some(dir)))
     }
 
     pub fn put(&mut self, rank: RankId, key: Key, row: &impl Serialize) -> Step<()> {
@@ -322,42 +322,40 @@ impl<'a> View<'a> {
         let mut revokes = scope.is_some();
         match *key {
             Key::Entry(dir, _) | Key::ShadowName(dir, _) => {
-                self.claim(Claim::new(Resource::counts(dir), Mode::Intent, scope, revokes), Portion::Common)?;
+                self.claim(Claim::new(Resource::counts(dir), Mode::Adjusting, scope, revokes))?;
             }
             Key::Inode(ino) => {
                 let old = self.whereabouts(ino)?;
                 revokes &= old != Whereabouts::of(ino, value);
-                // An early change to a directory itself needs its parent's grant too: see `wait_for_row`.
                 if let Some(dir) = old.filter(|old| old.core.kind == Kind::Directory) {
-                    self.plan.safe_only |= ino == Ino::ROOT
-                        || !self.host.is_granted(Area::Step { parent: dir.parent, dir: ino });
+                    self.plan.safe_only |= ino == Ino::ROOT;
+                    self.plan.parents.push(dir.parent);
                 }
             }
             _ => {}
         }
         self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
         let mode = if shadows::is_casting(self, key, value)? { Mode::Casting } else { Mode::Exclusive };
-        self.claim(Claim::new(resource, mode, scope, revokes), Portion::written(key, scope))
+        self.claim(Claim::new(resource, mode, scope, revokes))
     }
 
-    pub fn claim(&mut self, mut claim: Claim, portion: Portion) -> Step<()> {
+    pub fn claim(&mut self, claim: Claim) -> Step<()> {
         if self.host.lock_holders(claim.resource).conflict_with(claim.mode) {
             return Err(Obstacle::Lock(claim.resource).into());
         }
         if let Some(scope) = claim.scope.filter(|_| claim.mode != Mode::Shared) {
-            self.host.wait_for_writers(Area::In(scope, portion))?;
+            self.host.wait_for_writers(Area::In(scope))?;
         }
         // Counting a name reveals nothing of the others that were counted.
-        if (claim.mode, portion) != (Mode::Intent, Portion::Common) {
+        if !claim.commutes() {
             self.depend_on(claim.resource);
         }
-        claim.by_prefix = claim.scope.is_some_and(|dir| self.host.is_granted(Area::In(dir, portion)));
         self.plan.claims.push(claim);
         // Changes in one directory do not conflict over this, but each must take it from those who have it.
         if let Some(resource) = claim.scope.filter(|_| claim.revokes).map(Resource::directory)
             && !self.plan.claims.iter().rev().take(RECENT_CLAIMS).any(|earlier| earlier.resource == resource)
         {
-            self.plan.claims.push(Claim { resource, mode: Mode::Intent, ..claim });
+            self.plan.claims.push(Claim { resource, mode: Mode::Adjusting, ..claim });
         }
         Ok(())
     }

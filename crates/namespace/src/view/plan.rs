@@ -19,14 +19,18 @@ pub struct Plan {
     pub remote: BTreeMap<RankId, Part>,
     /// The local resources that it touched.
     pub claims: SmallVec<[Claim; 12]>,
+    /// The counts that it read without claiming them.
+    pub glanced_at: SmallVec<[Resource; 2]>,
+    /// The parents of the local directories whose own rows it changes.
+    pub parents: SmallVec<[Ino; 2]>,
     /// The ids, reserved for its author, of the blocks that it gives to a file or to the collector.
     pub blocks_used: BlockIds,
     /// It saw what this record wrote, and must not reveal that before the record is durable.
     pub depends_on: Seq,
-    /// A replay might not reproduce it, or an absent session's grants would not protect it.
+    /// A replay might not reproduce it, or an absent session's intents would not protect it.
     pub safe_only: bool,
-    /// Its author has no business in one of the directories whose grants cover it.
-    pub earns_no_grant: bool,
+    /// Its author has no business in one of the directories that it touches.
+    pub earns_no_intent: bool,
     /// A directory that leaves the rank with this plan.
     pub vacates: Option<Ino>,
     /// The other rank on which a file gains or loses a link. No operation does that to two files.
@@ -45,8 +49,15 @@ impl Plan {
         locks
     }
 
-    pub fn may_earn_grants(&self) -> bool {
-        !self.earns_no_grant && self.remote.is_empty()
+    /// The directories in which a lost copy of this change would have to keep others out. Its home comes first.
+    pub fn scopes(&self) -> SmallVec<[Ino; 4]> {
+        let mut scopes = SmallVec::new();
+        for dir in self.claims.iter().filter_map(|claim| claim.scope).chain(self.parents.iter().copied()) {
+            if !scopes.contains(&dir) {
+                scopes.push(dir);
+            }
+        }
+        scopes
     }
 
     /// An error changes nothing, but what it was based on must still be found true.
@@ -57,6 +68,7 @@ impl Plan {
             !part.reads.is_empty()
         });
         self.claims.retain(|claim| claim.mode == Mode::Shared);
+        self.parents.clear();
         self.blocks_used = BlockIds::default();
         (self.vacates, self.counts_links_on) = (None, None);
     }
@@ -80,18 +92,18 @@ pub struct Part {
 pub enum Mode {
     Shared,
     /// For adjustments, which commute with each other but not with an exact read.
-    Intent,
+    Adjusting,
     Exclusive,
     /// For casting or dropping a shadow. That changes nothing that readers rely on, so they need not wait for it.
     Casting,
 }
 
 impl Mode {
-    pub const ALL: [Mode; 4] = [Mode::Shared, Mode::Intent, Mode::Exclusive, Mode::Casting];
+    pub const ALL: [Mode; 4] = [Mode::Shared, Mode::Adjusting, Mode::Exclusive, Mode::Casting];
 
     pub fn conflicts_with(self, other: Mode) -> bool {
-        use Mode::{Casting, Intent, Shared};
-        !matches!((self, other), (Shared, Shared | Casting) | (Casting, Shared) | (Intent, Intent))
+        use Mode::{Adjusting, Casting, Shared};
+        !matches!((self, other), (Shared, Shared | Casting) | (Casting, Shared) | (Adjusting, Adjusting))
     }
 }
 
@@ -99,17 +111,21 @@ impl Mode {
 pub struct Claim {
     pub resource: Resource,
     pub mode: Mode,
-    /// The directory whose grants cover the resource. None for what no client can have seen.
+    /// The directory whose intents and grants cover the resource. None for what no client can have seen.
     pub scope: Option<Ino>,
     /// It changes something that a client may have cached.
     pub revokes: bool,
-    /// Its author's prefix grants cover it.
-    pub by_prefix: bool,
 }
 
 impl Claim {
     pub fn new(resource: Resource, mode: Mode, scope: Option<Ino>, revokes: bool) -> Claim {
-        Claim { resource, mode, scope, revokes, by_prefix: false }
+        Claim { resource, mode, scope, revokes }
+    }
+
+    /// Whether it only counts a directory's names or sets its times, which any number of changes may do in any order.
+    /// A file's link count is not like that, because replies show it.
+    pub fn commutes(&self) -> bool {
+        self.mode == Mode::Adjusting && self.scope.map(Resource::counts) == Some(self.resource)
     }
 
     pub fn reading(resource: Resource, scope: Option<Ino>) -> Claim {

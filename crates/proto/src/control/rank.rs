@@ -50,6 +50,30 @@ pub struct HotSubtree {
     pub requests_per_s: u64,
 }
 
+/// The changes whose replies waited for the store, by the first reason that each had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateReplies {
+    /// It reached another rank.
+    pub across_ranks: u64,
+    /// None of its kind is early: a file lock, a reservation of blocks, a seal, or a directory's move to another parent.
+    pub by_kind: u64,
+    /// It met another client's change, or a transaction, that was not durable yet.
+    pub raced: u64,
+    /// It was its session's first or second in that directory for a while.
+    pub no_intent: u64,
+}
+
+impl LateReplies {
+    pub fn by_reason(&self) -> [(&'static str, u64); 4] {
+        [
+            ("across_ranks", self.across_ranks),
+            ("by_kind", self.by_kind),
+            ("raced", self.raced),
+            ("no_intent", self.no_intent),
+        ]
+    }
+}
+
 /// Totals count from the start of this epoch; the rest are levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankCounters {
@@ -58,6 +82,7 @@ pub struct RankCounters {
     pub early_replies_total: u64,
     /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.
     pub late_witnesses_total: u64,
+    pub late_replies_total: LateReplies,
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,

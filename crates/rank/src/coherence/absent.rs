@@ -1,21 +1,36 @@
-//! The sessions that a predecessor left and that are not back yet. Their grants act as locks, so an absent
+//! The sessions that a predecessor left and that are not back yet. Their intents act as locks, so an absent
 //! client blocks only what it may have touched.
 
 use std::collections::BTreeSet;
 
-use rankfs_namespace::{Area, Portion, rows::SessionNo};
+use rankfs_database::{Database, Miss};
+use rankfs_namespace::{Area, rows::SessionNo};
 use rankfs_proto::{Ino, RankId, mark, probe::Breach};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use super::{Coherence, undurable::Grant};
-use crate::{context::Context, ledger::Ledger, tasks::Wait};
+use super::{Coherence, intents::search_upwards};
+use crate::{
+    context::Context,
+    ledger::{Ledger, Reach},
+    tasks::Wait,
+};
 
+#[derive(Default)]
 pub struct Absent {
+    /// The intents that they had, by directory. Those of sessions that are back are left until all are.
+    intents: FxHashMap<Ino, SmallVec<[(SessionNo, Reach); 2]>>,
+    has_subtrees: bool,
     absent: BTreeSet<SessionNo>,
 }
 
 impl Absent {
-    pub fn new(sessions: impl Iterator<Item = SessionNo>) -> Absent {
-        Absent { absent: sessions.collect() }
+    pub fn new(ledger: &Ledger) -> Absent {
+        let mut absent = Absent { absent: ledger.sessions.keys().copied().collect(), ..Absent::default() };
+        for (&session, record) in &ledger.sessions {
+            record.intents.iter().for_each(|(&dir, &reach)| absent.add_intent(session, dir, reach));
+        }
+        absent
     }
 
     pub fn is_empty(&self) -> bool {
@@ -31,7 +46,36 @@ impl Absent {
     }
 
     pub fn remove(&mut self, session: SessionNo) {
-        self.absent.remove(&session);
+        if self.absent.remove(&session) && self.absent.is_empty() {
+            *self = Absent::default();
+        }
+    }
+
+    pub fn add_intent(&mut self, session: SessionNo, dir: Ino, reach: Reach) {
+        if self.contains(session) {
+            self.intents.entry(dir).or_default().push((session, reach));
+            self.has_subtrees |= reach == Reach::Subtree && !Breach::ShallowIntents.planted();
+        }
+    }
+
+    /// The first `wanted` session that had an intent which covers the directory.
+    fn writer_in(
+        &self,
+        db: &mut Database<Ledger>,
+        dir: Ino,
+        mut wanted: impl FnMut(&Ledger, SessionNo) -> bool,
+    ) -> Result<Option<SessionNo>, Miss> {
+        let mut look = |ledger: &Ledger, top, needed| {
+            let mut holders = self.intents.get(&top).into_iter().flatten();
+            holders
+                .find(|&&(session, reach)| reach >= needed && wanted(ledger, session))
+                .map(|&(session, _)| session)
+        };
+        if self.has_subtrees {
+            search_upwards(db, dir, look)
+        } else {
+            Ok(look(db.ledger(), dir, Reach::Directory))
+        }
     }
 
     /// An absent session that may have been told early that it made this inode.
@@ -56,54 +100,34 @@ impl Coherence {
     /// An absent session, other than `actor`, whose early changes may lie in this area.
     pub fn absent_writer(
         &self,
-        ledger: &Ledger,
+        db: &mut Database<Ledger>,
         rank: RankId,
         actor: Option<SessionNo>,
         area: Area,
-    ) -> Option<SessionNo> {
-        let blocks = |session: &SessionNo| {
-            Some(*session) != actor && ledger.owe_replays.contains(session) && !Breach::NoGrants.planted()
+    ) -> Result<Option<SessionNo>, Miss> {
+        let blocks = |ledger: &Ledger, session| {
+            Some(session) != actor
+                && ledger.owe_replays.contains(&session)
+                && !Breach::NoIntentLocks.planted()
         };
-        let writer = |dir| ledger.write_grants.get(&dir).copied();
-        let sharer = |dir, portion| {
-            let sharers = ledger.prefix_grants.get(&dir)?;
-            let mut absent = sharers.sessions().filter(blocks);
-            let sharer = match portion {
-                Portion::Name(name) => sharers.covering(name).map(|(_, session)| session),
-                Portion::File(_) => {
-                    absent.find(|&session| has_prefix_for(ledger, rank, session, dir, portion))
+        let writer = match area {
+            Area::In(dir) => self.absent.writer_in(db, dir, blocks)?,
+            Area::Step { parent, dir } => {
+                let mut in_dir = SmallVec::<[SessionNo; 4]>::new();
+                self.absent.writer_in(db, dir, |ledger, session| {
+                    in_dir.extend(blocks(ledger, session).then_some(session));
+                    false
+                })?;
+                if in_dir.is_empty() {
+                    None
+                } else {
+                    self.absent.writer_in(db, parent, |_, session| in_dir.contains(&session))?
                 }
-                Portion::Common => None,
-                Portion::Whole => absent.next(),
-            };
-            sharer.filter(blocks).inspect(|_| mark!("rank: waits for an absent session's prefix grant"))
-        };
-        let session = match area {
-            Area::In(dir, portion) => writer(dir).filter(blocks).or_else(|| sharer(dir, portion)),
-            Area::Step { parent, dir } => writer(dir).filter(|&it| writer(parent) == Some(it)),
-            Area::Unmade(ino) => self.absent.maker_of(ledger, rank, ino),
-        };
-        session.filter(blocks).inspect(|_| mark!("rank: waits for an absent session's write grant"))
-    }
-
-    pub fn is_granted(&self, ledger: &Ledger, rank: RankId, actor: Option<SessionNo>, area: Area) -> bool {
-        match area {
-            Area::In(dir, portion) => actor.is_some_and(|no| has_prefix_for(ledger, rank, no, dir, portion)),
-            Area::Step { parent, .. } => {
-                ledger.write_grants.get(&parent).copied() == actor
-                    && !self.undurable.includes(Grant::Write(parent))
             }
-            Area::Unmade(_) => false,
-        }
+            Area::Unmade(ino) => {
+                self.absent.maker_of(db.ledger(), rank, ino).filter(|&maker| blocks(db.ledger(), maker))
+            }
+        };
+        Ok(writer.inspect(|_| mark!("rank: waits for an absent session's intent")))
     }
-}
-
-fn has_prefix_for(ledger: &Ledger, rank: RankId, session: SessionNo, dir: Ino, portion: Portion) -> bool {
-    let Some(sharers) = ledger.prefix_grants.get(&dir) else { return false };
-    sharers.prefixes_of(session).iter().any(|prefix| match portion {
-        Portion::Name(name) => name.starts_with(prefix),
-        Portion::File(ino) => ledger.sessions.get(&session).is_some_and(|it| it.could_make(rank, ino)),
-        Portion::Common => true,
-        Portion::Whole => false,
-    })
 }

@@ -186,7 +186,7 @@ impl Capabilities {
 
     pub fn changed(&mut self, resource: Resource, mode: Mode, early_for: Option<SessionNo>, now: Instant) {
         match self.contended.get_mut(&resource) {
-            Some(contention) if mode == Mode::Intent => {
+            Some(contention) if mode == Mode::Adjusting => {
                 contention.until = now + COOLING;
                 if early_for.is_some() {
                     (contention.is_alone, contention.author) = (contention.author == early_for, early_for);
@@ -273,7 +273,7 @@ mod tests {
         let (mut table, counts, now) = (Capabilities::new(7), Resource(1), Instant(0));
         table.contend(counts, now);
         for (author, may_lease) in [(1, [false, false]), (1, [true, false]), (2, [false, false])] {
-            table.changed(counts, Mode::Intent, Some(author), now);
+            table.changed(counts, Mode::Adjusting, Some(author), now);
             assert_eq!([1, 2].map(|reader| !table.is_contended(counts, reader, now)), may_lease);
         }
     }

@@ -1,17 +1,16 @@
 //! Why nobody reads old state after a reply, or sees a change that a crash could undo.
 //!
 //! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
-//! - A *grant* is a journaled list of the directories in which a session may hold capabilities or early
-//!   replies. A successor knows nothing finer until the session is back.
+//! - A *read grant* is a journaled note that a session may hold capabilities in a directory, and an *intent* that it
+//!   may have early replies there. A successor may know nothing finer until the session is back.
 
 mod absent;
 mod absent_readers;
 mod cache_lease;
 mod caches;
 mod capabilities;
-mod grants;
+mod intents;
 mod lessor;
-mod prefixes;
 mod reclaimed;
 mod revokes;
 mod undurable;
@@ -20,20 +19,22 @@ mod vacating;
 use std::collections::BTreeSet;
 
 use rankfs_database::Seq;
-use rankfs_namespace::{Mode, rows::SessionNo};
+use rankfs_namespace::{Mode, Plan, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, Resource};
 use rustc_hash::FxHashMap;
 
-pub use self::lessor::{Lessor, Offer};
 use self::{
     absent::Absent,
     absent_readers::AbsentReaders,
     caches::SessionCache,
     capabilities::Capabilities,
-    grants::Writers,
-    prefixes::NamingHistory,
+    intents::Intents,
     undurable::{Grant, Undurable},
     vacating::Vacating,
+};
+pub use self::{
+    intents::Late,
+    lessor::{Lessor, Offer},
 };
 use crate::context::Context;
 
@@ -47,8 +48,7 @@ pub struct Coherence {
     lease_recorded: Seq,
     vacating: Vacating,
     undurable: Undurable,
-    writers: Writers,
-    naming: NamingHistory,
+    intents: Intents,
     absent: Absent,
 }
 
@@ -63,9 +63,8 @@ impl Coherence {
             lease_recorded: 0,
             vacating: Vacating::default(),
             undurable: Undurable::default(),
-            writers: Writers::default(),
-            naming: NamingHistory::default(),
-            absent: Absent::new(cx.db.ledger().sessions.keys().copied()),
+            intents: Intents::default(),
+            absent: Absent::new(cx.db.ledger()),
         }
     }
 
@@ -80,6 +79,15 @@ impl Coherence {
         for (resource, mode) in claims.filter(|&(_, mode)| mode != Mode::Shared) {
             self.undurable.hide(resource, seq, early_for);
             self.capabilities.changed(resource, mode, early_for, now);
+        }
+    }
+
+    /// Record `seq` was answered early, so until it is durable no other session's early change may write what it read.
+    pub fn read_early(&mut self, plan: &Plan, seq: Seq, session: SessionNo) {
+        let claimed =
+            plan.claims.iter().filter(|claim| claim.mode == Mode::Shared).map(|claim| claim.resource);
+        for resource in claimed.chain(plan.glanced_at.iter().copied()) {
+            self.undurable.read_early(resource, seq, session);
         }
     }
 

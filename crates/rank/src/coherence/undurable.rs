@@ -1,4 +1,4 @@
-//! What the records that are not yet durable have changed.
+//! What the records that are not yet durable have changed, and what the early ones among them have read.
 
 use std::hash::Hash;
 
@@ -10,29 +10,37 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Grant {
     Read(SessionNo, Ino),
-    Write(Ino),
-    Prefix(SessionNo, Ino),
+    Intent(SessionNo, Ino),
     /// A prepared transaction has let go of it. A successor might lock it again, and keep a replay waiting.
     Unlocked(Resource),
 }
 
 #[derive(Default)]
 pub struct Undurable {
-    resources: FxHashMap<Resource, Hidden>,
+    resources: FxHashMap<Resource, Uses>,
     grants: FxHashMap<Grant, Seq>,
     /// The last record that could bear on any resource.
     everything: Seq,
 }
 
 #[derive(Default)]
-struct Hidden {
-    /// The last record to write the resource.
+struct Uses {
+    written: LastUse,
+    read: LastUse,
+}
+
+#[derive(Default)]
+struct LastUse {
     seq: Seq,
-    /// The session that got an early reply for that record, and the last one that it may not see.
+    /// The session that got an early reply for that record, and the last record that was not its own.
     author: Option<(SessionNo, Seq)>,
 }
 
-impl Hidden {
+impl LastUse {
+    fn set(&mut self, seq: Seq, early_for: Option<SessionNo>) {
+        *self = LastUse { seq, author: early_for.map(|author| (author, self.until(early_for))) };
+    }
+
     fn until(&self, reader: Option<SessionNo>) -> Seq {
         self.author.filter(|&(author, _)| Some(author) == reader).map_or(self.seq, |(_, seq)| seq)
     }
@@ -40,8 +48,17 @@ impl Hidden {
 
 impl Undurable {
     pub fn hide(&mut self, resource: Resource, seq: Seq, early_for: Option<SessionNo>) {
-        let hidden = self.resources.entry(resource).or_default();
-        *hidden = Hidden { seq, author: early_for.map(|author| (author, hidden.until(early_for))) };
+        self.resources.entry(resource).or_default().written.set(seq, early_for);
+    }
+
+    pub fn read_early(&mut self, resource: Resource, seq: Seq, reader: SessionNo) {
+        self.resources.entry(resource).or_default().read.set(seq, Some(reader));
+    }
+
+    /// The last record of another session's early change that has read the resource.
+    pub fn read_until(&self, resource: Resource, writer: SessionNo) -> Seq {
+        let uses = self.resources.get(&resource).filter(|_| !Breach::NoReadConflicts.planted());
+        uses.map_or(0, |uses| uses.read.until(Some(writer)))
     }
 
     pub fn hide_everything(&mut self, seq: Seq) {
@@ -53,7 +70,7 @@ impl Undurable {
         self.resources
             .get(&resource)
             .filter(|_| !Breach::NoHiding.planted())
-            .map_or(0, |hidden| hidden.until(reader))
+            .map_or(0, |uses| uses.written.until(reader))
             .max(self.everything)
     }
 
@@ -67,7 +84,7 @@ impl Undurable {
 
     pub fn advance(&mut self, durable: Seq) {
         let batch = self.resources.len();
-        self.resources.retain(|_, hidden| hidden.seq > durable);
+        self.resources.retain(|_, uses| uses.written.seq.max(uses.read.seq) > durable);
         // `retain` visits the whole table, so one burst must not leave it large.
         self.resources.shrink_to(4 * batch + 1024);
         let batch = self.grants.len();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
-    BlockId, Ino, Name, TxnId,
+    BlockId, Ino, TxnId,
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
@@ -14,7 +14,7 @@ use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Absence, Decision, Ledger, Prepared, RANGE_BITS, Tombstone};
+use super::{Absence, Decision, Ledger, Prepared, RANGE_BITS, Reach, Tombstone};
 
 /// Those of one record.
 pub type Edits = SmallVec<[Edit; 4]>;
@@ -51,11 +51,13 @@ pub enum Edit {
     ClearReadGrants {
         session: SessionNo,
     },
-    WriteGrant {
+    Intent {
         session: SessionNo,
         dir: Ino,
+        reach: Reach,
     },
-    DropWriteGrant {
+    DropIntent {
+        session: SessionNo,
         dir: Ino,
     },
     ReserveBlocks {
@@ -90,12 +92,6 @@ pub enum Edit {
     /// For an import.
     ReserveInodes {
         count: u64,
-    },
-    /// All that the session now has in this directory.
-    PrefixGrants {
-        session: SessionNo,
-        dir: Ino,
-        prefixes: Vec<Name>,
     },
     /// Zero once it is back.
     Absent {
@@ -152,16 +148,12 @@ impl rankfs_database::Ledger for Ledger {
             Edit::ClearReadGrants { session } => {
                 self.edit(session, |record| record.read_grants = Arc::default())
             }
-            Edit::WriteGrant { session, dir } => {
-                self.write_grants.insert(dir, session);
-                self.prefix_grants.remove(&dir);
+            Edit::Intent { session, dir, reach } => {
+                self.edit(session, |record| _ = Arc::make_mut(&mut record.intents).insert(dir, reach))
             }
-            Edit::PrefixGrants { session, dir, prefixes } => {
-                if !self.prefix_grants.entry(dir).or_default().set(session, prefixes) {
-                    self.prefix_grants.remove(&dir);
-                }
+            Edit::DropIntent { session, dir } => {
+                self.edit(session, |record| _ = Arc::make_mut(&mut record.intents).remove(&dir))
             }
-            Edit::DropWriteGrant { dir } => _ = self.write_grants.remove(&dir),
             Edit::ReserveBlocks { session, first, count } => {
                 self.blocks_issued += u64::from(count);
                 self.edit(session, |record| record.blocks.insert(first, count));

@@ -1,8 +1,7 @@
-//! The durable state that is wholly in memory: sessions, results, grants and open transactions.
+//! The durable state that is wholly in memory: sessions, results, grants, intents and open transactions.
 //! It changes only by journaled edits, and every checkpoint carries it, so trimming waits for nobody.
 
 mod edit;
-mod prefixes;
 mod session;
 mod transactions;
 
@@ -25,8 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::session::SessionRecord;
 pub use self::{
     edit::{Edit, Edits},
-    prefixes::Sharers,
-    session::{Absence, Tombstone},
+    session::{Absence, Reach, Tombstone},
     transactions::{Decision, NameLock, Prepared, Share},
 };
 
@@ -44,10 +42,6 @@ pub struct Ledger {
     pub(crate) tokens: FxHashMap<SessionToken, SessionNo>,
     pub(crate) tombstones: BTreeMap<SessionNo, Arc<SessionRecord>>,
     tombstone_results: usize,
-    /// By directory. A write grant is exclusive.
-    pub(crate) write_grants: FxHashMap<Ino, SessionNo>,
-    /// By directory, and only in those where nobody has a write grant.
-    pub(crate) prefix_grants: FxHashMap<Ino, Sharers>,
     pub(crate) cover: Cover,
     /// The sessions that may have had early replies which no holder knows of, since a tail was abandoned. Only their
     /// own replays or their eviction take them out of here. A later tail that is adopted says nothing of that one.
@@ -126,18 +120,16 @@ impl Ledger {
 
     fn abandon_tail(&mut self) {
         self.cover = Cover::Nothing;
-        let sharers = self.prefix_grants.values().flat_map(Sharers::sessions);
-        let writers = self.write_grants.values().copied().chain(sharers);
+        let writers =
+            self.sessions.iter().filter(|(_, record)| !record.intents.is_empty()).map(|(&no, _)| no);
         self.owe_replays.extend(writers.filter(|_| !Breach::NothingOwed.planted()));
     }
 
     fn end(&mut self, session: SessionNo, tombstone: bool) {
         self.owe_replays.remove(&session);
-        self.write_grants.retain(|_, holder| *holder != session);
-        self.prefix_grants.retain(|_, sharers| sharers.set(session, Vec::new()));
         if let Some(mut record) = self.sessions.remove(&session) {
             let remains = Arc::make_mut(&mut record);
-            (remains.read_grants, remains.blocks) = Default::default();
+            (remains.read_grants, remains.intents, remains.blocks) = Default::default();
             self.tombstone_results += record.results.len();
             self.tombstones.insert(session, record);
         }

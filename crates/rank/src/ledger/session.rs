@@ -10,7 +10,7 @@ use rankfs_proto::{
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -32,6 +32,8 @@ pub(crate) struct SessionRecord {
     /// By the high bits of the request ids that they serve.
     ranges: BTreeMap<u64, u64>,
     pub read_grants: Arc<FxHashSet<Ino>>,
+    /// The directories in which it may have been answered early.
+    pub intents: Arc<FxHashMap<Ino, Reach>>,
     /// Reserved, and not yet part of a file.
     pub blocks: BlockIds,
     pub absence: Absence,
@@ -57,6 +59,7 @@ impl SessionRecord {
             results: BTreeMap::new(),
             ranges: BTreeMap::from([(0, first_range)]),
             read_grants: Arc::default(),
+            intents: Arc::default(),
             blocks: BlockIds::default(),
             absence: Absence::default(),
             expelled: false,
@@ -112,7 +115,7 @@ pub struct Tombstone(pub(crate) Arc<SessionRecord>);
 /// An evicted session has no grants, whatever a peer says.
 impl From<SessionRecord> for Tombstone {
     fn from(record: SessionRecord) -> Tombstone {
-        Tombstone(Arc::new(SessionRecord { read_grants: Arc::default(), ..record }))
+        Tombstone(Arc::new(SessionRecord { read_grants: Arc::default(), intents: Arc::default(), ..record }))
     }
 }
 
@@ -123,6 +126,14 @@ pub struct Absence {
     pub proven: Duration,
     /// With the time in which they were behind. This counts only towards `EVICT_REGARDLESS_AFTER`.
     pub total: Duration,
+}
+
+/// How much an intent covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    Directory,
+    /// The directories below it on this rank too, for several levels.
+    Subtree,
 }
 
 #[cfg(test)]

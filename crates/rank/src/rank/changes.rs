@@ -61,7 +61,8 @@ impl Rank {
         }
 
         let mut edits = Edits::new();
-        let (ran, mut plan) = self.operate(Actor::Session(no), remote, |view| {
+        let actor = if replay.is_some() { Actor::Replay(no) } else { Actor::Session(no) };
+        let (ran, mut plan) = self.operate(actor, remote, |view| {
             let mut grounds = None;
             // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
             if let Some(time) = replay {
@@ -81,6 +82,7 @@ impl Rank {
                 }
                 None => changes::run(view, &author, &request.change)?,
             };
+            confine::limit_intents(view, &task.identity, &request.change);
             grounds.into_iter().for_each(|grounds| confine::hold_to(grounds, &mut view.plan));
             view.count_plan().map(|()| outcome)
         });
@@ -94,18 +96,15 @@ impl Rank {
             edits.clear();
             refusal(stop, &mut plan)
         })?;
-        if replay.is_some() && !self.coherence.within_write_grants(&self.cx, no, &plan) {
+        if replay.is_some() && !self.coherence.is_within_intents(&mut self.cx, no, &plan)? {
             tracing::warn!(
                 session = no,
-                "a replay lies outside its session's grants, and runs as a new change"
+                "a replay lies outside its session's intents, and runs as a new change"
             );
             task.replay = None;
             return Err(Stop::Retry.into());
         }
         self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some())?;
-        if replay.is_some() && plan.claims.iter().any(|claim| claim.by_prefix) {
-            mark!("rank: replays a change under a prefix grant");
-        }
         if !plan.blocks_used.is_empty() {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }

@@ -12,6 +12,7 @@ use rankfs_proto::{
 
 use super::Rank;
 use crate::{
+    coherence::Late,
     context::Proposal,
     host::Actor,
     ledger::{Edit, Edits},
@@ -70,6 +71,7 @@ impl Rank {
         }
         let claims = plan.claims.iter().map(|claim| (claim.resource, claim.mode));
         self.coherence.wrote(self.cx.now.instant, claims, seq, early_for);
+        early_for.into_iter().for_each(|session| self.coherence.read_early(plan, seq, session));
         seq
     }
 
@@ -80,13 +82,15 @@ impl Rank {
         ) = (task, proposal);
         let id = request.id;
         let conn = self.sessions.change_ended(no, id);
-        let journaled = self.sessions.range_journaled(no).max(plan.depends_on) <= self.cx.db.durable();
-        let early = conn.is_some()
-            && journaled
-            && self.coherence.may_reply_early(&self.cx, no, &plan, self.txns.locks());
-
         let made_directory = directory_made_at(self.cx.id, &request.change, outcome);
-        self.coherence.update_write_grants(&mut self.cx, Some(no), &plan, &mut edits);
+        let uncovered = self.coherence.use_intents(&mut self.cx, no, &plan);
+        let has_its_range = self.sessions.range_journaled(no) <= self.cx.db.durable();
+        let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
+        let late = late.or((!has_its_range).then_some(Late::NoIntent));
+        let early = conn.is_some() && late.is_none();
+        late.into_iter().for_each(|late| self.count_late(late));
+
+        self.coherence.earn_intents(&mut self.cx, no, &plan, uncovered, &mut edits);
         if let Some(dir) = made_directory {
             self.coherence.grant_new_directory(&mut self.cx, no, dir, &mut edits);
         }
@@ -138,6 +142,16 @@ impl Rank {
             self.cx.send_after(seq, conn, reply);
         }
         seq
+    }
+
+    fn count_late(&mut self, late: Late) {
+        let counts = &mut self.cx.counters.late_replies_total;
+        *match late {
+            Late::AcrossRanks => &mut counts.across_ranks,
+            Late::ByKind => &mut counts.by_kind,
+            Late::Raced => &mut counts.raced,
+            Late::NoIntent => &mut counts.no_intent,
+        } += 1;
     }
 
     fn tell_background(&mut self, change: &Change, scope: Option<Ino>) {

@@ -10,7 +10,6 @@ use rankfs_proto::{
     ops::Answer,
     time::EVICT_AFTER,
 };
-use rustc_hash::FxHashMap;
 
 use super::Rank;
 use crate::{
@@ -58,13 +57,8 @@ impl Rank {
         let ledger = self.cx.db.ledger();
         let chosen = ledger.sessions.iter().filter(|(no, record)| wanted(**no, record));
         let page: Vec<_> = chosen.map(|(no, _)| no).k_smallest(self.cx.budget.limits().turn).collect();
-        self.cx.budget.count_entries(ledger.sessions.len() + ledger.write_grants.len());
+        self.cx.budget.count_entries(ledger.sessions.len());
         self.cx.budget.count(page.len());
-        let mut write_grants = FxHashMap::<SessionNo, u64>::default();
-        let sharers = ledger.prefix_grants.values().flat_map(|sharers| sharers.sessions());
-        for no in ledger.write_grants.values().copied().chain(sharers) {
-            *write_grants.entry(no).or_default() += 1;
-        }
         let clients = page.into_iter().filter_map(|no| {
             let ((connected, silence), record) =
                 (self.sessions.contact(*no, self.cx.now.instant)?, ledger.sessions.get(no)?);
@@ -78,7 +72,7 @@ impl Rank {
                 silent_ms: silence.as_millis() as u64,
                 capabilities: self.coherence.capabilities_of(*no) as u64,
                 read_grants: record.read_grants.len() as u64,
-                write_grants: write_grants.get(no).copied().unwrap_or(0),
+                intents: record.intents.len() as u64,
             })
         });
         clients.collect()
@@ -137,7 +131,7 @@ impl Rank {
                 )
             }
             Wait::Session(no) if self.coherence.absent().contains(no) => format!(
-                "{}, which has a grant there and is not back; it is evicted after {EVICT_AFTER:?} of silence",
+                "{}, which may have changed or cached it and is not back; it is evicted after {EVICT_AFTER:?} of silence",
                 self.cx.name_of(no)
             ),
             Wait::Session(no) => format!("{} to empty its cache", self.cx.name_of(no)),

@@ -264,7 +264,7 @@ impl Rank {
             self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.sessions.judge_silence(&mut self.cx, &self.coherence);
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);
-            self.coherence.drop_idle_write_grants(&mut self.cx);
+            self.coherence.drop_idle_intents(&mut self.cx);
         }
     }
 

@@ -70,9 +70,9 @@ impl Sessions {
         no: SessionNo,
         tombstone: bool,
     ) -> Seq {
-        // Its grants and tasks are found by looking through everybody's.
+        // Its tasks are found by looking through everybody's.
         let ledger = cx.db.ledger();
-        let others = ledger.write_grants.len() + ledger.prefix_grants.len() + cx.tasks.waits();
+        let others = cx.tasks.waits();
         let own =
             ledger.sessions.get(&no).map_or(0, |record| record.read_grants.len() + record.results.len());
         cx.budget.count_entries(own + others);

@@ -14,7 +14,7 @@ pub fn needed_for(plan: &Plan, born: Timestamp) -> Option<NameLock> {
     let mut locks = Vec::new();
     for key in plan.local.writes.keys() {
         if let Key::Entry(dir, _) = *key {
-            locks.extend([(key.resource(), Mode::Exclusive), (Resource::counts(dir), Mode::Intent)]);
+            locks.extend([(key.resource(), Mode::Exclusive), (Resource::counts(dir), Mode::Adjusting)]);
         }
     }
     Some(NameLock { until, born, locks })

@@ -15,7 +15,7 @@ use crate::{
     coherence::Coherence,
     context::Context,
     host::{Actor, operate},
-    ledger::{Edit, Edits, Prepared, Share},
+    ledger::{Edit, Prepared, Share},
     tasks::{Goal, Interrupt, Progress, Wait},
 };
 
@@ -125,16 +125,13 @@ impl Transactions {
             }
         }
 
-        let mut edits = Edits::new();
-        coherence.update_write_grants(cx, None, &plan, &mut edits);
         self.locks.take((incoming.born, txn), &locks);
         let share = Share {
             part: Part { reads: Default::default(), ..part.clone() },
             tombstones: tombstones.clone(),
         };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, share, acknowledged_durably });
-        edits.push(Edit::Prepare { txn, prepared });
-        let seq = cx.db.commit([], edits);
+        let seq = cx.edit_ledger(Edit::Prepare { txn, prepared });
         cx.send_after(seq, incoming.conn, PeerMessage::Vote { txn, yes: true });
         Ok(())
     }

@@ -78,7 +78,7 @@ fn as_table(survey: Survey<ClientInfo>) -> String {
             state.to_owned(),
             format!("{} s", item.silent_ms / 1000),
             item.capabilities.to_string(),
-            format!("{} read, {} write", item.read_grants, item.write_grants),
+            format!("{} read, {} write", item.read_grants, item.intents),
         ]
     });
     table(["CLIENT", "ON", "CREDENTIAL", "RANK", "STATE", "SILENT", "CAPABILITIES", "GRANTS"], rows)

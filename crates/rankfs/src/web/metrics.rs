@@ -71,6 +71,13 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
         });
         registry.register(name, help, family);
     }
+    let late = Family::<Labels, Counter>::default();
+    for (info, report) in reports() {
+        for (reason, count) in report.counters.late_replies_total.by_reason() {
+            late.get_or_create(&[label(info), vec![("reason", reason.to_owned())]].concat()).inc_by(count);
+        }
+    }
+    registry.register("late_replies", "Changes that were answered only when safe, by the reason", late);
     for &(name, help, value) in LEVELS {
         gauge(
             registry,

@@ -107,7 +107,7 @@ is_noticed! {
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
     #[ignore = "slow"] a_glimpse_is_noticed: NoHiding => Linearizable, "--seconds 30 --store rados --overlap 1 --faults lose-changes";
-    #[ignore = "slow"] an_ignored_grant_is_noticed: NoGrants => Linearizable, "--seconds 60 --faults kill-holder,zombie --witnesses 0";
+    #[ignore = "slow"] an_ignored_grant_is_noticed: NoIntentLocks => Linearizable, "--seconds 60 --faults kill-holder,zombie --witnesses 0";
     #[ignore = "slow"] an_unwitnessed_reply_is_noticed: Unwitnessed => Linearizable, "--seconds 40 --store rados --faults kill-past-witness";
     #[ignore = "slow"] one_witness_of_two_is_noticed: OneWitnessOfTwo => Linearizable, "--seconds 60 --store rados --overlap 1 --faults kill-past-witness --witnesses 2";
     #[ignore = "slow"] a_witness_with_no_memory_is_noticed: RestartedWitnessAnswers => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";

@@ -39,9 +39,9 @@ fn get(cluster: &Harness, path: &str) -> String {
     fetch().unwrap_or_default()
 }
 
-/// A new directory comes with a write grant, which lapses after two idle seconds. So this makes
+/// A new directory comes with an intent, which lapses after two idle seconds. So this makes
 /// directories until the answer comes with most of that time still left, and returns the last one's name.
-async fn earn_a_fresh_grant(session: &mut Raw) -> String {
+async fn earn_a_fresh_intent(session: &mut Raw) -> String {
     let mut id = 0;
     loop {
         let (name, asked) = (format!("dir{id}"), Instant::now());
@@ -57,7 +57,7 @@ async fn earn_a_fresh_grant(session: &mut Raw) -> String {
 async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harness) {
     let holder = cluster.holder(0).await.unwrap();
     let mut dead = Raw::join(cluster, 0xdead, 0).await;
-    let dir = within("a fresh grant", earn_a_fresh_grant(&mut dead)).await;
+    let dir = within("a fresh intent", earn_a_fresh_intent(&mut dead)).await;
     let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();
     let id = sessions.iter().find(|at| at["label"] == "raw").unwrap()["client"].as_str().unwrap().to_owned();
     cluster.kill(&holder).await;
@@ -67,7 +67,7 @@ async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harne
     eventually("status gives the remedy", async || cluster.run("status").contains("`rankfs client evict`"))
         .await;
     eventually("the job is listed", async || {
-        cluster.run("blocked").contains(&format!("client {id} (raw), which has a grant"))
+        cluster.run("blocked").contains(&format!("client {id} (raw), which may have changed"))
     })
     .await;
     let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();

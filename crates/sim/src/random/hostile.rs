@@ -74,7 +74,7 @@ pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
             // Only its attributes, since the locks that the client took there end with its sessions.
             expelled = look_at(&mut cluster, &[leaving])[..1].to_vec();
         }
-        // A successor inherits the write grants that the client still has there.
+        // A successor inherits the intents that the client still has there.
         if let Some(holder) = cluster.holder(0).filter(|_| kills && !expelled.is_empty())
             && cluster.history.records[expelled[0]].is_finished()
             && cluster.can_suffer(&Fault::Kill(holder))

@@ -23,7 +23,7 @@ pub enum Jobs {
     /// Any call, anywhere. Every tenth seed is as under `large`
     #[default]
     Mixed,
-    /// Every worker mostly keeps to files of its own in a shared directory, and so earns prefix grants
+    /// Every worker mostly keeps to files of its own in a shared directory, so all have early replies there
     Sharing,
     /// Either of those, through faults that last about as long as an eviction takes
     Outages,
@@ -77,7 +77,7 @@ pub struct Plan {
     pub import: Option<RankId>,
     /// Before the audit, so that it sees only what is in the store.
     pub kill_all: bool,
-    /// Each client begins the names that it invents with a letter of its own, and so earns prefix grants.
+    /// Each client begins the names that it invents with a letter of its own, so that they seldom race.
     pub initials: bool,
 }
 
@@ -149,7 +149,7 @@ impl Plan {
         Plan { outages: dice.one_of(&[0.05, 0.3, 0.6]), ..self }
     }
 
-    /// The calls that a prefix grant covers come often, and the others now and then cut across them.
+    /// The calls that need not race with a neighbour's come often, and the others now and then cut across them.
     fn sharing(mut self, dice: &mut Dice) -> Plan {
         let covered = [Kind::Create, Kind::Unlink, Kind::Rename, Kind::SetAttr, Kind::SetXattr, Kind::Write];
         let emphasis = dice.one_of(&[5, 20, 80]);

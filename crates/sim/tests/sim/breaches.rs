@@ -10,7 +10,8 @@ use rankfs_sim::{
 };
 
 use crate::{
-    absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, store_limits, witnesses,
+    absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, shared_directories,
+    store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -96,8 +97,23 @@ fn stall_with_peer() {
 }
 
 #[test]
-fn no_grants() {
-    is_noticed(Breach::NoGrants, exactly_once::race_a_late_replay);
+fn no_intent_locks() {
+    is_noticed(Breach::NoIntentLocks, exactly_once::race_a_late_replay);
+}
+
+#[test]
+fn no_read_conflicts() {
+    is_noticed_by_script(Breach::NoReadConflicts, shared_directories::remove_a_name_behind_an_early_refusal);
+}
+
+#[test]
+fn undurable_intents() {
+    is_noticed_by_script(Breach::UndurableIntents, shared_directories::crash_before_an_intent_is_durable);
+}
+
+#[test]
+fn shallow_intents() {
+    is_noticed_by_script(Breach::ShallowIntents, shared_directories::lose_a_change_deep_in_a_subtree);
 }
 
 #[test]

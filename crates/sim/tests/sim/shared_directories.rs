@@ -1,4 +1,4 @@
-//! Several writers in one directory, each with early replies for names of its own.
+//! Several writers in one directory, each with early replies unless it races with another.
 
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
@@ -12,7 +12,7 @@ use rankfs_sim::{
 
 use crate::scene::*;
 
-/// A has earned the names `a.*` and B the names `b.*`. Also returns the file `a.1`, which A made.
+/// A and B have both earned an intent for the directory. Also returns the file `a.1`, which A made.
 fn share() -> (Scene, Handle, Handle) {
     let mut scene = Scene::new(1, 1);
     let dir = scene.dirs[0];
@@ -43,21 +43,22 @@ fn sharers_replay_their_early_changes_without_waiting_for_each_other() {
 }
 
 #[test]
-fn a_dead_sharer_blocks_only_its_own_names_its_own_files_and_the_directory_as_a_whole() {
+fn without_a_witness_a_dead_sharer_blocks_its_directory_and_nothing_else() {
     let (mut scene, dir, file) = share();
+    let below = scene.own_dir(B, 0);
     let (node, died) = (scene.clients[A], scene.now());
     scene.inflict(Fault::Death(node));
     scene.fail_over(0);
-    assert!(scene.exists(C, dir, "b.1") && !scene.exists(C, dir, "c") && scene.now() - died < seconds(3));
-    // It had a read grant too.
-    scene.promptly(B, create(dir, "b.4"), seconds(12));
-    scene.promptly(C, create(dir, "c"), seconds(1));
+    assert!(scene.exists(C, dir, "own1") && !scene.exists(C, below, "c") && scene.now() - died < seconds(3));
+    scene.promptly(B, create(below, "b"), seconds(1));
 
     let blocked = [
         scene.begin_lookup(C, dir, "a.9"),
         scene.begin_read(C, Read::GetAttr { node: file }),
         scene.begin_read(C, Read::GetAttr { node: dir }),
         scene.begin(C, chmod(dir, 0o700)),
+        // B has an intent there too, which lets only its replays through.
+        scene.begin(B, create(dir, "b.4")),
     ];
     let until_42 = seconds(42) - (scene.now() - died);
     scene.run_for(until_42);
@@ -74,6 +75,7 @@ fn nothing_that_depends_on_another_sharer_is_answered_before_it_is_durable() {
     let stall = scene.stall_journal(0);
     scene.early(A, create(dir, "a.4"));
     scene.early(B, create(dir, "b.4"));
+    scene.early(A, chmod(file, 0o640));
     let held = [
         scene.begin_read(B, Read::GetAttr { node: dir }),
         scene.begin(B, chmod(file, 0o600)),
@@ -89,10 +91,107 @@ fn nothing_that_depends_on_another_sharer_is_answered_before_it_is_durable() {
 
 /// A replay would put it before or after another sharer's creations, as they happened to arrive.
 #[test]
-fn setting_a_shared_directorys_times_is_never_answered_early() {
+fn setting_a_directorys_times_races_with_another_sharers_creation_in_either_order() {
+    for touches_first in [true, false] {
+        let (mut scene, dir, _) = share();
+        let touch =
+            Change::SetAttr { node: dir, set: SetAttr { mtime: Some(SetTime::Now), ..SetAttr::default() } };
+        let mut calls = [(B, touch), (A, create(dir, "a.4"))];
+        calls.rotate_left(usize::from(!touches_first));
+        let [(first, early), (second, late)] = calls;
+        let stall = scene.stall_journal(0);
+        scene.early(first, early);
+        let late = scene.begin(second, late);
+        scene.stays_blocked(late, millis(100));
+        scene.lift(stall);
+        scene.end();
+    }
+}
+
+/// If both were early and B's replay came first, A's would succeed after it had been refused.
+pub fn remove_a_name_behind_an_early_refusal() {
     let (mut scene, dir, _) = share();
-    let touch = SetAttr { mtime: Some(SetTime::Now), ..SetAttr::default() };
-    let call = scene.begin(B, Change::SetAttr { node: dir, set: touch });
-    assert!(matches!(scene.answer(call), Ok(Value::Changed { early: false, .. })));
+    scene.stall_journal(0);
+    scene.early(A, create(dir, "b.1"));
+    scene.begin(B, unlink(dir, "b.1"));
+    scene.run_for(millis(100));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.run_for(seconds(2));
+    scene.lift(away);
+    scene.end();
+}
+
+#[test]
+fn a_change_is_not_early_while_anothers_early_change_rests_on_what_it_writes() {
+    remove_a_name_behind_an_early_refusal();
+}
+
+/// The third change follows the one that earned the intent at once, so a crash can lose both.
+pub fn crash_before_an_intent_is_durable() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "1", Kind::File);
+    scene.stall_journal(0);
+    for name in ["2", "3"] {
+        scene.begin(A, create(dir, name));
+    }
+    scene.run_for(millis(50));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.exists(C, dir, "3");
+    scene.lift(away);
+    scene.end();
+}
+
+#[test]
+fn an_intent_counts_only_once_it_is_durable() {
+    crash_before_an_intent_is_durable();
+}
+
+/// A works in three of C's directories, and so earns an intent for the one above them.
+pub fn lose_a_change_deep_in_a_subtree() {
+    let mut scene = Scene::new(1, 1);
+    let top = scene.own_dir(C, 0);
+    let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
+    let deep = scene.by(C).make(branches[3], "deep", Kind::Directory);
+    let file = scene.by(C).make(deep, "of C", Kind::File);
+    for &branch in &branches[..3] {
+        scene.by(A).make(branch, "f", Kind::File);
+    }
+    scene.stall_journal(0);
+    scene.early(A, link(file, branches[3], "linked"));
+    scene.early(A, unlink(deep, "of C"));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    assert!(!scene.exists(B, scene.dirs[0], "outside"));
+    let look = scene.begin_lookup(B, deep, "of C");
+    scene.run_for(seconds(5));
+    scene.lift(away);
+    scene.finish(look);
+    scene.end();
+}
+
+#[test]
+fn an_intent_for_a_subtree_covers_links_and_anothers_files_and_locks_all_below_it() {
+    lose_a_change_deep_in_a_subtree();
+}
+
+#[test]
+fn a_file_that_many_link_is_not_locked_by_a_dead_one() {
+    let mut scene = Scene::new(1, 1);
+    let references = scene.own_dir(C, 0);
+    let file = scene.by(C).make(references, "genome", Kind::File);
+    let dirs = [A, B].map(|client| (client, scene.own_dir(client, 0)));
+    for round in 0..30 {
+        for (client, own) in dirs {
+            scene.by(client).change(link(file, own, &format!("{round}")));
+        }
+        scene.run_for(millis(100));
+    }
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    scene.promptly(B, link(file, dirs[1].1, "after"), seconds(2));
     scene.end();
 }

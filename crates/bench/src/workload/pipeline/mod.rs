@@ -110,7 +110,7 @@ impl Site {
         self.layout.subtree(self.home(job).0).join(format_args!("job{job}"))
     }
 
-    /// A dead client leaves write grants where it published and read grants where it watched.
+    /// A dead client leaves intents where it published and read grants where it watched.
     fn out_dir(&self, job: usize) -> Place {
         let mut doomed =
             (0..self.pipeline.teams * Pipeline::TEAM).rev().take_while(|&job| self.is_doomed(job));

@@ -238,7 +238,7 @@ async fn no_forged_replay_leads_out() {
         forged.retain(|change| change.home().rank == rank);
         let mut ids = 0..;
 
-        // It earns what write grants it can: at home, by failing outside, and through a hard link.
+        // It earns what intents it can: at home, by failing outside, and through a hard link.
         let mut raw = Raw::hello(&scene.cluster, "lab", rank, 1, 0).await.ready().await;
         raw.caller = with(scene.token("lab", own, "shared").await);
         let relink = Change::Link { file: shared, dir: own, name: Name::new("x") };

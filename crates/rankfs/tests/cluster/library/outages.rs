@@ -125,7 +125,7 @@ impl Accident {
             }
         })
         .await;
-        // The server stops first, so that it cannot notice the client's silence and end its write grant.
+        // The server stops first, so that it cannot notice the client's silence and end its intent.
         rig.pause(&holder);
         let (frozen, at) = (victim.freeze().await, Instant::now());
         if witness == Witness::Restarts {

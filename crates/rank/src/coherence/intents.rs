@@ -1,0 +1,298 @@
+//! Intents: where a session may be answered early.
+//!
+//! An intent is a journaled note that a session is changing things in a directory, or in the subtree below it. Any
+//! number of sessions may have one in the same place. It does nothing while its holder lives. But if a successor may
+//! have lost the session's early changes, it keeps others out until the session has replayed them (`absent.rs`).
+//!
+//! Each intent is a place that a dead client could block, so it is given late and dropped soon: with a session's second
+//! change in a directory, or when it keeps coming to new branches of one.
+//!
+//! The holder drops an idle intent without asking, because
+//! the edit that drops it follows every early change in the journal.
+
+use std::time::Duration;
+
+use rankfs_database::{Database, Miss};
+use rankfs_namespace::{
+    Mode, Plan,
+    rows::{self, Key, Place, SessionNo},
+};
+use rankfs_proto::{Ino, Instant, Resource, mark, probe::Breach};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Coherence, undurable::Grant};
+use crate::{
+    context::Context,
+    ledger::{Edit, Edits, Ledger, Reach},
+    locks::Locks,
+};
+
+const IDLE: Duration = Duration::from_secs(2);
+/// A session with this many earns no more until some have been dropped.
+const MAX_INTENTS: usize = 4096;
+/// How far below its directory an intent for a subtree reaches. It bounds each look for one.
+const LEVELS: usize = 8;
+const BRANCHES_COUNT_FOR: Duration = Duration::from_secs(10);
+
+/// What this holder knows of intents beyond the ledger. It only guides which are given and dropped.
+#[derive(Default)]
+pub struct Intents {
+    /// For each intent, and for each directory in which a session has made one change without one.
+    idle_at: FxHashMap<(SessionNo, Ino), Instant>,
+    branches: FxHashMap<(SessionNo, Ino), Branches>,
+    /// By directory, who last linked or unlinked one of its files that have several names.
+    linkers: FxHashMap<Ino, Linker>,
+}
+
+/// The subdirectories of one directory below which one session has lately lacked an intent.
+#[derive(Default)]
+struct Branches {
+    branches: SmallVec<[Ino; 4]>,
+    until: Instant,
+}
+
+struct Linker {
+    session: SessionNo,
+    idle_at: Instant,
+    shared_until: Instant,
+}
+
+/// Why a change cannot be answered before it is durable.
+#[derive(Clone, Copy)]
+pub enum Late {
+    AcrossRanks,
+    ByKind,
+    Raced,
+    NoIntent,
+}
+
+/// The directories that a plan touches and that none of its session's intents covers.
+pub type Uncovered = SmallVec<[Ino; 4]>;
+
+/// A directory on this rank.
+#[derive(Clone, Copy)]
+pub struct Level {
+    pub parent: Ino,
+    owner: u32,
+}
+
+/// None for the root, and for a directory that is on another rank or does not exist yet.
+pub fn level_of(db: &mut Database<Ledger>, dir: Ino) -> Result<Option<Level>, Miss> {
+    Ok(match db.get(&Key::Inode(dir).encode())?.and_then(rows::decode) {
+        Some(Place::Here(inode)) if dir != Ino::ROOT => {
+            Some(Level { parent: inode.parent, owner: inode.core.uid })
+        }
+        _ => None,
+    })
+}
+
+/// Offers `visit` each directory whose intent could cover `dir`, from the bottom up, with the reach that it would need.
+/// Stops at the first answer.
+pub fn search_upwards<T>(
+    db: &mut Database<Ledger>,
+    mut dir: Ino,
+    mut visit: impl FnMut(&Ledger, Ino, Reach) -> Option<T>,
+) -> Result<Option<T>, Miss> {
+    let mut found = visit(db.ledger(), dir, Reach::Directory);
+    for _ in 0..LEVELS {
+        let Some(level) = (if found.is_none() { level_of(db, dir)? } else { None }) else { break };
+        dir = level.parent;
+        found = visit(db.ledger(), dir, Reach::Subtree);
+    }
+    Ok(found)
+}
+
+impl Coherence {
+    /// The session's intent that covers the directory, as a successor would find it.
+    fn covering(&self, db: &mut Database<Ledger>, session: SessionNo, dir: Ino) -> Result<Option<Ino>, Miss> {
+        let durable = db.durable();
+        let found = search_upwards(db, dir, |ledger, top, needed| {
+            let reach = ledger.sessions.get(&session)?.intents.get(&top);
+            let is_durable = || {
+                !self.undurable.includes(Grant::Intent(session, top)) || Breach::UndurableIntents.planted()
+            };
+            if reach.is_some_and(|&reach| reach >= needed) && is_durable() {
+                return Some(Some(top));
+            }
+            // A successor might find this directory under another parent.
+            (self.undurable.hidden_until(Resource::core(top), Some(session)) > durable).then_some(None)
+        });
+        found.map(Option::flatten)
+    }
+
+    /// Whether a replay lies where its session's intents have kept everyone else out.
+    pub fn is_within_intents(&self, cx: &mut Context, session: SessionNo, plan: &Plan) -> Result<bool, Miss> {
+        for dir in plan.scopes() {
+            let intent = search_upwards(&mut cx.db, dir, |ledger, top, needed| {
+                ledger.sessions.get(&session)?.intents.get(&top).filter(|&&reach| reach >= needed).map(drop)
+            });
+            if intent?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(plan.remote.is_empty() && !plan.safe_only)
+    }
+
+    /// Finds the intents that cover a change, and keeps them from going idle.
+    pub fn use_intents(&mut self, cx: &mut Context, session: SessionNo, plan: &Plan) -> Uncovered {
+        let mut uncovered = Uncovered::new();
+        if plan.safe_only || !plan.remote.is_empty() {
+            return uncovered;
+        }
+        let now = cx.now.instant;
+        for dir in plan.scopes() {
+            let deserves = !plan.earns_no_intent && !self.intents.is_linked_by_many(dir, session, plan, now);
+            match self.covering(&mut cx.db, session, dir) {
+                Ok(Some(top)) if deserves => _ = self.intents.idle_at.insert((session, top), now + IDLE),
+                Ok(Some(_)) => {}
+                Ok(None) | Err(_) => uncovered.push(dir),
+            }
+        }
+        uncovered
+    }
+
+    /// The conflict rule. An early change rests only on durable records and on its own session's early changes, and
+    /// writes nothing that another's has read. So each session can replay its own without regard to the others.
+    pub fn why_late(
+        &self,
+        cx: &Context,
+        locks: &Locks,
+        session: SessionNo,
+        plan: &Plan,
+        uncovered: &Uncovered,
+    ) -> Option<Late> {
+        let durable = cx.db.durable();
+        let raced = || {
+            plan.claims.iter().any(|claim| {
+                locks.is_held(claim.resource)
+                    || self.undurable.includes(Grant::Unlocked(claim.resource))
+                    || (claim.mode != Mode::Shared
+                        && self.undurable.read_until(claim.resource, session) > durable)
+            })
+        };
+        if !plan.remote.is_empty() {
+            Some(Late::AcrossRanks)
+        } else if plan.safe_only || plan.claims.is_empty() {
+            Some(Late::ByKind)
+        } else if !uncovered.is_empty() {
+            Some(Late::NoIntent)
+        } else {
+            (plan.depends_on > durable || raced()).then_some(Late::Raced)
+        }
+    }
+
+    /// Adds to a change's record the intents that it has earned.
+    pub fn earn_intents(
+        &mut self,
+        cx: &mut Context,
+        session: SessionNo,
+        plan: &Plan,
+        uncovered: Uncovered,
+        edits: &mut Edits,
+    ) {
+        if plan.earns_no_intent || plan.local.changes_nothing() {
+            return;
+        }
+        let now = cx.now.instant;
+        for dir in uncovered {
+            if self.intents.is_linked_by_many(dir, session, plan, now) {
+                continue;
+            }
+            let is_second =
+                self.intents.idle_at.insert((session, dir), now + IDLE).is_some_and(|idle_at| now < idle_at);
+            let (dir, reach) = match self.intents.widen(cx, session, dir) {
+                Some(top) => (top, Reach::Subtree),
+                None if is_second => (dir, Reach::Directory),
+                None => continue,
+            };
+            let Some(record) = cx.db.ledger().sessions.get(&session) else { return };
+            if record.intents.get(&dir) < Some(&reach) && record.intents.len() < MAX_INTENTS {
+                edits.push(Edit::Intent { session, dir, reach });
+                self.undurable.granted(Grant::Intent(session, dir), cx.db.submitted() + 1);
+                self.intents.idle_at.insert((session, dir), now + IDLE);
+            }
+        }
+    }
+
+    /// A directory's maker is likely to fill it. What it gets here counts at once: if the record is lost so is the
+    /// directory, and the replay gives it again.
+    pub fn grant_new_directory(&mut self, cx: &mut Context, session: SessionNo, dir: Ino, edits: &mut Edits) {
+        let is_replay = self.absent.contains(session);
+        let record = cx.db.ledger().sessions.get(&session);
+        if is_replay || record.is_some_and(|record| record.intents.len() < MAX_INTENTS) {
+            edits.push(Edit::Intent { session, dir, reach: Reach::Directory });
+            self.intents.idle_at.insert((session, dir), cx.now.instant + IDLE);
+            self.absent.add_intent(session, dir, Reach::Directory);
+        }
+        let may_cache = self.sessions.get(&session).is_some_and(|it| it.account.may_cache());
+        if is_replay || (may_cache && self.has_room_for_read_grant(cx, session)) {
+            edits.push(Edit::ReadGrant { session, dir });
+        }
+    }
+
+    pub fn drop_idle_intents(&mut self, cx: &mut Context) {
+        let (now, intents) = (cx.now.instant, &mut self.intents);
+        intents.idle_at.retain(|_, idle_at| now < *idle_at);
+        intents.branches.retain(|_, branches| now < branches.until);
+        intents.linkers.retain(|_, linker| now < linker.idle_at);
+        let ledger = cx.db.ledger();
+        let present = ledger.sessions.iter().filter(|(session, _)| !ledger.owe_replays.contains(session));
+        let held =
+            present.flat_map(|(&session, record)| record.intents.keys().map(move |&dir| (session, dir)));
+        // The rest are still idle at the next upkeep.
+        let idle = held.filter(|intent| !intents.idle_at.contains_key(intent)).take(cx.budget.limits().step);
+        let edits: Vec<_> = idle.map(|(session, dir)| Edit::DropIntent { session, dir }).collect();
+        if !edits.is_empty() {
+            cx.budget.count_entries(edits.len());
+            cx.db.commit([], edits);
+        }
+    }
+}
+
+impl Intents {
+    /// Counts a directory in which the session lacked an intent. Returns a directory above it that deserves one for its
+    /// whole subtree, because the session keeps coming to new branches of it, as `rm -r` and a pipeline's tasks do.
+    ///
+    /// It looks no further up than the directories have one owner, so a node that works for three users does not get
+    /// an intent for everybody's files.
+    fn widen(&mut self, cx: &mut Context, session: SessionNo, mut dir: Ino) -> Option<Ino> {
+        let enough = cx.budget.limits().branches;
+        let mut level = level_of(&mut cx.db, dir).ok()??;
+        for _ in 0..LEVELS {
+            let above =
+                level_of(&mut cx.db, level.parent).ok()?.filter(|above| above.owner == level.owner)?;
+            let Branches { branches, until } = self.branches.entry((session, level.parent)).or_default();
+            *until = cx.now.instant + BRANCHES_COUNT_FOR;
+            if !branches.contains(&dir) && branches.len() < enough {
+                branches.push(dir);
+            }
+            if branches.len() == enough {
+                mark!("rank: gives an intent for a subtree");
+                return Some(level.parent);
+            }
+            (dir, level) = (level.parent, above);
+        }
+        None
+    }
+
+    /// Whether all that the plan does in `dir` is to count the links of a file that has several, as others lately have
+    /// there too. Every job links the same reference, and an intent would let any dead one lock it for all.
+    fn is_linked_by_many(&mut self, dir: Ino, session: SessionNo, plan: &Plan, now: Instant) -> bool {
+        let mut written = plan
+            .claims
+            .iter()
+            .filter(|claim| claim.scope == Some(dir) && claim.mode != Mode::Shared)
+            .peekable();
+        // Only the counts of a file with several names change without a revoke.
+        if written.peek().is_none() || written.any(|claim| claim.revokes) {
+            return false;
+        }
+        let linker = self.linkers.entry(dir).or_insert(Linker { session, idle_at: now, shared_until: now });
+        if linker.session != session && now < linker.idle_at {
+            linker.shared_until = now + IDLE;
+        }
+        (linker.session, linker.idle_at) = (session, now + IDLE);
+        now < linker.shared_until
+    }
+}
