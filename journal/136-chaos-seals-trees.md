@@ -21,7 +21,8 @@ The only excuse is an eviction: a client that faults could have evicted may see 
 The rule that a removed tree is freed is checked only at the end, when the mounts have gone.
 
 ## Results
-Debug builds, with three or more runs at once on 8 cores, and so with `--starved`. The first eight runs are of `0802981`'s mends, just before they were rebased. **Every run is listed.**
+Debug builds, with two or three runs at once on 8 cores, and all but the first two with `--starved`. The first eight runs are of `0802981`'s mends, just before they were rebased.
+The last five also have `d6c97a0`'s cache lease of one second. **Every run is listed.**
 
 | Seeds | Store, mounts and faults | Faults | Takeovers | Trees sealed | Looks | Changes made, and refused | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -30,12 +31,14 @@ Debug builds, with three or more runs at once on 8 cores, and so with `--starved
 | 13502-13504 | Local, 5, kills of holders, drains, zombies and evictions | 192 | 191 | 91 | 5,515 | 458, 9,135 | Kept |
 | 13505 | Local, 2, all, beside every other job | 46 | 27 | 5 | 365 | 17, 676 | Kept |
 | 13506, 13507 | RADOS, 4, all | 128 | 73 | 37 | 1,650 | 176, 2,578 | Kept |
+| 13511-13513 | Local, 5, as 13502 with pauses of clients and partitions too | 219 | 179 | 142 | 8,181 | 803, 13,156 | Kept |
+| 13514, 13515 | RADOS, 4, all | 121 | 77 | 70 | 3,604 | 247, 6,127 | Kept |
 
-Few trees are sealed under all faults, because a seal waits for every rank and every client. That is why most runs leave out the faults that kill clients or stall the store.
+Few trees are sealed under all faults, because a seal waits for every rank and every client. That is why six runs leave out the faults that kill clients or stall the store.
 
 | Planted breach, with no faults | Findings |
 |---|---|
-| `NoVoiding` | `SealedTrees` 144, the first after 3 s. Opens with `O_CREAT` then hang, as the client's sealed page and the rank disagree for good, so this run takes five minutes |
+| `NoVoiding` | `SealedTrees` 144, the first after 3 s. Opens with `O_CREAT` then hang (by my reading, because the client's sealed page and the rank disagree for good), so this run takes five minutes |
 | `HeldTreeGoes` | `RemovedTrees` 905 |
 | `NoRevoke` | `Versions` 36, `SealedTrees` 139 |
 
