@@ -186,3 +186,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The chaos tests of `NoReplay` and `NoGrants` pass `--witnesses 0`, and `lose-changes` also kills the standbys | With a witness a killed holder leaves nothing to replay, lock or lose, so they would notice nothing. The breaches, lengths and verdicts are the same | Not checked yet |
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Not checked yet |
 | Chaos's usual jobs gain `publish`, `meddle` and `launch`, with rules of their own and a last change by the audit ([136](136-chaos-seals-trees.md)). So `a_short_run_of_jobs_keeps_every_promise_about_contents` runs them too | Chaos did not seal. No older rule, limit or job changed, but the same seed now draws other calls | Not checked yet |
+| Three scripts in `shared_directories.rs` are replaced. A dead sharer with no witness now blocks its whole directory, where it blocked only its own names and files. Setting a shared directory's times, or changing another's file, must wait only if it races | Prefix grants are gone ([142](142-intents.md)). The first asks less of the system without a witness, by design. The other two now stage the race, the times in both orders | Not checked yet |

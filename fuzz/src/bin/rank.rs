@@ -51,7 +51,7 @@ fn new_rank() -> Rank {
     let quarantine = rankfs_rank::quarantine::Quarantine::new(data.clone(), (0, 1), Default::default());
     Rank::new(
         Now::default(),
-        Setup { rank: 0, epoch: 1, database, data, map, limits: Default::default(), quarantine, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0 },
+        Setup { rank: 0, epoch: 1, database, data, map, limits: Default::default(), quarantine, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0, witnesses: rankfs_witness::Streams::new(Instant(0), 0, 1, 0, 1 << 32) },
     )
 }
 
