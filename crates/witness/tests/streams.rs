@@ -135,6 +135,17 @@ fn a_silent_witness_hurries_the_journal_and_is_replaced() {
 }
 
 #[test]
+fn a_better_witness_takes_over_and_one_that_is_no_longer_offered_is_left() {
+    let mut rig = Rig::new(1, &["a", "b"]);
+    rig.streams.set_candidates(&["b".into(), "a".into()]);
+    rig.pass(1);
+    assert_eq!(rig.named(), ["b"]);
+    rig.streams.set_candidates(&[]);
+    rig.pass(1);
+    assert_eq!(*rig.streams.cover(), Cover::Clients);
+}
+
+#[test]
 fn at_the_bound_replies_wait_for_the_store_and_the_witness_is_kept() {
     let mut rig = Rig::new(1, &["a"]);
     let early = (0..1000).take_while(|_| rig.change(64 << 10)).count();

@@ -237,15 +237,17 @@ impl Streams {
     }
 
     fn best_cover(&mut self, now: Instant) -> Cover {
-        let place = |stream: &&Stream| self.candidates.iter().position(|it| *it == stream.source.address);
-        let mut ready: Vec<_> = self.streams.iter().filter(|stream| stream.state == State::Ready).collect();
-        // One that the monitors no longer offer is still better than none.
-        ready.sort_by_key(|stream| place(stream).unwrap_or(usize::MAX));
-        let sources: Vec<_> = ready.iter().take(self.wanted).map(|stream| stream.source.clone()).collect();
+        // One that the monitors no longer offer may have had its credential revoked, so it is sent no more.
+        let ready = self.candidates.iter().filter_map(|address| {
+            self.streams.iter().find(|it| it.state == State::Ready && it.source.address == *address)
+        });
+        let sources: Vec<_> = ready.take(self.wanted).map(|stream| stream.source.clone()).collect();
         if !sources.is_empty() {
             self.last_witnessed = now;
             Cover::Witnesses(sources)
-        } else if self.living().next().is_some() && now < self.last_witnessed + TRIAL {
+        } else if self.streams.iter().any(|it| it.state == State::Opening)
+            && now < self.last_witnessed + TRIAL
+        {
             Cover::Nothing
         } else {
             Cover::Clients
