@@ -16,7 +16,8 @@ const FILES: u64 = 10_000_000;
 /// A flood deletes its oldest files, and keeps this many.
 const FLOOD_FILES: u64 = 100_000;
 const CLIENTS: u32 = 64;
-const BYSTANDERS: usize = 16;
+/// So many that one seldom waits behind its own last change.
+const BYSTANDERS: usize = 128;
 const BYSTANDERS_RATE: f64 = 320.0;
 const READERS_RATE: f64 = 1000.0;
 /// Longer than a deleted file waits to be purged.
