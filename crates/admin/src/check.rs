@@ -25,7 +25,7 @@ use rankfs_namespace::{
 };
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
-    Caller, Ino, RankId,
+    Caller, Errno, Ino, RankId,
     control::RankMap,
     ops::{Answer, Query},
     time::{CACHE_LEASE, EVICT_AFTER},
@@ -117,6 +117,7 @@ async fn read_rank(client: &Client, rank: RankId, spill: &Arc<Spill>, progress: 
     while let Some(from) = cursor {
         let (rows, next) = match client.query(rank, Query::Rows { from }).await? {
             Answer::Rows { rows, next } => (rows, next),
+            Answer::Error(Errno::Io) => bail!("a table of rank {rank} is damaged: `rankfs status` names it"),
             Answer::Error(errno) => bail!("rank {rank} does not show its rows: {errno}"),
             other => bail!("rank {rank} answered {other:?}"),
         };

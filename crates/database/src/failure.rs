@@ -8,6 +8,7 @@ use rankfs_store::StoreError;
 use crate::{
     journal::Tail,
     pack::{PackId, Pointer},
+    table::TableId,
 };
 
 /// Why a follower or a database has stopped for good.
@@ -43,6 +44,23 @@ pub enum Failure {
     /// Only the row that points here is lost.
     #[error("a pack is missing or damaged")]
     DamagedPack(Pointer),
+    /// Damage that costs only some rows of this table.
+    #[error("{1}")]
+    InTable(TableId, Box<Failure>),
+}
+
+impl Failure {
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Failure::Damaged(_) | Failure::Missing(_))
+    }
+
+    /// Whichever table it is in.
+    pub(crate) fn is_missing(&self) -> bool {
+        match self {
+            Failure::InTable(_, cause) => cause.is_missing(),
+            other => matches!(other, Failure::Missing(_)),
+        }
+    }
 }
 
 pub type Fallible<T> = Result<T, Failure>;

@@ -12,7 +12,7 @@ use crate::{
     ledger::StoredLedger,
     objects::{Id, Object, Objects},
     pack::Catalog,
-    table::{HotBlocks, Sample, StoredTable},
+    table::{HotBlocks, Sample, StoredTable, TableId},
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Manifest {
     pub tables: Vec<StoredTable>,
     pub sample: Sample,
     pub packs: Catalog,
+    /// The table that the scrub read last.
+    pub scrubbed: TableId,
     /// What the holder had cached, for followers to cache too.
     pub hot: Vec<HotBlocks>,
 }

@@ -212,10 +212,12 @@ impl Objects {
 
     /// For a holder, an object is missing either because a successor dropped it, or through damage.
     pub async fn as_holder<T>(&self, epoch: Epoch, result: Fallible<T>) -> Fallible<T> {
-        let Err(missing @ Failure::Missing(_)) = result else { return result };
+        if !result.as_ref().is_err_and(Failure::is_missing) {
+            return result;
+        }
         match self.find(Object::Manifest).await? {
             Some(guard) if guard.epoch > epoch => Err(Failure::Fenced),
-            _ => Err(missing),
+            _ => result,
         }
     }
 

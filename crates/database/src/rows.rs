@@ -1,11 +1,11 @@
 //! All the rows that no longer change, which a follower builds up and a database inherits.
 
 use crate::{
-    Tuning,
+    Miss, Tuning,
     format::{filter::Hashed, row::Kept},
     manifest::Manifest,
     memory::Recent,
-    table::{ColdPiece, Fetcher, Sample, Tables},
+    table::{Fetcher, Sample, Tables},
     work::Trash,
 };
 
@@ -30,7 +30,7 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get(&mut self, key: Hashed) -> Result<Option<Kept<'_>>, ColdPiece> {
+    pub fn get(&mut self, key: Hashed) -> Result<Option<Kept<'_>>, Miss> {
         if let Some(row) = self.recent.get(key) {
             return Ok(row.kept());
         }
@@ -40,7 +40,7 @@ impl Rows {
             match table.get(key, now) {
                 Ok(None) => {}
                 Ok(Some(value)) => return first_miss.map_or(Ok(value), Err),
-                Err(cold) => first_miss = first_miss.or(Some(self.fetcher.waits.want(cold, now))),
+                Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
             }
         }
         first_miss.map_or(Ok(None), Err)

@@ -53,6 +53,8 @@ pub struct Tuning {
     pub retry_after: Duration,
     /// The delay before looking for leaked objects, and between updates of the list of hot blocks.
     pub tidy_after: Duration,
+    /// The scrub reads every table once in this time.
+    pub scrub_within: Duration,
     /// Take no checkpoint and let the journal grow without bound, to measure a long replay.
     pub hold_checkpoints: bool,
 }
@@ -85,6 +87,7 @@ impl Default for Tuning {
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(500),
             tidy_after: Duration::from_secs(30),
+            scrub_within: Duration::from_secs(24 * 3600),
             hold_checkpoints: false,
         }
     }
@@ -117,6 +120,7 @@ impl Tuning {
             tail_every: Duration::from_millis(100),
             retry_after: Duration::from_millis(20),
             tidy_after: Duration::from_secs(1),
+            scrub_within: Duration::from_secs(60),
             hold_checkpoints: false,
         }
     }

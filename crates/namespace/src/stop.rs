@@ -18,6 +18,9 @@ pub enum Stop {
     Yield,
     /// It needs more work than any task may do.
     OverBudget,
+    /// It needs a row that cannot be read. That is not `Fail`, so that no operation takes it for an answer about
+    /// the namespace. A new request gets EIO, and all other work waits for the row to be restored.
+    Damaged,
     Wait(Obstacle),
 }
 
@@ -53,7 +56,7 @@ impl From<Miss> for Stop {
     fn from(miss: Miss) -> Stop {
         match miss {
             Miss::Cold(cold) => Stop::Wait(Obstacle::Block(cold)),
-            Miss::Damaged => Errno::Io.into(),
+            Miss::Damaged => Stop::Damaged,
         }
     }
 }

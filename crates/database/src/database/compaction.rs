@@ -7,11 +7,11 @@ use rankfs_proto::{machine::Job, mark};
 use super::{Database, Finished};
 use crate::{
     Ledger,
-    failure::Fallible,
+    failure::{Failure, Fallible},
     objects::Id,
     pack::PackId,
     table::{
-        Budget, TableBuilder,
+        Budget, Findings, TableBuilder,
         compact::{Repacking, Rules, Step, Stepped},
         pick_span, table_bytes,
     },
@@ -77,12 +77,17 @@ impl<L: Ledger> Database<L> {
     }
 
     fn begin_compaction(&mut self) {
-        let victims = if self.compactions.is_idle() { self.packs_to_empty() } else { Arc::default() };
+        let all_are_free = self.compactions.is_idle() && self.rows.fetcher.damage.is_empty();
+        let victims = if all_are_free { self.packs_to_empty() } else { Arc::default() };
         let layers = self.rows.tables.layers();
-        let is_busy = |id| self.compactions.running.iter().any(|compaction| compaction.layers.contains(id));
+        let is_busy = |id: &Id| {
+            let mut damaged =
+                self.rows.fetcher.damage.tables().filter_map(|table| self.rows.tables.find(table));
+            damaged.any(|table| table.stored.layer == *id)
+                || self.compactions.running.iter().any(|compaction| compaction.layers.contains(id))
+        };
         let free = &layers[layers.iter().rposition(|layer| is_busy(&layer.id)).map_or(0, |last| last + 1)..];
-        let chosen = if self.compactions.is_idle() && (!victims.is_empty() || self.should_merge_everything())
-        {
+        let chosen = if all_are_free && (!victims.is_empty() || self.should_merge_everything()) {
             (self.compactions.stepped_over, self.compactions.awaits_a_merge) = (0, false);
             self.compactions.must_merge_all = false;
             layers
@@ -140,8 +145,17 @@ impl<L: Ledger> Database<L> {
         true
     }
 
-    /// A step that failed is tried again.
+    /// A step that failed is tried again, unless it met damage. Its compaction then ends where it is.
     pub(super) fn stepped(&mut self, id: Id, result: Fallible<Stepped>) -> Fallible<()> {
+        if let Err(Failure::InTable(table, cause)) = result {
+            self.compactions.running.retain(|compaction| compaction.output != Some(id));
+            self.garbage.suspect_leak(self.last_poll + self.tuning.tidy_after);
+            self.packs.has_changed = true;
+            let mut findings = Findings::default();
+            findings.note::<()>(None, Err(*cause))?;
+            self.rows.fetcher.damage.add(table, findings);
+            return Ok(());
+        }
         let compaction = self.compactions.running.iter_mut().find(|compaction| compaction.output == Some(id));
         let compaction = compaction.expect("it was running");
         compaction.output = None;

@@ -8,7 +8,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Space, StoreError};
 
-use super::{Database, Packs, checkpoint::Written, throttle::SLOW_APPEND};
+use super::{Database, Packs, checkpoint::Written, scrub::Purpose, throttle::SLOW_APPEND};
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
@@ -17,7 +17,7 @@ use crate::{
     objects::{Id, Object},
     pack::{FetchedPages, PackId},
     rows::Rows,
-    table::{Fetched, compact::Stepped},
+    table::{Fetched, Findings, TableId, compact::Stepped},
     work::{Jobs, Outcome},
 };
 
@@ -77,6 +77,7 @@ pub enum Finished {
     Pages(FetchedPages),
     PackDeletion(PackId, Fallible<()>),
     Probe(Fallible<()>),
+    Scrub(Purpose, TableId, Fallible<Findings>),
 }
 
 impl<L: Ledger> From<Finished> for Outcome<L> {
@@ -125,6 +126,7 @@ impl<L: Ledger> Database<L> {
             self.lapse_reservations(now);
             self.collect_garbage(now, jobs);
             self.watch_space(jobs);
+            self.scrub(now, jobs);
         }
         if upkeep && is_open(Lane::PackUpkeep) {
             self.tend_packs(now, jobs);
@@ -176,6 +178,9 @@ impl<L: Ledger> Database<L> {
                 (Lane::PackRead, cache.fetched(pages, |pack| catalog.is_in_use(pack), tick))
             }
             Finished::PackDeletion(pack, result) => (Lane::PackUpkeep, self.packs.deleted(now, pack, result)),
+            Finished::Scrub(purpose, table, result) => {
+                (Lane::Fetch, self.scrubbed(now, purpose, table, result))
+            }
             Finished::Probe(result) => return self.packs.probed(now, result, &self.tuning),
         };
         match result {

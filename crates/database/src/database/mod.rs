@@ -9,6 +9,7 @@ mod jobs;
 mod packs;
 mod publish;
 mod read;
+mod scrub;
 mod space;
 mod throttle;
 
@@ -27,6 +28,7 @@ use publish::Publisher;
 use rankfs_proto::Instant;
 use rankfs_store::Guard;
 pub use read::Wanted;
+use scrub::Scrub;
 use space::SpaceWatch;
 
 use crate::{
@@ -39,6 +41,7 @@ use crate::{
     objects::{Id, Object, Objects},
     pack::Catalog,
     rows::Rows,
+    table::TableId,
     work::Owner,
 };
 
@@ -58,6 +61,7 @@ pub struct Database<L: Ledger> {
     checkpoints: Checkpoints,
     compactions: Compactions,
     space: SpaceWatch,
+    scrub: Scrub,
     /// Layers that loaders are writing, and when each reservation lapses.
     loading: BTreeMap<Id, Instant>,
     publisher: Publisher,
@@ -94,6 +98,7 @@ pub struct Inheritance<L: Ledger> {
     pub rows: Rows,
     pub packing: Packing,
     pub catalog: Catalog,
+    pub scrubbed: TableId,
     /// Empty.
     pub row_cache: RowCache,
     pub ledger: L,
@@ -114,6 +119,7 @@ impl<L: Ledger> Database<L> {
             rows,
             packing,
             catalog,
+            scrubbed,
             row_cache,
             ledger,
             chain,
@@ -146,6 +152,7 @@ impl<L: Ledger> Database<L> {
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),
+            scrub: Scrub::new(scrubbed, end.sealed_at + tuning.tidy_after),
             loading: BTreeMap::new(),
             publisher: Publisher::new(guard, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),

@@ -54,7 +54,7 @@ pub struct Packs {
     /// frozen predecessor has yet to send, can still bring one back.
     strays: BTreeMap<PackId, Instant>,
     /// Since the catalog was last searched for packs to empty.
-    has_changed: bool,
+    pub has_changed: bool,
     /// The rank is about to retire. So it writes no pack.
     is_shedding: bool,
 }
@@ -199,7 +199,8 @@ impl<L: Ledger> Database<L> {
     pub(super) fn install_packs(&mut self, changes: PackChanges) {
         let packs = &mut self.packs;
         let emptied = packs.catalog.apply(&changes);
-        emptied.iter().for_each(|pack| _ = packs.cache.damaged.remove(pack));
+        // The files that it had lost may be gone. If not, the next read of one says so again.
+        packs.cache.damaged.retain(|pack, _| !changes.released.contains_key(pack));
         packs.has_changed |= !changes.released.is_empty() || !changes.written.is_empty();
         packs.failures *= u32::from(changes.written.is_empty());
         packs.cache.insert(changes.pages, self.rows.tables.tick);

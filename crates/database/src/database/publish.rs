@@ -76,6 +76,7 @@ impl<L: Ledger> Database<L> {
                 tables: tables.stored(),
                 sample: self.rows.sample.clone(),
                 packs: self.packs.catalog.clone(),
+                scrubbed: self.scrub.all.last,
                 hot: tables.hot_blocks(),
             }
             .encode(&self.objects);

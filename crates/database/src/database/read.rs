@@ -104,17 +104,17 @@ impl<L: Ledger> Database<L> {
                 // A newer layer has already spoken for this key, but not for those after it.
                 Step::Gap(key, _) if hidden => return Ok(Some(successor(key))),
                 Step::Gap(key, cold) => {
-                    fetcher.waits.want(cold, tables.tick);
+                    let miss = fetcher.want(cold, tables.tick);
                     if key > from {
                         return Ok(Some(key.into()));
                     }
                     // Other layers that lack their first block are fetched at the same time.
                     while let Some((other, true)) = steps.next_version() {
                         if let Step::Gap(_, cold) = other {
-                            fetcher.waits.want(cold, tables.tick);
+                            fetcher.want(cold, tables.tick);
                         }
                     }
-                    return Err(cold.into());
+                    return Err(miss);
                 }
                 Step::Row(_) if hidden => {}
                 Step::Row(row) if work > self.tuning.scan_rows.max(1) => return Ok(Some(row.key.into())),

@@ -54,6 +54,7 @@ impl<L: Ledger> Database<L> {
         failing
             .or(slow)
             .or(stuck.map(|(waited, what)| format!("changes have waited {} s for {what}", waited.as_secs())))
+            .or_else(|| self.rows.fetcher.damage.trouble())
             .or_else(|| self.packs.trouble())
     }
 }

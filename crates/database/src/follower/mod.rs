@@ -178,6 +178,7 @@ impl<L: Ledger> Follower<L> {
             rows,
             packing: self.packing,
             catalog: contents.packs,
+            scrubbed: contents.scrubbed,
             row_cache: self.row_cache,
             ledger,
             chain,
@@ -227,11 +228,9 @@ impl<L: Ledger> Follower<L> {
             }
             (Finished::Merged(merged), _) => self.rows.recent.merged(merged, &mut self.rows.trash),
             (Finished::Fetched(fetched), _) => {
-                match self.rows.fetcher.fetched(fetched, &mut self.rows.tables) {
-                    // Only the holder can tell a lost table from one that it has just compacted away.
-                    Err(Failure::Missing(_)) => {}
-                    other => other?,
-                }
+                self.rows.fetcher.fetched(fetched, &mut self.rows.tables)?;
+                // Only the holder can tell a lost table from one that it has just compacted away.
+                self.rows.fetcher.damage.retain(|_| false);
             }
             (Finished::Ledger(_) | Finished::Stretch(..), None) => {}
         }

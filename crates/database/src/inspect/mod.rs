@@ -1,6 +1,6 @@
 //! Reads and verifies a rank's objects without sealing or changing any.
 //!
-//! It can run beside a holder, but then fails with [`Failure::Missing`] if a checkpoint overtakes it.
+//! It can run beside a holder, but then finds an object missing if a checkpoint overtakes it.
 
 mod packs;
 

@@ -7,10 +7,12 @@ use rankfs_proto::{Epoch, machine::Job, mark};
 
 use super::{
     cache::Tables,
+    damage::{Damage, Findings},
     stored::{Extent, Index, Mask, TableId, numbers},
     tree::{Partition, Table, Tick},
 };
 use crate::{
+    Miss,
     failure::Fallible,
     format::{block::Block, dense::Dense},
     manifest::Manifest,
@@ -37,6 +39,18 @@ pub enum Piece {
     Partition(usize, Mask),
 }
 
+impl Piece {
+    /// The root, or the index and each block by itself.
+    fn parts(self) -> Vec<Piece> {
+        let Piece::Partition(partition, mask) = self else { return vec![self] };
+        numbers(mask)
+            .map(|number| 1 << number)
+            .chain([0])
+            .map(|one| Piece::Partition(partition, one))
+            .collect()
+    }
+}
+
 pub struct Fetched {
     cold: ColdPiece,
     contents: Fallible<Contents>,
@@ -44,17 +58,23 @@ pub struct Fetched {
 
 enum Contents {
     Root(Block),
-    Partition(usize, Option<Index>, Vec<(usize, Dense)>),
+    Partition(usize, Option<Index>, Vec<(usize, Fallible<Dense>)>),
 }
 
 #[derive(Default)]
 pub struct Fetcher {
     pub waits: Waits<ColdPiece>,
+    pub damage: Damage,
     hot: VecDeque<ColdPiece>,
     running: usize,
 }
 
 impl Fetcher {
+    /// For a read that cannot go on without the piece.
+    pub fn want(&mut self, cold: ColdPiece, now: Tick) -> Miss {
+        if self.damage.covers(cold) { Miss::Damaged } else { self.waits.want(cold, now).into() }
+    }
+
     pub fn warm_like(&mut self, manifest: &Manifest, tables: &Tables) {
         let unopened = tables.all.iter().rev().filter(|table| table.root.is_none());
         let roots = unopened.map(|table| ColdPiece { table: table.stored.id, piece: Piece::Root });
@@ -102,8 +122,20 @@ impl Fetcher {
             self.waits.end(cold, true);
             return Ok(());
         }
-        self.waits.end(cold, contents.is_ok());
-        contents.map(|contents| tables.fill(cold.table, |table, now| install(table, contents, now)))
+        let (mut findings, mut sound) = (Findings::default(), Ok(()));
+        match contents {
+            Ok(contents) => {
+                tables.fill(cold.table, |table, now| install(table, contents, now, &mut findings))
+            }
+            Err(failure) => {
+                for piece in cold.piece.parts() {
+                    sound = findings.note::<()>(Some(piece), Err(failure.clone())).map(drop);
+                }
+            }
+        }
+        self.damage.add(cold.table, findings);
+        self.waits.end(cold, sound.is_ok());
+        sound
     }
 
     fn next_hot(&mut self, tables: &Tables) -> Option<ColdPiece> {
@@ -151,19 +183,23 @@ fn read(
         let extent = Extent::of(table.root.as_ref()?, number);
         return Some(Box::pin(async move {
             let index = id.read_index(&objects, extent).await?;
-            let blocks = id.read_blocks(&objects, &index.select(mask), Dense::decode).await?;
+            let blocks = id.read_each_block(&objects, &index.select(mask), Dense::decode).await?;
             Ok(Contents::Partition(number, Some(index), blocks))
         }));
     };
     let lacking = partition.index.select(mask & !partition.cached);
     (!lacking.is_empty()).then(|| {
         Box::pin(async move {
-            Ok(Contents::Partition(number, None, id.read_blocks(&objects, &lacking, Dense::decode).await?))
+            Ok(Contents::Partition(
+                number,
+                None,
+                id.read_each_block(&objects, &lacking, Dense::decode).await?,
+            ))
         }) as _
     })
 }
 
-fn install(table: &mut Table, contents: Contents, now: Tick) {
+fn install(table: &mut Table, contents: Contents, now: Tick, findings: &mut Findings) {
     match contents {
         Contents::Root(root) if table.root.is_none() => {
             table.partitions.resize_with(root.len(), || None);
@@ -177,10 +213,13 @@ fn install(table: &mut Table, contents: Contents, now: Tick) {
             }
             let Some(partition) = place else { return };
             partition.used.set(now);
-            for (number, block) in blocks {
-                let slot = &mut partition.slots[number];
+            for (at, block) in blocks {
+                let Ok(Some(block)) = findings.note(Some(Piece::Partition(number, 1 << at)), block) else {
+                    continue;
+                };
+                let slot = &mut partition.slots[at];
                 (slot.came, *slot.used.get_mut()) = (now, now);
-                table.cached_bytes += partition.insert(number, block, true);
+                table.cached_bytes += partition.insert(at, block, true);
             }
         }
     }

@@ -50,6 +50,10 @@ impl Tables {
         self.layout.places.get(&id).copied()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = TableId> {
+        self.layout.places.keys().copied()
+    }
+
     pub fn find(&self, id: TableId) -> Option<&Table> {
         self.place(id).map(|place| &self.all[place])
     }

@@ -7,6 +7,7 @@
 mod build;
 mod cache;
 pub mod compact;
+mod damage;
 mod fetch;
 mod layers;
 mod policy;
@@ -17,8 +18,9 @@ mod tree;
 
 pub use build::{Budget, Built, TableBuilder, Warmth};
 pub use cache::{HotBlocks, MAX_OVERSHOOT, PROTECTED_TICKS, Tables};
+pub use damage::Findings;
 pub use fetch::{ColdPiece, Fetched, Fetcher};
 pub use policy::{MAX_LAYERS, pick_span, table_bytes};
 pub use sample::Sample;
-pub use stored::StoredTable;
+pub use stored::{StoredTable, TableId};
 pub use tree::{Step, Table, Tick};

@@ -87,7 +87,7 @@ impl Source {
             if !self.blocks.is_empty() {
                 break;
             }
-            match table.read_on(objects).await? {
+            match table.read_on(objects).await.map_err(|failure| failure.in_table(table.stored.id))? {
                 Some(blocks) => self.blocks = blocks,
                 None => drop(self.tables.pop_front()),
             }

@@ -142,6 +142,17 @@ impl TableId {
         wanted: &[(usize, Extent)],
         decode: fn(&[u8]) -> Result<T, Flaw>,
     ) -> Fallible<Vec<(usize, T)>> {
+        let blocks = self.read_each_block(objects, wanted, decode).await?;
+        blocks.into_iter().map(|(number, block)| Ok((number, block?))).collect()
+    }
+
+    /// The same, but each can fail by itself.
+    pub async fn read_each_block<T>(
+        self,
+        objects: &Objects,
+        wanted: &[(usize, Extent)],
+        decode: fn(&[u8]) -> Result<T, Flaw>,
+    ) -> Fallible<Vec<(usize, Fallible<T>)>> {
         let (Some((_, first)), Some((_, last))) = (wanted.first(), wanted.last()) else {
             return Ok(Vec::new());
         };
@@ -150,9 +161,9 @@ impl TableId {
         let name = objects.name(object);
         let decode = |&(number, extent): &(usize, Extent)| {
             let stored = bytes.get(extent.offset.wrapping_sub(first.offset) as usize..).unwrap_or_default();
-            Ok((number, Place { object: &name, offset: extent.offset.into() }.decode(stored, decode)?))
+            (number, Place { object: &name, offset: extent.offset.into() }.decode(stored, decode))
         };
-        wanted.iter().map(decode).collect()
+        Ok(wanted.iter().map(decode).collect())
     }
 
     async fn read_one<T>(

@@ -1,9 +1,9 @@
-//! A torn tail is cut. Any other damage halts the rank, and says where it is.
+//! A torn tail is cut. Damage to a table costs only the rows there. Any other halts the rank. All say where it is.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rankfs_database::{Failure, Halt, Tuning, inspect::Inspector};
+use rankfs_database::{Failure, Halt, Key, Tuning, inspect::Inspector};
 use rankfs_store::{Guard, Store};
 
 use crate::world::{World, key};
@@ -41,7 +41,11 @@ fn flip(world: &World, name: &str, offset: usize) {
 fn damage_found(world: &mut World) -> String {
     let node = world.cold_takeover();
     if world.is_holder(node) {
-        world.check_scan(node, &[], &[0xff], usize::MAX);
+        let mut next = Some(Key::new());
+        while let Some(from) = next {
+            next = world.try_read(node, |database| database.scan(&from, &[0xff], |_, _| true)).flatten();
+        }
+        return world.database(node).trouble().expect("the damage went unnoticed");
     }
     match world.halted(node) {
         Some(Halt::Damaged(message)) => message.clone(),

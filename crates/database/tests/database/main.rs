@@ -3,6 +3,7 @@
 mod adoption;
 mod compaction;
 mod damage;
+mod damaged_tables;
 mod fencing;
 mod limits;
 mod model;

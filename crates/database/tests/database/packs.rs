@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rand::{Rng, seq::SliceRandom};
 use rankfs_database::{
-    ContentsRoom, Key, Miss, Tuning, Value,
+    ContentsRoom, Key, Tuning, Value,
     inspect::{Inspector, PackReport},
 };
 use rankfs_store::{MemoryStore, Store};
@@ -115,10 +115,7 @@ pub fn assert_no_pack_is_leaked(world: &mut World, holder: usize) {
 }
 
 fn try_get(world: &mut World, holder: usize, number: u32) -> Option<()> {
-    world.retry(holder, |database| match database.get(&file(number)) {
-        Err(Miss::Damaged) => Ok(None),
-        other => other.map(|_| Some(())),
-    })?
+    world.try_read(holder, |database| database.get(&file(number)).map(drop))
 }
 
 #[test]

@@ -363,6 +363,19 @@ impl World {
         panic!("a read never found all that it needs in the cache");
     }
 
+    /// `None` if it meets damage.
+    pub fn try_read<T>(
+        &mut self,
+        node: usize,
+        mut read: impl FnMut(&mut Database<History>) -> Result<T, Miss>,
+    ) -> Option<T> {
+        let tried = self.retry(node, |database| match read(database) {
+            Err(Miss::Damaged) => Ok(None),
+            other => other.map(Some),
+        });
+        tried.expect("damage to a row does not halt the holder")
+    }
+
     pub fn check_get(&mut self, node: usize, key: &[u8]) {
         if let Some(found) = self.retry(node, |database| Ok(database.get(key)?.map(<[u8]>::to_vec))) {
             assert_eq!(found.as_ref(), self.nodes[node].model.get(key), "{key:?}");

@@ -41,7 +41,12 @@ pub fn layouts(view: &mut View, reader: &Reader, files: &[Ino]) -> Step<Answer> 
     for &ino in files {
         match layout(view, reader, ino) {
             Ok(layout) => layouts.push(layout),
-            Err(Stop::Fail(_) | Stop::Moved(_) | Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => {}
+            Err(
+                Stop::Fail(_)
+                | Stop::Damaged
+                | Stop::Moved(_)
+                | Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_)),
+            ) => {}
             Err(stop) => return Err(stop),
         }
         if !view.has_room() {

@@ -24,7 +24,7 @@ pub fn lease_whole(
 ) -> Step<Option<Box<WholeDirectory>>> {
     let depended_on = view.plan.depends_on;
     let whole = match read(view, caller, dir, limit.clamp(1, MAX_PAGE_ENTRIES) as usize) {
-        Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => None,
+        Err(Stop::Damaged | Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => None,
         read => read?,
     };
     let leased = whole.filter(|_| view.lease(Resource::directory(dir), dir, ()).cacheable);

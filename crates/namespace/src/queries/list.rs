@@ -50,10 +50,10 @@ pub fn list(
     Ok(Answer::Page { entries: view.lease(Resource::counts(dir.ino), dir.ino, listed), next })
 }
 
-/// One busy inode does not hold up the page.
+/// One busy or damaged inode does not hold up the page.
 fn stat(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
     match Stat::if_local(view, entry, true) {
-        Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Ok(None),
+        Err(Stop::Damaged | Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Ok(None),
         other => other,
     }
 }

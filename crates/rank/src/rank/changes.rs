@@ -94,7 +94,7 @@ impl Rank {
         }
         let outcome = ran.or_else(|stop| {
             edits.clear();
-            refusal(stop, &mut plan)
+            refusal(stop, replay.is_some(), &mut plan)
         })?;
         if replay.is_some() && !self.coherence.is_within_intents(&mut self.cx, no, &plan)? {
             tracing::warn!(
@@ -127,7 +127,7 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
 }
 
 /// The outcome of a change that stopped for good, whose plan then keeps only what the refusal rests on.
-fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
+fn refusal(stop: Stop, is_replay: bool, plan: &mut Plan) -> Step<Outcome> {
     let outcome = match stop {
         Stop::Fail(errno) => Outcome::Error(errno),
         Stop::Moved(rank) => Outcome::Moved(rank),
@@ -135,6 +135,11 @@ fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
             // Nothing is true or false because of what it read, which could be too much to check.
             *plan = Plan { safe_only: true, ..Plan::default() };
             Outcome::Error(Errno::TooBig)
+        }
+        // A replay's result has been promised.
+        Stop::Damaged if !is_replay => {
+            *plan = Plan { safe_only: true, ..Plan::default() };
+            Outcome::Error(Errno::Io)
         }
         stop => return Err(stop),
     };

@@ -41,6 +41,7 @@ impl Rank {
         let answer = match result {
             Ok(answer) => answer,
             Err(Stop::Fail(errno)) => Answer::Error(errno),
+            Err(Stop::Damaged) => Answer::Error(Errno::Io),
             Err(Stop::OverBudget) => Answer::Error(Errno::TooBig),
             Err(Stop::Moved(rank)) => Answer::Moved(rank),
             Err(stop) => return Err(stop.into()),

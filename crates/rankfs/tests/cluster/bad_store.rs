@@ -2,7 +2,7 @@
 
 use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, process::Command};
 
-use rankfs_proto::control::ClientWaits;
+use rankfs_proto::{Errno, control::ClientWaits};
 use rankfs_store::{Guard, SharedStore, StoreConfig};
 use rankfs_testbed::{
     Plan, StoreChoice,
@@ -14,6 +14,7 @@ use crate::harness::{Harness, Load, eventually, fails, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
+    a_damaged_table_gives_eio_for_its_own_names_until_it_is_restored,
     rot_in_the_last_append_stops_the_rank_until_it_is_abandoned,
     damage_before_the_tail_stops_the_rank_and_says_where,
     an_unreachable_store_is_waited_for,
@@ -231,4 +232,62 @@ pub async fn overwrite(store: &SharedStore, name: &str, bytes: Vec<u8>) {
     store.delete(name).await.unwrap();
     store.create(name, epoch, Default::default()).await.unwrap();
     store.append(name, Guard { epoch, position: 0 }, bytes.into()).await.unwrap();
+}
+
+pub async fn a_damaged_table_gives_eio_for_its_own_names_until_it_is_restored(cluster: &mut Harness) {
+    let paths: Vec<_> = (0..6000).map(|number| format!("/many/{}/{number:04}", number / 100)).collect();
+    let fs = cluster.client().await;
+    for (number, path) in paths.iter().enumerate() {
+        if number % 100 == 0 {
+            fs.mkdir_all(format!("/many/{}", number / 100), 0o755).await.unwrap();
+        }
+        fs.create(path, 0o644).await.unwrap();
+    }
+    fs.client().close().await.unwrap();
+    cluster.kill_all().await;
+
+    let store = cluster.config().unwrap().store.open_metadata().unwrap();
+    let mut tables = Vec::new();
+    for name in store.list("rank.0.table.").await.unwrap() {
+        tables.push((store.load(&name).await.unwrap(), name));
+    }
+    // A compaction may have left one that nothing needs, so each of the large ones gets a flaw.
+    let largest = tables.iter().map(|((sound, _), _)| sound.len()).max().unwrap();
+    tables.retain(|((sound, _), _)| sound.len() > largest / 2);
+    for ((sound, guard), name) in &tables {
+        let mut flipped = sound.to_vec();
+        flipped[sound.len() * 2 / 3] ^= 1;
+        store.swap(name, *guard, flipped.into()).await.unwrap();
+    }
+    cluster.heal().await;
+
+    let (fs, mut lost) = (cluster.client().await, Vec::new());
+    for path in &paths {
+        if let Err(error) = fs.stat(path).await {
+            assert_eq!(error.errno(), Errno::Io, "{path}");
+            lost.push(path);
+        }
+    }
+    assert!((1..paths.len() / 5).contains(&lost.len()), "{} are lost", lost.len());
+    assert_eq!(fs.unlink(lost[0]).await.unwrap_err().errno(), Errno::Io);
+    fs.mkdir("/more", 0o755).await.unwrap();
+    for number in 0..3000 {
+        fs.create(format!("/more/{number}"), 0o644).await.unwrap();
+    }
+    eventually("the status names the table", async || cluster.run("status").contains("rank.0.table.")).await;
+    cluster.refuses("check", "damaged");
+    fs.client().sync().await.unwrap();
+
+    for ((sound, _), name) in tables {
+        if let Ok(guard) = store.guard(&name).await {
+            store.swap(&name, guard, sound).await.unwrap();
+        }
+    }
+    // A successor does not wait for the next look at the table.
+    cluster.run("rank fail 0");
+    for path in lost {
+        fs.stat(path).await.unwrap();
+    }
+    fs.client().close().await.unwrap();
+    cluster.run("check");
 }
