@@ -187,3 +187,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Not checked yet |
 | Chaos's usual jobs gain `publish`, `meddle` and `launch`, with rules of their own and a last change by the audit ([136](136-chaos-seals-trees.md)). So `a_short_run_of_jobs_keeps_every_promise_about_contents` runs them too | Chaos did not seal. No older rule, limit or job changed, but the same seed now draws other calls | Not checked yet |
 | Three scripts in `shared_directories.rs` are replaced. A dead sharer with no witness now blocks its whole directory, where it blocked only its own names and files. Setting a shared directory's times, or changing another's file, must wait only if it races | Prefix grants are gone ([142](142-intents.md)). The first asks less of the system without a witness, by design. The other two now stage the race, the times in both orders | Not checked yet |
+| The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | Not checked yet |
+| `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Not checked yet |

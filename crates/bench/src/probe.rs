@@ -66,6 +66,7 @@ struct Start {
 pub struct Probe {
     pub session: Arc<Session>,
     pub rng: SmallRng,
+    pub is_for_small_files: bool,
     board: Arc<SharedCounters>,
     slot: usize,
     rate: Option<f64>,
@@ -83,6 +84,7 @@ impl Probe {
         Probe {
             session,
             rng,
+            is_for_small_files: false,
             board,
             slot,
             rate: None,
@@ -236,6 +238,7 @@ impl Probe {
             let mut tally = self.board.tally.lock();
             match (hit, is_read) {
                 (true, _) => tally.cache_hits += 1,
+                _ if self.is_for_small_files => tally.small_files.record(end - start.intended),
                 (false, true) => tally.reads.record(end - start.intended),
                 (false, false) => tally.changes.record(end - start.intended),
             }

@@ -21,6 +21,8 @@ pub struct Tally {
     pub changes: Latencies,
     /// From the start of a change that is followed by an fsync, to the end of that.
     pub safe: Latencies,
+    /// The calls of clients that write and read small files. They are in no other histogram.
+    pub small_files: Latencies,
     /// Operations that touched a dead client's directories.
     pub inside_dead_grants: u64,
     /// The longest wait, from the actual start of a call.
@@ -37,7 +39,7 @@ pub struct Tally {
 
 impl Tally {
     pub fn operations(&self) -> u64 {
-        self.cache_hits + self.reads.count() + self.changes.count()
+        self.cache_hits + self.reads.count() + self.changes.count() + self.small_files.count()
     }
 
     pub fn note_wait(&mut self, needs: Needs, wait: Micros) {
@@ -54,6 +56,7 @@ impl Tally {
         self.reads.add(&other.reads);
         self.changes.add(&other.changes);
         self.safe.add(&other.safe);
+        self.small_files.add(&other.small_files);
         self.inside_dead_grants += other.inside_dead_grants;
         for (&needs, &wait) in &other.longest {
             self.note_wait(needs, wait);

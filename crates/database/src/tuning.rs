@@ -39,7 +39,7 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// What is read of a pack when its entries are being read in turn.
     pub read_ahead_bytes: usize,
-    /// Records waiting for the next append before contents have to wait. Others' changes share that append.
+    /// Records waiting for the next append before contents have to wait, if others are waiting for appends.
     pub unsent_contents_bytes: usize,
     /// After this long with no answer from the data pool, a checkpoint does without it.
     pub data_pool_patience: Duration,
@@ -79,7 +79,7 @@ impl Default for Tuning {
             pack_cache_bytes: 256 * MIB,
             page_bytes: 32 * KIB,
             read_ahead_bytes: MIB,
-            unsent_contents_bytes: 256 * KIB,
+            unsent_contents_bytes: 128 * KIB,
             // Ceph takes about 7 s to go round a dead disk.
             data_pool_patience: Duration::from_secs(10),
             watch_strays_for: Duration::from_secs(7 * 24 * 3600),

@@ -9,6 +9,7 @@ use crate::{
     clock,
     conductor::{Conductor, Outage, PoolId},
     layout::Needs,
+    report::Window,
     workload::{Churn, SmallFiles, Stage, Workload},
 };
 
@@ -52,7 +53,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     conductor.measure_during("settle", await_rest)?;
     conductor.finish(pool)?;
     note_space(conductor, "kept", kept)?;
-    note_bystanders(conductor);
+    note_waits(conductor);
     [pool, bystanders].into_iter().try_for_each(|pool| conductor.audit(pool))
 }
 
@@ -62,7 +63,7 @@ pub fn flood(conductor: &mut Conductor) -> Result<()> {
     let pool = conductor.start_workers(Workload::SmallFiles(workload(conductor, FLOOD_FILES)))?;
     conductor.begin(pool, Stage::Fill, options.rate(0))?;
     conductor.measure("flood", options.seconds(15.0))?;
-    note_bystanders(conductor);
+    note_waits(conductor);
     let faults = options.faults(5);
     for fault in 1..=faults {
         conductor.testbed.restart_missing()?;
@@ -112,17 +113,15 @@ fn note_space(conductor: &mut Conductor, when: &str, (files, bytes): (u64, u64))
     Ok(())
 }
 
-fn note_bystanders(conductor: &mut Conductor) {
-    let (record, alone) = (&mut conductor.record, Needs::rank(conductor.layout.busiest()));
-    for window in &record.windows {
-        let longest = window.tally.longest_where(|needs| needs == alone).map_or(0.0, clock::seconds);
-        record.facts.insert(format!("others_longest_wait_ms_in_{}", window.name), 1e3 * longest);
-        record.facts.extend(
-            window
-                .tally
-                .safe
-                .quantile_ms(0.99)
-                .map(|p99| (format!("others_safe_p99_ms_in_{}", window.name), p99)),
-        );
+/// The report's usual latencies are the bystanders'.
+fn note_waits(conductor: &mut Conductor) {
+    let (record, bystanders) = (&mut conductor.record, Needs::rank(conductor.layout.busiest()));
+    for Window { name, tally, .. } in &record.windows {
+        let longest = tally.longest_where(|needs| needs == bystanders).map_or(0.0, clock::seconds);
+        record.facts.insert(format!("others_longest_wait_ms_in_{name}"), 1e3 * longest);
+        for (which, quantile) in [("p50", 0.5), ("p99", 0.99), ("longest", 1.0)] {
+            let wait = tally.small_files.quantile_ms(quantile);
+            record.facts.extend(wait.map(|wait| (format!("small_files_{which}_ms_in_{name}"), wait)));
+        }
     }
 }

@@ -110,6 +110,7 @@ pub struct Client {
 
 impl Client {
     pub async fn run(&mut self, stage: Stage, probe: &mut Probe) -> Result<()> {
+        probe.is_for_small_files = true;
         match stage {
             Stage::Prepare => probe.mkdir(&self.own.top).await?,
             Stage::Create => {

@@ -154,10 +154,13 @@ impl Packs {
 
 impl<L: Ledger> Database<L> {
     /// The caller heeds this for changes that carry contents, as it heeds [`throttled`](Self::throttled) for all.
-    pub fn room_for_contents(&self) -> ContentsRoom {
+    /// There is less while `others_wait` for appends.
+    pub fn room_for_contents(&self, others_wait: bool) -> ContentsRoom {
+        let most_unsent =
+            if others_wait { self.tuning.unsent_contents_bytes } else { self.tuning.unsent_bytes / 2 };
         if self.packs.outage.is_some() {
             ContentsRoom::None
-        } else if self.journal.unsent.bytes() >= self.tuning.unsent_contents_bytes || self.owes_much() {
+        } else if self.journal.unsent.bytes() >= most_unsent || self.owes_much() {
             ContentsRoom::Soon
         } else {
             ContentsRoom::Now

@@ -84,9 +84,15 @@ fn inspection_adds_up_to_the_rank_and_finds_damage() {
     assert_eq!((end.seq, end.torn_bytes), (203, 0));
     assert_eq!((&rows, &history.0), (&world.nodes[holder].model.clone(), &world.database(holder).ledger().0));
 
-    let table = world.objects("table").remove(0);
-    world.store.tamper(&table, |bytes| bytes[30] ^= 1).unwrap();
-    assert!(inspector.tables(|_, _| {}).now_or_never().unwrap().unwrap_err().to_string().contains(&table));
+    // A compaction that is under way leaves objects, and parts of them, that no longer count.
+    world.run(3000);
+    for table in world.objects("table") {
+        let flip = || world.store.tamper(&table, |bytes| bytes[30] ^= 1).unwrap();
+        flip();
+        let verdict = open().unwrap().tables(|_, _| {}).now_or_never().unwrap();
+        assert!(verdict.unwrap_err().to_string().contains(&table));
+        flip();
+    }
 }
 
 proptest! {

@@ -285,12 +285,12 @@ fn checkpoints_go_on_while_the_data_pool_is_full_or_silent_and_the_tails_move_ou
         (0..200).for_each(|number| put(&mut world, holder, number, true));
         settle(&mut world, holder);
         let database = world.database(holder);
-        assert_eq!(database.room_for_contents(), ContentsRoom::None);
+        assert_eq!(database.room_for_contents(true), ContentsRoom::None);
         assert!(database.trouble().unwrap().contains("data pool") && database.sizes().table_bytes > 200_000);
 
         world.hanging = None;
         world.data.set_capacity(1 << 30);
-        world.run_until(|world| world.database(holder).room_for_contents() == ContentsRoom::Now);
+        world.run_until(|world| world.database(holder).room_for_contents(true) == ContentsRoom::Now);
         (0..200).step_by(4).for_each(|number| put(&mut world, holder, number, false));
         settle(&mut world, holder);
         assert!(world.database(holder).sizes().table_bytes < 30_000);
@@ -305,12 +305,12 @@ fn contents_wait_while_there_is_still_room_for_other_changes() {
     world.hanging = Some(("swap", "manifest".to_owned()));
     for number in 0..200 {
         world.run(5);
-        if world.database(holder).room_for_contents() == ContentsRoom::Now {
+        if world.database(holder).room_for_contents(true) == ContentsRoom::Now {
             put(&mut world, holder, number, true);
         }
     }
     let database = world.database(holder);
-    assert_eq!((database.room_for_contents(), database.throttled()), (ContentsRoom::Soon, false));
+    assert_eq!((database.room_for_contents(true), database.throttled()), (ContentsRoom::Soon, false));
     assert!(database.sizes().journal_bytes < 2 * 32_000 + 8000);
 }
 

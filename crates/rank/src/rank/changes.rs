@@ -57,7 +57,8 @@ impl Rank {
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit()?;
-            room = room_for(&request.change, self.cx.db.room_for_contents())?;
+            let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
+            room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
         }
 
         let mut edits = Edits::new();

@@ -88,7 +88,10 @@ impl Rank {
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
         let early = conn.is_some() && late.is_none();
-        late.into_iter().for_each(|late| self.count_late(late));
+        if let Some(late) = late {
+            self.count_late(late);
+            self.sessions.waiters.note(no, self.cx.now.instant);
+        }
 
         self.coherence.earn_intents(&mut self.cx, no, &plan, uncovered, &mut edits);
         if let Some(dir) = made_directory {

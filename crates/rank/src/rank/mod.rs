@@ -218,7 +218,7 @@ impl Rank {
         if !self.cx.db.throttled() {
             self.cx.tasks.wake(Wait::Throttle);
         }
-        if self.cx.db.room_for_contents() != ContentsRoom::Soon {
+        if self.cx.db.room_for_contents(true) != ContentsRoom::Soon {
             self.cx.tasks.wake(Wait::RoomForContents);
         }
     }

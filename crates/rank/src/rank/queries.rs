@@ -54,6 +54,7 @@ impl Rank {
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));
         if depends_on > cx.db.durable() {
             mark!("rank: holds an answer that saw an unsafe change");
+            self.sessions.waiters.note(task.session, cx.now.instant);
             let charge = cx.accounts.charge_answer(&task.charge, bytes_in(&answer)).ok_or(Stop::Retry)?;
             cx.accounts.keep_until_durable(cx.db.submitted(), charge);
         }

@@ -6,6 +6,7 @@ mod leave;
 mod requests;
 mod silence;
 pub mod tokens;
+mod waiters;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -39,6 +40,7 @@ pub struct Sessions {
     sessions: FxHashMap<SessionNo, Session>,
     /// When a client was last heard that may have been kept waiting.
     last_straggler: Instant,
+    pub waiters: waiters::Waiters,
 }
 
 /// What is known of a session beyond its record in the ledger. A successor starts this afresh.
@@ -110,7 +112,7 @@ impl Sessions {
             coherence.inherit_cache(cx, no, account.clone());
             (no, Session { inherited_silence: Some(record.absence), ..Session::new(account, now) })
         });
-        Sessions { sessions: sessions.collect(), last_straggler: now }
+        Sessions { sessions: sessions.collect(), last_straggler: now, waiters: Default::default() }
     }
 
     pub fn numbers(&self) -> impl ExactSizeIterator<Item = SessionNo> {

@@ -134,6 +134,7 @@ impl Sessions {
     /// Its client is waiting for its early replies to be safe.
     pub fn hurry(&mut self, cx: &mut Context, no: SessionNo) {
         cx.db.hurry(self.sessions.get(&no).map_or(0, |session| session.last_early));
+        self.waiters.note(no, cx.now.instant);
     }
 
     /// Whether anybody still waits for the task.
