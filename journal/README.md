@@ -111,3 +111,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
 - 136 [Chaos seals trees](136-chaos-seals-trees.md)
 - 104 [Walls inside the rank](104-walls-inside-the-rank.md)
+- 139 [Damage to a table stays small](139-damage-stays-small.md)
