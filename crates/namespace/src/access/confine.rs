@@ -8,6 +8,7 @@ use rankfs_proto::{
 };
 
 use crate::{
+    rows::Key,
     stop::{Step, Stop, require},
     view::{Plan, View, shadows},
 };
@@ -123,6 +124,11 @@ fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &
         _ => view.home(change.home().ino)?.handle(),
     };
     if let Some(other) = change.other().filter(|&other| !has_token(caller, other)) {
+        // If it is on another rank, one trip should bring it, the directories above it, and the name that is wanted there.
+        view.remote.climbs = true;
+        if let Change::Rename { to_name, .. } = change {
+            view.prefetch(view.map.resolve(other.rank), Key::Entry(other.ino, to_name.clone()));
+        }
         require_inside(view, path, other)?;
     }
     match require_inside(view, path, home) {

@@ -17,7 +17,10 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Machine};
 
-use super::shared::{Arrival, Shared};
+use super::{
+    shared::{Arrival, Shared},
+    threads,
+};
 use crate::{Spinner, clock};
 
 const WINDOW: Duration = Duration::from_millis(2);
@@ -130,6 +133,7 @@ pub fn start<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
 
 fn run<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
     let (Some(engine), mut batch) = (&shared.engine, Vec::new()) else { return };
+    threads::set_niceness(threads::URGENT_NICENESS);
     while !shared.is_stopped() {
         if !engine.is_running() {
             thread::park();

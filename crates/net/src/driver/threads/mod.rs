@@ -10,6 +10,10 @@ use std::{
 };
 
 use rankfs_proto::machine::Conn;
+use rustix::{
+    process::{getpid, getpriority_process, setpriority_process},
+    thread::gettid,
+};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::io_thread::{FlushBatch, IoThread, note_work, spin_before_sleeping};
@@ -18,6 +22,9 @@ use crate::PerProcess;
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
 /// on a busy machine.
 const HEAVY_NICENESS: i32 = 5;
+/// Three times that share, for the two threads that every request and every commit must pass. When cores are short they
+/// would otherwise wait their turn among a dozen threads that only feed them.
+pub const URGENT_NICENESS: i32 = -5;
 
 /// Runtimes for connections.
 pub struct Threads {
@@ -85,18 +92,28 @@ fn loads(threads: &[&IoThread]) -> Vec<load::Percent> {
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static THREAD: PerProcess<&IoThread> = PerProcess::new(|| start_thread("urgent"));
+    static THREAD: PerProcess<&IoThread> = PerProcess::new(|| {
+        let thread = start_thread("urgent");
+        thread.runtime.spawn(async { set_niceness(URGENT_NICENESS) });
+        thread
+    });
     &THREAD.get().runtime
 }
 
 pub fn heavy() -> &'static Handle {
     static RUNTIME: PerProcess<Runtime> = PerProcess::new(|| {
         let threads = available_parallelism().map_or(2, usize::from).clamp(2, 8);
-        // On Linux this affects the calling thread alone.
-        let lower = || _ = rustix::process::nice(HEAVY_NICENESS);
+        let lower = || set_niceness(HEAVY_NICENESS);
         build(Builder::new_multi_thread().worker_threads(threads).on_thread_start(lower), "heavy")
     });
     RUNTIME.get().handle()
+}
+
+/// Of the calling thread, relative to its process. A thread that may not go below zero, for lack of `RLIMIT_NICE`,
+/// stays as it is.
+pub fn set_niceness(relative: i32) {
+    let usual = getpriority_process(Some(getpid())).unwrap_or_default();
+    _ = setpriority_process(Some(gettid()), usual + relative);
 }
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
