@@ -186,6 +186,11 @@ impl Conductor<'_> {
         &self.window
     }
 
+    /// How many requests the pool's clients have sent so far.
+    pub fn requests_of(&self, pool: PoolId) -> u64 {
+        self.pools[pool.0].requests
+    }
+
     /// The bytes in a holder's cache, and in its whole process if that is on this machine.
     pub fn memory_of(&mut self, rank: RankId) -> Result<(f64, f64)> {
         // Until the monitors have heard of the latest.
@@ -217,6 +222,7 @@ impl Conductor<'_> {
         let mut update = Tally::default();
         self.pools[pool.0].order(order, &mut update)?;
         self.progress.count(&update);
+        self.pools[pool.0].requests += update.requests;
         self.record.problems.add(&mem::take(&mut update.problems));
         self.read_p99s.extend(update.reads.quantile_ms(0.99).map(|p99| (clock::now(), p99)));
         self.window.add(&update);

@@ -35,6 +35,7 @@ pub struct WorkerPool {
     /// In all parts together.
     pub clients: usize,
     pub levels: Levels,
+    pub requests: u64,
 }
 
 impl WorkerPool {
@@ -56,7 +57,7 @@ impl WorkerPool {
         let doomed = (workload.doomed_teams() > 0).then(|| ((survivors..workload.teams()).collect(), true));
 
         let clients = workload.teams() * workload.team_size();
-        let mut pool = WorkerPool { workers: Vec::new(), clients, levels: Levels::default() };
+        let mut pool = WorkerPool { workers: Vec::new(), clients, levels: Levels::default(), requests: 0 };
         for (teams, doomed) in shares.chain(doomed) {
             let access = if doomed { access.doomed } else { access.living }.clone();
             pool.workers.push(Worker::spawn(&Plan { access, layout, workload, teams }, doomed)?);

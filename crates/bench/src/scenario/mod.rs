@@ -9,10 +9,12 @@ mod deaths;
 mod double_failure;
 mod failover;
 mod handover;
+mod hot_file;
 mod imports;
 mod kestrel;
 mod long_journal;
 mod mdtest;
+mod overload;
 mod pipeline;
 mod programs;
 mod random_io;
@@ -72,6 +74,10 @@ pub enum Scenario {
     WorstDay,
     /// One rank's highest rates of safe changes and reads; then 30 minutes of overload depose nobody
     Saturation,
+    /// Greedy clients join those that already keep one rank busy: its goodput, and their shares
+    Overload,
+    /// 1,000 clients on 16 ranks link and unlink one file
+    HotFile,
     /// 16 ranks, 16 standbys and 12,000 clients at 250,000 requests a second, then a kill
     Kestrel,
     /// The load of kestrel, with shared directories, while the machines that --dying names die at once
@@ -115,6 +121,8 @@ impl Scenario {
             Scenario::Handover => (warm(4), handover::run),
             Scenario::WorstDay => (cold(4), worst_day::run),
             Scenario::Saturation => (warm(1), saturation::run),
+            Scenario::Overload => (warm(1), overload::run),
+            Scenario::HotFile => (warm(16), hot_file::run),
             Scenario::Kestrel => (warm(16), kestrel::run),
             Scenario::Deaths => (warm(16), deaths::run),
             Scenario::Imports => (warm(1), imports::run),

@@ -5,6 +5,7 @@
 pub mod orders;
 
 use std::{
+    collections::HashMap,
     io::Write,
     mem,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -77,18 +78,22 @@ impl Worker {
     async fn connect(plan: Plan) -> Result<Worker> {
         let scripts: Vec<_> =
             plan.teams.iter().flat_map(|&team| plan.workload.team(plan.layout, team)).collect();
+        let mut numbers: Vec<_> = scripts.iter().map(|(number, _)| *number).collect();
+        numbers.dedup();
         let opener = Opener::new(&plan.access, plan.workload.cache())?;
-        let sessions: Vec<_> = stream::iter(&scripts)
-            .map(|(number, _)| opener.open(*number))
+        let sessions: Vec<_> = stream::iter(&numbers)
+            .map(|number| opener.open(*number))
             .buffered(CONNECTING_AT_ONCE)
             .map_ok(Arc::new)
             .try_collect()
             .await?;
         let board = Arc::new(SharedCounters::new(plan.layout, plan.access.is_library(), scripts.len()));
-        let clients =
-            scripts.into_iter().zip(&sessions).enumerate().map(|(slot, ((number, script), session))| {
-                Client { number, script, probe: Probe::new(session.clone(), board.clone(), slot, number) }
-            });
+        let by_number: HashMap<_, _> = numbers.into_iter().zip(&sessions).collect();
+        let clients = scripts.into_iter().enumerate().map(|(slot, (number, script))| Client {
+            number,
+            script,
+            probe: Probe::new(by_number[&number].clone(), board.clone(), slot, number),
+        });
         let idle = clients.collect();
         Ok(Worker { plan, board, sessions, idle, running: JoinSet::new(), reported: Counters::default() })
     }

@@ -7,6 +7,7 @@ mod archive;
 mod churn;
 mod commons;
 mod heap;
+mod hot_file;
 mod imports;
 mod mdtest;
 mod pipeline;
@@ -21,6 +22,7 @@ pub use self::{
     churn::Churn,
     commons::Commons,
     heap::Heap,
+    hot_file::HotFile,
     imports::Imports,
     mdtest::{Mdtest, Sharing},
     pipeline::{Pipeline, Placement},
@@ -62,6 +64,13 @@ pub enum Workload {
     Imports(Imports),
     Readers(Readers),
     Heap(Heap),
+    HotFile(HotFile),
+    /// Each client runs this many of its scripts at once. They are numbered from `first`.
+    Greedy {
+        churn: Churn,
+        jobs: usize,
+        first: usize,
+    },
     Commons(Commons),
     SmallFiles(SmallFiles),
 }
@@ -76,6 +85,8 @@ impl Workload {
             | Workload::Shuttle(Shuttle { clients, .. })
             | Workload::Readers(Readers { clients, .. })
             | Workload::Heap(Heap { clients, .. })
+            | Workload::HotFile(HotFile { clients, .. })
+            | Workload::Greedy { churn: Churn { clients, .. }, .. }
             | Workload::SmallFiles(SmallFiles { clients, .. })
             | Workload::Imports(Imports { clients, .. }) => *clients,
         }
@@ -102,15 +113,23 @@ impl Workload {
     pub fn cache(&self) -> Option<usize> {
         match self {
             Workload::Pipeline(pipeline) => Some(pipeline.cache()),
-            Workload::Churn(_) | Workload::Heap(_) | Workload::Commons(_) => Some(Churn::CACHE),
+            Workload::Churn(_) | Workload::Greedy { .. } | Workload::Heap(_) | Workload::Commons(_) => {
+                Some(Churn::CACHE)
+            }
             Workload::Readers(_) => Some(Readers::CACHE),
             _ => None,
         }
     }
 
-    /// The number and the script of each of the team's clients.
+    /// Each script of the team, with the number of the client that runs it.
     pub fn team(&self, layout: Layout, team: usize) -> Vec<(usize, Script)> {
         let scripts = match *self {
+            Workload::Greedy { churn, jobs, first } => {
+                let job =
+                    |job| (first + team, Script::Churn(churn.client(layout, first + team * jobs + job)));
+                return (0..jobs).map(job).collect();
+            }
+            Workload::HotFile(hot) => vec![Script::HotFile(hot.client(layout, team))],
             Workload::Pipeline(pipeline) => pipeline.team(layout, team).map(Script::Pipeline).collect(),
             Workload::Mdtest(mdtest) => mdtest.pair(layout, team).map(Script::Mdtest).into(),
             Workload::Churn(churn) => vec![Script::Churn(churn.client(layout, team))],
@@ -133,6 +152,7 @@ pub enum Script {
     Imports(imports::Client),
     Readers(archive::Client),
     Heap(heap::Client),
+    HotFile(hot_file::Client),
     Commons(commons::Client),
     SmallFiles(small_files::Client),
 }
@@ -146,6 +166,7 @@ impl Script {
             Script::Shuttle(client) => client.run(stage, probe).await,
             Script::Readers(client) => client.run(stage, probe).await,
             Script::Commons(client) => client.run(stage, probe).await,
+            Script::HotFile(client) => client.run(stage, probe).await,
             Script::Heap(client) => client.run(stage, probe).await,
             Script::SmallFiles(client) => client.run(stage, probe).await,
             Script::Imports(client) => client.run(stage, probe).await,
