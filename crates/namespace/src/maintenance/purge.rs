@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Handle, Ino, RankId, control::Service, mark, probe::Breach};
+use rankfs_proto::{Errno, Handle, Ino, Kind, RankId, control::Service, mark, probe::Breach};
 
 use crate::{
     rows::{self, Dismantle, Key, Place, Purge, Stamp, Table},
@@ -93,7 +93,7 @@ impl Purging {
 fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
     for item in items.iter().filter(|item| !item.held) {
         if let Purge::Orphan(ino) | Purge::Stub(ino, _) = item.purge {
-            view.prefetch_rows_of(ino);
+            view.prefetch(view.rank, Key::Inode(ino));
         }
     }
     let mut orphans = BTreeMap::new();
@@ -102,10 +102,19 @@ fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
             && let Some(orphan) = view.local(ino)?
         {
             former_ranks(view, &orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+            if may_have_chunks(&orphan) {
+                view.prefetch_rows_of(ino);
+            } else {
+                [Key::Counts(ino), Key::Locks(ino)].into_iter().for_each(|key| view.prefetch(view.rank, key));
+            }
             orphans.insert(ino, orphan);
         }
     }
     Ok(orphans)
+}
+
+fn may_have_chunks(node: &Node) -> bool {
+    node.core().kind == Kind::File && (node.core().version, node.core().size) != (0, 0)
 }
 
 fn former_ranks(view: &View, node: &Node) -> BTreeSet<RankId> {
@@ -164,7 +173,11 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
     view.plan.local.inodes_added -= 1;
     view.delete(view.rank, Key::Inode(orphan.ino))?;
     view.delete(view.rank, Key::Counts(orphan.ino))?;
-    purge_rows(view, orphan.ino, &Key::Target(orphan.ino).encode())
+    if may_have_chunks(orphan) || view.peek_raw(view.rank, &Key::Locks(orphan.ino))?.is_some() {
+        return purge_rows(view, orphan.ino, &Key::Target(orphan.ino).encode());
+    }
+    // A scan must visit every layer, which costs more than all the rest of this.
+    orphan.side_keys().try_for_each(|key| view.delete(view.rank, key)).map(|()| None)
 }
 
 /// Deletes as many of a dead inode's rows as there is room for, and frees their blocks. Returns what is left.

@@ -5,7 +5,7 @@
 //! Meanwhile every change to those rows is made on both ranks, so nobody waits for the copy.
 
 use rankfs_database::{Key as RawKey, Value};
-use rankfs_proto::{Ino, Kind, RankId, content::CHUNK_BYTES, mark};
+use rankfs_proto::{Ino, RankId, content::CHUNK_BYTES, mark};
 
 use super::{Node, View};
 use crate::{
@@ -127,11 +127,8 @@ impl View<'_> {
 
     /// A local inode's rows, apart from the inode itself and its bulk rows.
     fn side_rows(&mut self, node: &Node) -> Step<Vec<(Key, Value)>> {
-        let target = (node.core().kind == Kind::Symlink).then_some(Key::Target(node.ino));
-        let xattrs = node.core().has_xattrs.then_some(Key::Xattrs(node.ino));
-        let marks = node.core().seal.has_marks().then_some(Key::Marks(node.ino));
         let mut found = Vec::new();
-        for key in [Key::Counts(node.ino)].into_iter().chain(target).chain(xattrs).chain(marks) {
+        for key in [Key::Counts(node.ino)].into_iter().chain(node.side_keys()) {
             found.extend(self.get_raw(self.rank, key.clone())?.map(|value| (key, value)));
         }
         Ok(found)

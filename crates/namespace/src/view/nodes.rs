@@ -62,6 +62,14 @@ impl Node {
         (self.inode.parent, self.inode.parent_rank) = (parent.ino, parent.rank);
     }
 
+    /// The rows that its attributes say it has, besides its counts.
+    pub fn side_keys(&self) -> impl Iterator<Item = Key> + use<> {
+        let target = (self.core().kind == Kind::Symlink).then_some(Key::Target(self.ino));
+        let xattrs = self.core().has_xattrs.then_some(Key::Xattrs(self.ino));
+        let marks = self.core().seal.has_marks().then_some(Key::Marks(self.ino));
+        [target, xattrs, marks].into_iter().flatten()
+    }
+
     /// Whether the caller may look `name` up in this directory.
     pub fn check_search(&self, caller: &Caller, name: &Name) -> Step<()> {
         self.directory()?;
