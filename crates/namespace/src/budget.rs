@@ -31,7 +31,7 @@ impl Default for WorkLimits {
     /// A turn is a few milliseconds, and a step moves about a thousand small files.
     fn default() -> WorkLimits {
         WorkLimits {
-            turn: 4096,
+            turn: 2048,
             step: 16 << 10,
             task: 64 << 10,
             small_file: 1024,

@@ -21,7 +21,7 @@ use crate::{Refusal, transport::frame};
 
 /// Enough for the largest change, and for a census of 400,000 open files.
 const MAX_FRAME_BYTES: usize = 4 << 20;
-/// For frames that are whole and have not been handled: as many small ones as the machine takes in one turn.
+/// For frames that are whole and have not been handled: 256 small ones, or a few milliseconds of work.
 const WHOLE_BYTES: usize = 2 << 20;
 /// A message costs this much beyond its length.
 const MESSAGE_BYTES: usize = 8 << 10;
