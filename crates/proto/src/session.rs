@@ -168,6 +168,9 @@ pub enum ToClient {
         outcome: Outcome,
         early: Option<Receipt>,
         cacheable: bool,
+        /// An early one goes with the next append whoever waits for it, so a [`ToRank::Flush`] would add nothing.
+        /// A busy rank is spared one packet in four.
+        hurried: bool,
     },
     /// The early reply to `through` is now safe, and so is each that arrived before it.
     Safe {

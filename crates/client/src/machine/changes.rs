@@ -53,6 +53,7 @@ impl ClientMachine {
         outcome: Outcome,
         early: Option<Receipt>,
         cacheable: bool,
+        hurried: bool,
     ) {
         self.learn_from_reply(rank, id, outcome, cacheable);
         let env = &mut self.env;
@@ -67,7 +68,11 @@ impl ClientMachine {
                         Ok(Value::Changed { outcome, early: true, session: session.id }),
                     );
                 }
-                session.window.answered_early(id, Early { outcome, receipt, serial: env.next_serial() });
+                session.window.answered_early(
+                    id,
+                    Early { outcome, receipt, serial: env.next_serial() },
+                    hurried,
+                );
             }
             Some(_) => {}
             None => {

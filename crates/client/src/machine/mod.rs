@@ -337,8 +337,8 @@ impl ClientMachine {
                     self.trim_cache();
                 }
             }
-            ToClient::Reply { id, outcome, early, cacheable } => {
-                self.on_reply(rank, id, outcome, early, cacheable);
+            ToClient::Reply { id, outcome, early, cacheable, hurried } => {
+                self.on_reply(rank, id, outcome, early, cacheable, hurried);
                 self.trim_cache();
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),

@@ -146,11 +146,11 @@ impl Window {
         self.sent.get_mut(&id)
     }
 
-    pub fn answered_early(&mut self, id: RequestId, early: Early) {
+    pub fn answered_early(&mut self, id: RequestId, early: Early, hurried: bool) {
         if let Some(sent) = self.get_mut(id) {
             sent.early = Some(early);
             self.early.push_back(id);
-            self.unflushed = true;
+            self.unflushed = !hurried;
         }
     }
 

@@ -200,3 +200,18 @@ fn an_abandoned_change_is_not_sent_and_one_that_was_is_only_asked_after() {
     stage.reply(0, 0, Outcome::Moved(0));
     assert!(stage.requests(0).is_empty() && stage.result(sent).is_some());
 }
+
+#[test]
+fn a_sync_asks_the_rank_to_hurry_unless_the_last_early_reply_said_that_it_does() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    for (id, hurried) in [(0, true), (1, false)] {
+        stage.change(unlink("a"));
+        stage.request(0);
+        stage.tell(
+            0,
+            ToClient::Reply { id, outcome: Outcome::Done, early: Some(EARLY), cacheable: false, hurried },
+        );
+        stage.call(Call::Sync { of: None });
+        assert_eq!(stage.sent(0).len(), usize::from(!hurried));
+    }
+}

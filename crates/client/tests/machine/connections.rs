@@ -59,7 +59,10 @@ fn a_deposed_holder_and_an_older_map_are_ignored() {
     let (old, old_map) = (stage.connection(0).unwrap(), stage.map.clone());
     stage.take_over(0);
     assert!(!stage.wires[&old].open);
-    stage.tell_on(old, ToClient::Reply { id: 0, outcome: Outcome::Done, early: None, cacheable: false });
+    stage.tell_on(
+        old,
+        ToClient::Reply { id: 0, outcome: Outcome::Done, early: None, cacheable: false, hurried: false },
+    );
     assert_eq!(stage.result(ticket), None);
 
     stage.map = old_map;

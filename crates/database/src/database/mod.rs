@@ -185,6 +185,11 @@ impl<L: Ledger> Database<L> {
         self.journal.awaited = self.journal.awaited.max(seq);
     }
 
+    /// Whether every record so far will be sent as soon as it can be.
+    pub fn is_hurried(&self) -> bool {
+        self.journal.awaited > self.journal.framed.seq
+    }
+
     /// Like [`commit`](Self::commit), but the record may wait a few milliseconds to share an append.
     pub fn commit_unhurried(
         &mut self,

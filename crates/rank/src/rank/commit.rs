@@ -136,9 +136,11 @@ impl Rank {
         let record = self.cx.db.ledger().sessions.get(&no).filter(|_| early);
         let receipt =
             record.map(|record| self.cx.key.receipt(record.token, &request, &outcome, self.cx.now.wall));
-        let reply = ToClient::Reply { id, outcome, early: receipt, cacheable };
+        let reply =
+            ToClient::Reply { id, outcome, early: receipt, cacheable, hurried: self.cx.db.is_hurried() };
         if Breach::EagerSafe.planted() {
-            self.cx.send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            self.cx
+                .send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false });
         } else if early {
             self.reply_early((no, conn), id, seq, reply);
         } else {

@@ -73,7 +73,11 @@ impl Sessions {
             let (seq, identity) = (cx.db.submitted(), session.identity.clone());
             cx.accounts.keep_until_durable(seq, charge);
             tokens::send(cx, seq, conn, &identity, tokens::shown_by_outcome(&outcome));
-            cx.send_after(seq, conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            cx.send_after(
+                seq,
+                conn,
+                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+            );
             return Ok(());
         }
         if session.running.insert(id, conn).is_some() {

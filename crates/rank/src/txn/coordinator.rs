@@ -205,7 +205,10 @@ impl Transactions {
         let conn = cx.outbox.stop_withholding((session, id));
         let outcome = cx.db.ledger().sessions.get(&session).and_then(|record| record.results.get(&id));
         if let Some((conn, &outcome)) = conn.zip(outcome) {
-            cx.send_without_lease(conn, ToClient::Reply { id, outcome, early: None, cacheable: false });
+            cx.send_without_lease(
+                conn,
+                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+            );
         }
     }
 
