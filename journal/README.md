@@ -112,3 +112,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 136 [Chaos seals trees](136-chaos-seals-trees.md)
 - 104 [Walls inside the rank](104-walls-inside-the-rank.md)
 - 139 [Damage to a table stays small](139-damage-stays-small.md)
+- 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
+- 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
