@@ -16,6 +16,8 @@ pub enum Kind {
     KillSuccessor,
     /// Kill one end of a migration
     KillMigrating,
+    /// Kill a holder that is writing a pack, in a checkpoint or while it repacks
+    KillPacking,
     /// Kill two holders together
     KillTwoHolders,
     /// Kill a holder and every standby, which leaves the rank empty for a while

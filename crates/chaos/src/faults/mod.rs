@@ -73,6 +73,7 @@ impl Injector<'_> {
             Kind::KillWithStandbys => self.kill_with_standbys().await,
             Kind::KillEverything => self.kill_everything().await,
             Kind::KillSuccessor => self.kill_successor().await,
+            Kind::KillPacking => self.kill_packing().await,
             Kind::KillMigrating => self.kill_migrating().await,
             Kind::RestartHolder => self.restart_holder().await,
             Kind::PauseHolder => self.pause(kind, Role::Holder).await,

@@ -5,7 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{Injector, Kind};
 use crate::history::Fault;
@@ -80,6 +83,28 @@ impl Injector<'_> {
             self.kill_for(Kind::KillMigrating, &[victim], (0.0, 3.0)).await
         };
         tokio::join!(kill, timeout(PATIENCE, stage.migrate(&directory, to))).0
+    }
+
+    /// A pack has a marker from just before it is written until a manifest names it.
+    pub(super) async fn kill_packing(&mut self) -> Result<bool> {
+        let config = self.stage.testbed.cluster.config()?;
+        let Ok(store) = spawn_blocking(move || config.store.open_metadata()).await? else { return Ok(false) };
+        let markers = async || {
+            let names = store.list("rank.").await.unwrap_or_default();
+            names.into_iter().filter(|name| name.contains(".marker.")).collect::<Vec<_>>()
+        };
+        let packing_rank = async {
+            let old = markers().await;
+            loop {
+                if let Some(new) = markers().await.into_iter().find(|name| !old.contains(name)) {
+                    break new.split('.').nth(1).and_then(|rank| rank.parse().ok());
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let rank = timeout(PATIENCE, packing_rank).await.ok().flatten();
+        let Some(victim) = rank.and_then(|rank| self.stage.holder(rank)) else { return Ok(false) };
+        self.kill_for(Kind::KillPacking, &[victim], (0.0, 3.0)).await
     }
 
     pub(super) async fn restart_holder(&mut self) -> Result<bool> {

@@ -7,12 +7,15 @@ use rankfs_client::{
     Paths,
     file::{Access, Files},
 };
-use rankfs_proto::Errno;
+use rankfs_proto::{Errno, ops::SetAttr};
 use rankfs_store::SharedStore;
 
-use crate::harness::{Harness, eventually};
+use crate::harness::{Harness, Load, eventually};
 
-on_the_local_store!(small_files_share_packs_that_show_nothing_and_whose_damage_stays_small);
+on_the_local_store!(
+    a_crash_in_the_middle_of_repacking_loses_nothing,
+    small_files_share_packs_that_show_nothing_and_whose_damage_stays_small
+);
 
 const FILES: usize = 300;
 
@@ -45,6 +48,17 @@ async fn unreadable(cluster: &Harness, numbers: impl Iterator<Item = usize>) -> 
     failed
 }
 
+async fn write_all(fs: &Paths, files: &Files) {
+    let dir = fs.mkdir("/small", 0o755).await.unwrap().outcome.handle;
+    for number in 0..FILES {
+        let (name, access) = (number.to_string(), Access { write: true, ..Access::default() });
+        let (file, _) = files.create(fs.caller(), (dir, name.as_bytes()), 0o600, access, true).await.unwrap();
+        file.write(0, &contents(number)).await.unwrap();
+        file.flush().await.unwrap();
+    }
+    fs.client().sync().await.unwrap();
+}
+
 async fn packs(data: &SharedStore) -> Vec<String> {
     data.list("rank.0.pack.").await.unwrap()
 }
@@ -52,14 +66,8 @@ async fn packs(data: &SharedStore) -> Vec<String> {
 pub async fn small_files_share_packs_that_show_nothing_and_whose_damage_stays_small(cluster: &mut Harness) {
     let (fs, data) = (cluster.client().await, cluster.config().unwrap().store.open_data().unwrap());
     let (files, access) = (Files::new(fs.client().clone()), Access { write: true, ..Access::default() });
-    let (dir, earlier) = (fs.mkdir("/small", 0o755).await.unwrap().outcome.handle, packs(&data).await);
-    for number in 0..FILES {
-        let name = number.to_string();
-        let (file, _) = files.create(fs.caller(), (dir, name.as_bytes()), 0o600, access, true).await.unwrap();
-        file.write(0, &contents(number)).await.unwrap();
-        file.flush().await.unwrap();
-    }
-    fs.client().sync().await.unwrap();
+    let earlier = packs(&data).await;
+    write_all(&fs, &files).await;
     eventually("the status shows packs", async || cluster.run("status").contains("small files: ")).await;
     assert_eq!(unreadable(cluster, 0..FILES).await, [0; 0]);
     cluster.run("check");
@@ -86,5 +94,36 @@ pub async fn small_files_share_packs_that_show_nothing_and_whose_damage_stays_sm
     drop(file);
     fs.client().close().await.unwrap();
     assert_eq!(unreadable(cluster, lost.into_iter()).await, [0; 0]);
+    cluster.run("check");
+}
+
+pub async fn a_crash_in_the_middle_of_repacking_loses_nothing(cluster: &mut Harness) {
+    const MARK: &str = "database: an entry was copied to a new pack";
+    let (fs, data) = (cluster.client().await, cluster.config().unwrap().store.open_data().unwrap());
+    write_all(&fs, &Files::new(fs.client().clone())).await;
+    let doomed = cluster.holder(0).await.unwrap();
+    for server in cluster.servers() {
+        cluster.kill(&server).await;
+    }
+    cluster.start_doomed(&doomed, MARK);
+
+    // The load brings checkpoints, and so compactions.
+    let (before, load) = (packs(&data).await, Load::start(cluster.dir(), "/load").await);
+    let empty_most = async {
+        for number in (0..FILES).filter(|number| number % 4 != 0) {
+            fs.setattr(format!("/small/{number}"), SetAttr { size: Some(0), ..SetAttr::default() })
+                .await
+                .unwrap();
+        }
+    };
+    let recover = async {
+        cluster.await_doom(&doomed, MARK).await;
+        cluster.heal().await;
+    };
+    tokio::join!(empty_most, recover);
+    eventually("the old packs go", async || !packs(&data).await.contains(&before[0])).await;
+    load.finish().await;
+    fs.client().close().await.unwrap();
+    assert_eq!(unreadable(cluster, (0..FILES).step_by(4)).await, [0; 0]);
     cluster.run("check");
 }
