@@ -22,8 +22,7 @@ pub struct WorkLimits {
     pub small_file: usize,
     /// A directory is leased whole only if nothing in it has changed for about this long.
     pub quiet_seconds: u64,
-    /// A session that has lacked intents in this many branches of a directory gets one for all of it. With two or more,
-    /// that directory is sure to be inside its credential's path.
+    /// A session that has lacked intents in this many branches of a directory gets one for all of it.
     pub branches: usize,
 }
 

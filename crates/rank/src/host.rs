@@ -87,7 +87,7 @@ impl Host for RankHost<'_> {
     }
 
     fn awaits_writers(&self) -> bool {
-        !self.is_replay && !self.coherence.absent().is_empty()
+        !self.is_replay && !self.db.ledger().owe_replays.is_empty()
     }
 
     fn wait_for_writers(&mut self, area: Area) -> Step<()> {

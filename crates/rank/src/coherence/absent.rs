@@ -18,7 +18,7 @@ use crate::{
 
 #[derive(Default)]
 pub struct Absent {
-    /// The intents that they had, by directory. Those of sessions that are back are left until all are.
+    /// The intents of those that owe replays, by directory.
     intents: FxHashMap<Ino, SmallVec<[(SessionNo, Reach); 2]>>,
     has_subtrees: bool,
     absent: BTreeSet<SessionNo>,
@@ -27,7 +27,7 @@ pub struct Absent {
 impl Absent {
     pub fn new(ledger: &Ledger) -> Absent {
         let mut absent = Absent { absent: ledger.sessions.keys().copied().collect(), ..Absent::default() };
-        for (&session, record) in &ledger.sessions {
+        for (&session, record) in ledger.sessions.iter().filter(|(no, _)| ledger.owe_replays.contains(no)) {
             record.intents.iter().for_each(|(&dir, &reach)| absent.add_intent(session, dir, reach));
         }
         absent
@@ -45,9 +45,16 @@ impl Absent {
         self.absent.contains(&session)
     }
 
-    pub fn remove(&mut self, session: SessionNo) {
-        if self.absent.remove(&session) && self.absent.is_empty() {
+    fn remove(&mut self, ledger: &Ledger, session: SessionNo) {
+        if !self.absent.remove(&session) {
+            return;
+        }
+        if self.absent.is_empty() {
             *self = Absent::default();
+        }
+        // Every read looks through its directory's list, and thousands may share a directory.
+        for dir in ledger.sessions.get(&session).iter().flat_map(|record| record.intents.keys()) {
+            self.intents.entry(*dir).and_modify(|holders| holders.retain(|(holder, _)| *holder != session));
         }
     }
 
@@ -93,7 +100,7 @@ impl Coherence {
 
     /// Lifts the session's locks. Whatever they held back now follows its replays in the journal.
     pub fn is_back(&mut self, cx: &mut Context, no: SessionNo) {
-        self.absent.remove(no);
+        self.absent.remove(cx.db.ledger(), no);
         cx.tasks.wake(Wait::Session(no));
     }
 

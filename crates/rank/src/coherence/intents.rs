@@ -17,7 +17,7 @@ use rankfs_namespace::{
     Mode, Plan,
     rows::{self, Key, Place, SessionNo},
 };
-use rankfs_proto::{Ino, Instant, Resource, mark, probe::Breach};
+use rankfs_proto::{Identity, Ino, Instant, Name, Resource, mark, probe::Breach};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -71,9 +71,9 @@ pub enum Late {
 pub type Uncovered = SmallVec<[Ino; 4]>;
 
 /// A directory on this rank.
-#[derive(Clone, Copy)]
 pub struct Level {
     pub parent: Ino,
+    name: Name,
     owner: u32,
 }
 
@@ -81,7 +81,8 @@ pub struct Level {
 pub fn level_of(db: &mut Database<Ledger>, dir: Ino) -> Result<Option<Level>, Miss> {
     Ok(match db.get(&Key::Inode(dir).encode())?.and_then(rows::decode) {
         Some(Place::Here(inode)) if dir != Ino::ROOT => {
-            Some(Level { parent: inode.parent, owner: inode.core.uid })
+            let (parent, owner) = (inode.parent, inode.core.uid);
+            inode.directory.map(|directory| Level { parent, name: directory.name, owner })
         }
         _ => None,
     })
@@ -103,9 +104,21 @@ pub fn search_upwards<T>(
     Ok(found)
 }
 
+/// Whether the change can get its session an intent, or keep one. Nobody has checked that all which a refusal read lies
+/// inside its credential's path.
+fn can_earn(plan: &Plan) -> bool {
+    !plan.earns_no_intent && !plan.local.changes_nothing()
+}
+
 impl Coherence {
     /// The session's intent that covers the directory, as a successor would find it.
-    fn covering(&self, db: &mut Database<Ledger>, session: SessionNo, dir: Ino) -> Result<Option<Ino>, Miss> {
+    fn covering(
+        &self,
+        db: &mut Database<Ledger>,
+        locks: &Locks,
+        session: SessionNo,
+        dir: Ino,
+    ) -> Result<Option<Ino>, Miss> {
         let durable = db.durable();
         let found = search_upwards(db, dir, |ledger, top, needed| {
             let reach = ledger.sessions.get(&session)?.intents.get(&top);
@@ -115,8 +128,12 @@ impl Coherence {
             if reach.is_some_and(|&reach| reach >= needed) && is_durable() {
                 return Some(Some(top));
             }
-            // A successor might find this directory under another parent.
-            (self.undurable.hidden_until(Resource::core(top), Some(session)) > durable).then_some(None)
+            // A successor might find this directory under another parent: the one that it has just left, or the one
+            // that a prepared transaction gives it.
+            let core = Resource::core(top);
+            let may_move = self.undurable.hidden_until(core, Some(session)) > durable
+                || locks.holders(core).count(Mode::Exclusive) > 0;
+            may_move.then_some(None)
         });
         found.map(Option::flatten)
     }
@@ -135,15 +152,21 @@ impl Coherence {
     }
 
     /// Finds the intents that cover a change, and keeps them from going idle.
-    pub fn use_intents(&mut self, cx: &mut Context, session: SessionNo, plan: &Plan) -> Uncovered {
+    pub fn use_intents(
+        &mut self,
+        cx: &mut Context,
+        locks: &Locks,
+        session: SessionNo,
+        plan: &Plan,
+    ) -> Uncovered {
         let mut uncovered = Uncovered::new();
         if plan.safe_only || !plan.remote.is_empty() {
             return uncovered;
         }
         let now = cx.now.instant;
         for dir in plan.scopes() {
-            let deserves = !plan.earns_no_intent && !self.intents.is_linked_by_many(dir, session, plan, now);
-            match self.covering(&mut cx.db, session, dir) {
+            let deserves = can_earn(plan) && !self.intents.is_linked_by_many(dir, session, plan, now);
+            match self.covering(&mut cx.db, locks, session, dir) {
                 Ok(Some(top)) if deserves => _ = self.intents.idle_at.insert((session, top), now + IDLE),
                 Ok(Some(_)) => {}
                 Ok(None) | Err(_) => uncovered.push(dir),
@@ -186,12 +209,12 @@ impl Coherence {
     pub fn earn_intents(
         &mut self,
         cx: &mut Context,
-        session: SessionNo,
+        (session, identity): (SessionNo, &Identity),
         plan: &Plan,
         uncovered: Uncovered,
         edits: &mut Edits,
     ) {
-        if plan.earns_no_intent || plan.local.changes_nothing() {
+        if !can_earn(plan) {
             return;
         }
         let now = cx.now.instant;
@@ -201,7 +224,7 @@ impl Coherence {
             }
             let is_second =
                 self.intents.idle_at.insert((session, dir), now + IDLE).is_some_and(|idle_at| now < idle_at);
-            let (dir, reach) = match self.intents.widen(cx, session, dir) {
+            let (dir, reach) = match self.intents.widen(cx, session, identity, dir) {
                 Some(top) => (top, Reach::Subtree),
                 None if is_second => (dir, Reach::Directory),
                 None => continue,
@@ -255,11 +278,22 @@ impl Intents {
     /// whole subtree, because the session keeps coming to new branches of it, as `rm -r` and a pipeline's tasks do.
     ///
     /// It looks no further up than the directories have one owner, so a node that works for three users does not get
-    /// an intent for everybody's files.
-    fn widen(&mut self, cx: &mut Context, session: SessionNo, mut dir: Ino) -> Option<Ino> {
+    /// an intent for everybody's files. Nor does it look above a directory that could be the top of the credential's
+    /// path: those that have had that name in turn would pass for branches.
+    fn widen(
+        &mut self,
+        cx: &mut Context,
+        session: SessionNo,
+        identity: &Identity,
+        mut dir: Ino,
+    ) -> Option<Ino> {
+        let top = identity.path.as_ref().and_then(|path| path.rsplit('/').find(|name| !name.is_empty()));
         let enough = cx.budget.limits().branches;
         let mut level = level_of(&mut cx.db, dir).ok()??;
         for _ in 0..LEVELS {
+            if top.is_some_and(|top| *level.name == *top.as_bytes()) {
+                break;
+            }
             let above =
                 level_of(&mut cx.db, level.parent).ok()?.filter(|above| above.owner == level.owner)?;
             let Branches { branches, until } = self.branches.entry((session, level.parent)).or_default();

@@ -82,7 +82,8 @@ impl Coherence {
         }
     }
 
-    /// Record `seq` was answered early, so until it is durable no other session's early change may write what it read.
+    /// Record `seq` was answered early, by this holder or by a predecessor. Until it is durable it may be replayed, so no
+    /// other session's early change may write what it read.
     pub fn read_early(&mut self, plan: &Plan, seq: Seq, session: SessionNo) {
         let claimed =
             plan.claims.iter().filter(|claim| claim.mode == Mode::Shared).map(|claim| claim.resource);

@@ -71,19 +71,18 @@ impl Rank {
         }
         let claims = plan.claims.iter().map(|claim| (claim.resource, claim.mode));
         self.coherence.wrote(self.cx.now.instant, claims, seq, early_for);
-        early_for.into_iter().for_each(|session| self.coherence.read_early(plan, seq, session));
         seq
     }
 
     fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
         let (
-            ChangeTask { session: no, identity, request, mut charge, .. },
+            ChangeTask { session: no, identity, request, replay, mut charge },
             Proposal { plan, mut edits, outcome, .. },
         ) = (task, proposal);
         let id = request.id;
         let conn = self.sessions.change_ended(no, id);
         let made_directory = directory_made_at(self.cx.id, &request.change, outcome);
-        let uncovered = self.coherence.use_intents(&mut self.cx, no, &plan);
+        let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, &plan);
         let has_its_range = self.sessions.range_journaled(no) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
@@ -93,7 +92,7 @@ impl Rank {
             self.sessions.waiters.note(no, self.cx.now.instant);
         }
 
-        self.coherence.earn_intents(&mut self.cx, no, &plan, uncovered, &mut edits);
+        self.coherence.earn_intents(&mut self.cx, (no, &identity), &plan, uncovered, &mut edits);
         if let Some(dir) = made_directory {
             self.coherence.grant_new_directory(&mut self.cx, no, dir, &mut edits);
         }
@@ -102,6 +101,9 @@ impl Rank {
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
+        if early || replay.is_some() {
+            self.coherence.read_early(&plan, seq, no);
+        }
         if let Some(record) = self.cx.db.ledger().sessions.get(&no) {
             charge.count_results(record.results.len());
         }

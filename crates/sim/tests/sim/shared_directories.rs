@@ -2,12 +2,14 @@
 
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
-    Errno, Handle, Kind,
-    ops::{Change, Outcome, SetAttr, SetTime},
+    Errno, Handle, Identity, Kind, Name, Role,
+    ops::{Change, Outcome, RenameMode, SetAttr, SetTime},
 };
 use rankfs_sim::{
+    check::wire::CueKind,
     cluster::Fault,
     dice::{millis, seconds},
+    world::Objects,
 };
 
 use crate::scene::*;
@@ -127,6 +129,35 @@ fn a_change_is_not_early_while_anothers_early_change_rests_on_what_it_writes() {
     remove_a_name_behind_an_early_refusal();
 }
 
+/// A's replay is undurable when B is let into the directory, so a second crash has both replayed in any order.
+#[test]
+fn a_change_is_not_early_while_anothers_replay_rests_on_what_it_writes() {
+    let (mut scene, dir, _) = share();
+    scene.add_server();
+    scene.stall_journal(0);
+    let refusal = scene.early(A, create(dir, "b.1"));
+    // B is late too, so that its intent is not dropped as idle.
+    let [away, late] = [A, B].map(|client| scene.cut_off(client));
+    scene.fail_over(0);
+    scene.lift(late);
+    let removal = scene.begin(B, unlink(dir, "b.1"));
+    scene.stays_blocked(removal, millis(20));
+
+    let successor = scene.server(0);
+    scene.inflict(Fault::StoreStall(Objects::JournalsFrom(successor)));
+    scene.lift(away);
+    scene.expect("A is back", millis(300), |cluster| {
+        cluster.cues().iter().any(|cue| cue.kind == CueKind::ReplayArrives)
+    });
+    scene.run_for(millis(100));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.run_for(seconds(2));
+    scene.lift(away);
+    scene.finish(refusal);
+    scene.end();
+}
+
 /// The third change follows the one that earned the intent at once, so a crash can lose both.
 pub fn crash_before_an_intent_is_durable() {
     let mut scene = Scene::new(1, 1);
@@ -175,6 +206,79 @@ pub fn lose_a_change_deep_in_a_subtree() {
 #[test]
 fn an_intent_for_a_subtree_covers_links_and_anothers_files_and_locks_all_below_it() {
     lose_a_change_deep_in_a_subtree();
+}
+
+/// A successor learns the outcome before it serves anybody, and then finds the directory outside the intent.
+#[test]
+fn an_intent_does_not_reach_through_a_directory_that_a_prepared_transaction_moves() {
+    let mut scene = Scene::new(2, 1);
+    let (top, far) = (scene.own_dir(C, 0), scene.dirs[1]);
+    let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
+    let deep = scene.by(C).make(branches[3], "deep", Kind::Directory);
+    scene.by(C).make(far, "other", Kind::File);
+    for &branch in &branches[..3] {
+        scene.by(A).make(branch, "f", Kind::File);
+    }
+    let (from_name, to_name, mode) = (Name::new("other"), Name::new("4"), RenameMode::Exchange);
+    scene.begin(C, Change::Rename { from_dir: far, from_name, to_dir: top, to_name, mode });
+    let [participant, coordinator] = [0, 1].map(|rank| scene.server(rank));
+    scene.expect("it is being prepared", seconds(1), |cluster| {
+        cluster.cues().iter().any(|cue| cue.kind == CueKind::PrepareArrives && cue.to == participant)
+    });
+    scene.block(coordinator, &[participant]);
+    scene.run_for(millis(50));
+
+    scene.stall_journal(0);
+    scene.begin(A, create(deep, "f"));
+    scene.run_for(millis(50));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    let look = scene.begin_lookup(B, deep, "f");
+    scene.run_for(seconds(5));
+    scene.lift(away);
+    scene.finish(look);
+    scene.end();
+}
+
+/// To the rank, the directories that have had the path in turn look like branches of the one above it.
+#[test]
+fn a_confined_client_earns_no_intent_above_its_path_however_often_that_is_replaced() {
+    let mut scene = Scene::new(1, 1);
+    let above = scene.dirs[0];
+    let path = Some("/d0/job".to_owned());
+    let tenant = scene.add_client_as(Identity { path, ..Identity::unrestricted(Role::Client, "tenant") }, 0);
+    for run in 0..4 {
+        let dir = scene.by(C).make(above, "job", Kind::Directory);
+        scene.by(tenant).make(dir, "f", Kind::File);
+        scene.by(C).change(rename((above, "job"), (above, &format!("job.{run}"))));
+    }
+    let node = scene.clients[tenant];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    scene.promptly(B, create(above, "outside"), seconds(3));
+    scene.end();
+}
+
+#[test]
+fn a_confined_client_keeps_no_intent_on_a_directory_that_has_left_its_path() {
+    let mut scene = Scene::new(1, 1);
+    let inside = scene.dirs[0];
+    let path = Some("/d0".to_owned());
+    let tenant = scene.add_client_as(Identity { path, ..Identity::unrestricted(Role::Client, "tenant") }, 0);
+    let results = scene.by(tenant).make(inside, "results", Kind::Directory);
+    let file = scene.by(tenant).make(results, "f", Kind::File);
+    scene.by(tenant).change(link(file, inside, "kept"));
+    scene.by(C).change(rename((inside, "results"), (Handle::ROOT, "published")));
+    for _ in 0..5 {
+        let refusal = scene.by(tenant).change(Change::Rmdir { dir: inside, name: Name::new("kept") });
+        assert_eq!(refusal, Outcome::Error(Errno::NotDirectory));
+        scene.run_for(seconds(1));
+    }
+    let node = scene.clients[tenant];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    scene.promptly(B, create(results, "outside"), seconds(3));
+    scene.end();
 }
 
 #[test]
