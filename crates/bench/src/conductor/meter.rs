@@ -27,25 +27,30 @@ impl Reading {
 #[derive(Default)]
 pub struct Meter {
     last: BTreeMap<u32, Reading>,
-    /// By process, with None for all that are elsewhere.
-    last_requests: BTreeMap<Option<u32>, u64>,
+    /// By process, with None for all that are elsewhere, and by the kind of reply, with None for all requests.
+    last_counts: BTreeMap<(Option<u32>, Option<&'static str>), u64>,
     usage: Usage,
 }
 
 impl Meter {
     pub fn read(&mut self, processes: &[Process]) {
-        let mut requests = BTreeMap::new();
+        let mut counts = BTreeMap::new();
         for process in processes {
-            *requests.entry(process.pid).or_default() += process.requests;
+            *counts.entry((process.pid, None)).or_default() += process.requests;
+            for &(kind, count) in &process.replies {
+                *counts.entry((process.pid, Some(kind))).or_default() += count;
+            }
             let Some((pid, now)) = process.pid.and_then(|pid| Some((pid, Reading::of(pid)?))) else {
                 continue;
             };
             let before = self.last.insert(pid, now).unwrap_or_default();
             self.usage.note(process.kind, now.cpu_s - before.cpu_s, now.peak_memory_mib);
         }
-        for (pid, now) in requests {
-            let before = self.last_requests.insert(pid, now).filter(|&before| before <= now);
-            self.usage.requests += now - before.unwrap_or(0);
+        for (key @ (_, kind), now) in counts {
+            let before = self.last_counts.insert(key, now).filter(|&before| before <= now);
+            let total =
+                kind.map_or(&mut self.usage.requests, |kind| self.usage.replies.entry(kind).or_default());
+            *total += now - before.unwrap_or(0);
         }
     }
 

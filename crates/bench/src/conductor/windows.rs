@@ -60,6 +60,9 @@ impl Conductor<'_> {
         let window = self.turn_window(name, Some(end))?;
         self.note(&format!("{name}_s"), window.seconds);
         self.note(&format!("{name}_requests"), window.usage.requests as f64);
+        for (kind, &count) in window.usage.replies.iter().filter(|(_, count)| **count > 0) {
+            self.note(&format!("{name}_replies_{kind}"), count as f64);
+        }
         self.record.add_window(window);
         Ok(done)
     }

@@ -122,6 +122,9 @@ impl Window {
 pub struct Usage {
     /// As the servers count them.
     pub requests: u64,
+    /// Replies to changes: the early ones, and the rest by their reason.
+    #[serde(skip)]
+    pub replies: BTreeMap<&'static str, u64>,
     /// By kind of process, for those on the generator's machine.
     pub costs: BTreeMap<String, Cost>,
 }

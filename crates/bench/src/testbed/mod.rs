@@ -59,11 +59,13 @@ pub struct Process {
     pub pid: Option<u32>,
     /// Requests served since it started or last changed its role.
     pub requests: u64,
+    /// Its replies to changes: the early ones, and the rest by their reason.
+    pub replies: Vec<(&'static str, u64)>,
 }
 
 impl Process {
     pub fn local(kind: &'static str, pid: u32) -> Process {
-        Process { kind, pid: Some(pid), requests: 0 }
+        Process { kind, pid: Some(pid), requests: 0, replies: Vec::new() }
     }
 }
 

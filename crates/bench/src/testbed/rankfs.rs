@@ -182,7 +182,14 @@ impl Testbed for Rankfs {
         let status = self.status()?;
         let holders = status.ranks.iter().map(|rank| {
             let RankState { pid, counters, .. } = self.state(rank);
-            Process { kind: "holder", pid, requests: counters.queries_total + counters.changes_total }
+            let mut replies = vec![("early", counters.early_replies_total)];
+            replies.extend(counters.late_replies_total.by_reason());
+            Process {
+                kind: "holder",
+                pid,
+                requests: counters.queries_total + counters.changes_total,
+                replies,
+            }
         });
         let standbys = status.standbys.iter().map(|standby| ("standby", &standby.server));
         let monitors = status.monitors.iter().map(|monitor| ("monitor", &monitor.name));
