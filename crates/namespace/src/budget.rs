@@ -24,6 +24,8 @@ pub struct WorkLimits {
     pub quiet_seconds: u64,
     /// A session that has lacked intents in this many branches of a directory gets one for all of it.
     pub branches: usize,
+    /// A session that reads in this many new directories within a second may cache at once in further ones.
+    pub new_directories: usize,
 }
 
 impl Default for WorkLimits {
@@ -36,6 +38,7 @@ impl Default for WorkLimits {
             small_file: 1024,
             quiet_seconds: 2,
             branches: 3,
+            new_directories: 8,
         }
     }
 }
@@ -43,7 +46,15 @@ impl Default for WorkLimits {
 impl WorkLimits {
     /// So small that a directory of three names moves in steps.
     pub fn tiny() -> WorkLimits {
-        WorkLimits { turn: 32, step: 32, task: 512, small_file: 8, quiet_seconds: 0, branches: 2 }
+        WorkLimits {
+            turn: 32,
+            step: 32,
+            task: 512,
+            small_file: 8,
+            quiet_seconds: 0,
+            branches: 2,
+            new_directories: 3,
+        }
     }
 
     /// How many directories a request may walk up. It leaves room to do so more than once.

@@ -87,6 +87,8 @@ pub enum Breach {
     UndurableIntents,
     /// A successor locks only the top of an absent session's subtree.
     ShallowIntents,
+    /// A successor takes a roaming session's read grants to be complete.
+    UnheededRoaming,
     /// Others see a change before it is durable.
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, mark};
+use rankfs_proto::{Ino, mark, probe::Breach};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -15,8 +15,9 @@ const INDEX_BATCH: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct AbsentReaders {
-    /// Every absent session is in one of these two.
+    /// Every absent session is in one of these three.
     unindexed: Vec<SessionNo>,
+    roamers: Vec<SessionNo>,
     by_directory: FxHashMap<Ino, SmallVec<[SessionNo; 2]>>,
     /// Directories in which a change has waited for one of them.
     contested: FxHashSet<Ino>,
@@ -28,10 +29,19 @@ impl AbsentReaders {
     }
 
     fn of(&self, absent: &Absent, ledger: &Ledger, dir: Ino) -> impl Iterator<Item = SessionNo> {
-        let candidates = self.by_directory.get(&dir).into_iter().flatten().chain(&self.unindexed).copied();
+        let candidates = self
+            .by_directory
+            .get(&dir)
+            .into_iter()
+            .flatten()
+            .chain(&self.unindexed)
+            .chain(&self.roamers)
+            .copied();
         candidates.filter(move |no| {
             absent.contains(*no)
-                && ledger.sessions.get(no).is_some_and(|record| record.read_grants.contains(&dir))
+                && ledger.sessions.get(no).is_some_and(|record| {
+                    (record.roams && !Breach::UnheededRoaming.planted()) || record.read_grants.contains(&dir)
+                })
         })
     }
 
@@ -65,11 +75,15 @@ impl Coherence {
         if self.absent.is_empty() {
             *readers = AbsentReaders::default();
         }
+        readers.roamers.retain(|&no| {
+            self.absent.contains(no) && ledger.sessions.get(&no).is_some_and(|record| record.roams)
+        });
         while indexed < INDEX_BATCH {
             let Some(no) = readers.unindexed.pop() else { return false };
             let Some(record) = ledger.sessions.get(&no).filter(|_| self.absent.contains(no)) else {
                 continue;
             };
+            readers.roamers.extend(record.roams.then_some(no));
             record.read_grants.iter().for_each(|&dir| readers.by_directory.entry(dir).or_default().push(no));
             indexed += record.read_grants.len();
         }

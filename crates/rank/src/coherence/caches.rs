@@ -3,7 +3,9 @@
 use rankfs_namespace::rows::{Key, SessionNo};
 use rankfs_proto::{Instant, Resource, machine::Conn, mark};
 
-use super::{Coherence, cache_lease::inherited_lease_end, capabilities::CacheId, revokes::Revokes};
+use super::{
+    Coherence, cache_lease::inherited_lease_end, capabilities::CacheId, lessor::Roaming, revokes::Revokes,
+};
 use crate::{accounts::Account, context::Context};
 
 pub struct SessionCache {
@@ -13,13 +15,23 @@ pub struct SessionCache {
     pub lease_end: Instant,
     pub revokes: Revokes,
     pub account: Account,
+    pub roaming: Roaming,
 }
 
 impl Coherence {
     pub fn open_cache(&mut self, no: SessionNo, account: Account, lease_end: Instant) {
         let cache = self.capabilities.open_cache(no);
-        self.sessions
-            .insert(no, SessionCache { cache, conn: None, lease_end, revokes: Revokes::default(), account });
+        self.sessions.insert(
+            no,
+            SessionCache {
+                cache,
+                conn: None,
+                lease_end,
+                revokes: Revokes::default(),
+                account,
+                roaming: Roaming::default(),
+            },
+        );
     }
 
     /// For a session that a predecessor left. If it is behind, nobody knows any more which revokes it has missed.
@@ -29,6 +41,9 @@ impl Coherence {
         if record.is_behind {
             mark!("rank: inherits a session that has missed a revoke");
             self.sessions.entry(no).and_modify(|session| session.revokes = Revokes::behind());
+            self.empty_cache(cx, no);
+        } else if record.roams {
+            mark!("rank: inherits a session whose read grants may be incomplete");
             self.empty_cache(cx, no);
         }
     }

@@ -1,17 +1,40 @@
 //! Deciding whether an answer comes with a capability.
+//!
+//! A capability needs a durable read grant, so a session's first answers in a directory cannot be cached. That would
+//! be most answers for one that walks a tree. So while it keeps coming to new directories, the ledger says that it
+//! *roams*, and its grants count at once. The price is paid only at a takeover: until such a session is back or its
+//! lease has ended, every change waits, and it then loses its cache.
 
+use std::time::Duration;
+
+use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, Instant, Resource};
+use rankfs_proto::{Ino, Instant, Resource, mark};
 use smallvec::SmallVec;
 
-use super::{Coherence, capabilities::CacheId, undurable::Grant};
+use super::{Coherence, caches::SessionCache, capabilities::CacheId, undurable::Grant};
 use crate::{
     context::Context,
-    ledger::{Edit, Ledger},
+    ledger::{Edit, Ledger, SessionRecord},
 };
 
 /// At this many, the session must empty its cache, and its grants start again from none.
 const MAX_READ_GRANTS: usize = 4096;
+
+/// A session roams once it has had enough new grants within this time, and until it has had none for as long.
+const ROAMING: Duration = Duration::from_secs(1);
+/// No answer needs more grants than this.
+const GRANTS_PER_ANSWER: usize = 4;
+
+#[derive(Default)]
+pub struct Roaming {
+    /// How many grants it has had since `counted_from`.
+    grants: usize,
+    counted_from: Instant,
+    until: Instant,
+    /// The record that says that it roams.
+    recorded: Seq,
+}
 
 /// Something that a client is about to be told.
 pub struct Offer {
@@ -31,6 +54,8 @@ pub struct Lessor {
     /// Directories in which it lacked a read grant. It gets one for next time; nobody waits for it.
     lacking: SmallVec<[Ino; 2]>,
     granted: Option<Ino>,
+    /// It durably roams, and is sure to get the grants that it lacks.
+    roams: bool,
     leased: usize,
 }
 
@@ -60,19 +85,27 @@ impl Coherence {
             if wants_one && !lessor.lacking.contains(&dir) && !self.vacating.includes(dir) {
                 lessor.lacking.push(dir);
             }
-            return false;
+            return lessor.roams && lessor.lacking.contains(&dir);
         }
-        let durable = !self.undurable.includes(Grant::Read(lessor.session, dir));
+        let durable = lessor.roams || !self.undurable.includes(Grant::Read(lessor.session, dir));
         lessor.granted = durable.then_some(dir);
         durable
     }
 
-    pub fn lessor(&self, no: SessionNo) -> Lessor {
+    pub fn lessor(&self, cx: &Context, no: SessionNo) -> Lessor {
         let session = self
             .sessions
             .get(&no)
             .filter(|session| !session.revokes.is_emptying() && session.account.may_cache());
+        let may_roam = |record: &SessionRecord| {
+            record.roams && record.read_grants.len() + GRANTS_PER_ANSWER < MAX_READ_GRANTS
+        };
+        let roams = session.is_some_and(|session| {
+            cx.now.instant < session.roaming.until && session.roaming.recorded <= cx.db.durable()
+        }) && !cx.db.throttled()
+            && cx.db.ledger().sessions.get(&no).is_some_and(|record| may_roam(record));
         Lessor {
+            roams,
             session: no,
             cache: session.map(|session| session.cache),
             lacking: SmallVec::new(),
@@ -81,16 +114,52 @@ impl Coherence {
         }
     }
 
-    pub fn grant_reads(&mut self, cx: &mut Context, Lessor { session, lacking, leased, .. }: Lessor) {
+    pub fn grant_reads(&mut self, cx: &mut Context, Lessor { session, lacking, leased, roams, .. }: Lessor) {
         if let Some(session) = self.sessions.get(&session) {
             session.account.count_capabilities(leased + lacking.len());
         }
         for dir in lacking {
-            if cx.db.throttled() || !self.has_room_for_read_grant(cx, session) {
+            if !roams && (cx.db.throttled() || !self.has_room_for_read_grant(cx, session)) {
                 return;
             }
-            let seq = cx.edit_ledger(Edit::ReadGrant { session, dir });
+            let seq = cx.db.commit_unhurried([], [Edit::ReadGrant { session, dir }]);
+            if !roams {
+                cx.db.hurry(seq);
+            }
             self.undurable.granted(Grant::Read(session, dir), seq);
+            self.count_grant(cx, session);
+        }
+    }
+
+    fn count_grant(&mut self, cx: &mut Context, session: SessionNo) {
+        let (Some(cache), now) = (self.sessions.get_mut(&session), cx.now.instant) else { return };
+        let roaming = &mut cache.roaming;
+        if now >= roaming.counted_from + ROAMING {
+            (roaming.grants, roaming.counted_from) = (0, now);
+        }
+        roaming.grants += 1;
+        if cx.db.ledger().sessions.get(&session).is_some_and(|record| record.roams) {
+            roaming.until = now + ROAMING;
+        } else if roaming.grants >= cx.budget.limits().new_directories {
+            mark!("rank: lets a session roam");
+            roaming.recorded = cx.edit_ledger(Edit::Roams { session, roams: true });
+            roaming.until = now + ROAMING;
+        }
+    }
+
+    /// The edit follows every grant that counted at once. One whose grants a predecessor may have lost is emptying its
+    /// cache, and stops roaming when it has.
+    pub fn stop_roaming(&mut self, cx: &mut Context) {
+        let roamers = cx.db.ledger().sessions.iter().filter(|(_, record)| record.roams).map(|(&no, _)| no);
+        let has_stopped =
+            |cache: &SessionCache| cache.roaming.until <= cx.now.instant && !cache.revokes.is_emptying();
+        let stopped = roamers.filter(|no| self.sessions.get(no).is_some_and(has_stopped));
+        let edits: Vec<_> = stopped
+            .take(cx.budget.limits().step)
+            .map(|session| Edit::Roams { session, roams: false })
+            .collect();
+        if !edits.is_empty() {
+            cx.db.commit_unhurried([], edits);
         }
     }
 

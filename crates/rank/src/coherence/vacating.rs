@@ -76,6 +76,10 @@ impl Coherence {
     fn readers_in(&self, cx: &Context, dirs: &FxHashSet<Ino>) -> (Vec<SessionNo>, FxHashSet<Ino>, u32) {
         let (mut readers, mut read, mut compared) = (Vec::new(), FxHashSet::default(), 0);
         for (&no, record) in &cx.db.ledger().sessions {
+            // Until it has emptied its cache, it may have anything under a grant that a predecessor lost.
+            if record.roams && self.sessions.get(&no).is_some_and(|session| session.revokes.is_emptying()) {
+                read.extend(dirs);
+            }
             let mut shared = record.read_grants.intersection(dirs).peekable();
             readers.extend(shared.peek().map(|_| no));
             read.extend(shared);

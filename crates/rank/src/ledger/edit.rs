@@ -51,6 +51,10 @@ pub enum Edit {
     ClearReadGrants {
         session: SessionNo,
     },
+    Roams {
+        session: SessionNo,
+        roams: bool,
+    },
     Intent {
         session: SessionNo,
         dir: Ino,
@@ -146,8 +150,9 @@ impl rankfs_database::Ledger for Ledger {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.read_grants).insert(dir));
             }
             Edit::ClearReadGrants { session } => {
-                self.edit(session, |record| record.read_grants = Arc::default())
+                self.edit(session, |record| (record.read_grants, record.roams) = Default::default())
             }
+            Edit::Roams { session, roams } => self.edit(session, |record| record.roams = roams),
             Edit::Intent { session, dir, reach } => {
                 self.edit(session, |record| _ = Arc::make_mut(&mut record.intents).insert(dir, reach))
             }

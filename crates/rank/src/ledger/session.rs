@@ -32,6 +32,8 @@ pub(crate) struct SessionRecord {
     /// By the high bits of the request ids that they serve.
     ranges: BTreeMap<u64, u64>,
     pub read_grants: Arc<FxHashSet<Ino>>,
+    /// It may have capabilities under read grants that are not durable yet, and so anywhere.
+    pub roams: bool,
     /// The directories in which it may have been answered early.
     pub intents: Arc<FxHashMap<Ino, Reach>>,
     /// Reserved, and not yet part of a file.
@@ -64,6 +66,7 @@ impl SessionRecord {
             absence: Absence::default(),
             expelled: false,
             is_behind: false,
+            roams: false,
         }
     }
 

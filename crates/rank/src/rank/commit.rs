@@ -200,7 +200,7 @@ impl Rank {
             Change::Make { dir, name, .. } => Some((Resource::name(dir.ino, name), dir.ino)),
             _ => None,
         };
-        let mut lessor = self.coherence.lessor(session);
+        let mut lessor = self.coherence.lessor(&self.cx, session);
         let (leased, _) =
             self.operate(Actor::Reader(session, &mut lessor), &mut RemoteRows::default(), |view| {
                 let steady = name.is_some()

@@ -265,6 +265,7 @@ impl Rank {
             self.sessions.judge_silence(&mut self.cx, &self.coherence);
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);
             self.coherence.drop_idle_intents(&mut self.cx);
+            self.coherence.stop_roaming(&mut self.cx);
         }
     }
 

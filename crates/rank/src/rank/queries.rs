@@ -33,7 +33,7 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
-        let mut lessor = self.coherence.lessor(task.session);
+        let mut lessor = self.coherence.lessor(&self.cx, task.session);
         let (result, plan) = match authority::check_query(&task.identity, &task.query) {
             Ok(()) => self.run_query(task, &mut lessor, remote),
             Err(stop) => (Err(stop), Plan::default()),

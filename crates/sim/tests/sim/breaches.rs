@@ -112,6 +112,11 @@ fn undurable_intents() {
 }
 
 #[test]
+fn unheeded_roaming() {
+    is_noticed_by_script(Breach::UnheededRoaming, cache_leases::lose_a_roamers_grant);
+}
+
+#[test]
 fn shallow_intents() {
     is_noticed_by_script(Breach::ShallowIntents, shared_directories::lose_a_change_deep_in_a_subtree);
 }

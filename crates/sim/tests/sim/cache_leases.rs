@@ -165,3 +165,36 @@ fn a_dead_client_holds_up_no_change_of_a_directory_for_long() {
         scene.end();
     }
 }
+
+/// `A` walks through many directories, and caches in the last under a grant that is then lost with the holder.
+pub fn lose_a_roamers_grant() {
+    let mut scene = Scene::new(1, 1);
+    let top = scene.own_dir(C, 0);
+    let dirs: Vec<_> = (0..12).map(|n| scene.by(C).make(top, &format!("{n}"), Kind::Directory)).collect();
+    // C is to keep nothing that the change would have to wait for.
+    scene.run_for(seconds(4));
+    let (&last, walked) = dirs.split_last().expect("there are some");
+    for &dir in walked {
+        scene.exists(A, dir, "f");
+    }
+    scene.exists(B, last, "warms the holder's cache");
+    scene.run_for(millis(30));
+    scene.stall_journal(0);
+    scene.exists(A, last, "f");
+    let read = Read::Lookup { dir: last, name: Name::new("f") };
+    assert!(is_cached(&mut scene, &read), "its first answer there was not cached");
+    let away = scene.cut_off(A);
+    scene.kill(0);
+    let change = scene.begin(B, create(last, "f"));
+    let took = read_throughout(&mut scene, &read, change);
+    assert!(took < seconds(3), "{took:?}");
+    scene.lift(away);
+    scene.run_for(seconds(2));
+    scene.exists(A, last, "f");
+    scene.end();
+}
+
+#[test]
+fn a_client_that_walks_a_tree_caches_its_first_answers_and_is_not_stale_if_the_grants_are_lost() {
+    lose_a_roamers_grant();
+}
