@@ -420,6 +420,7 @@ impl Inventor {
             if_version: self.one_of(&[None, None, None, Some(version)]),
             seen: self.one_of(&[None, Some(seen)]),
             superseded: [(version..size, self.number())].into(),
+            is_awaited: false,
             is_bulky: false,
             room: self.one_of(&[Room::default(), Room::MOST]),
         }

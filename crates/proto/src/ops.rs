@@ -394,6 +394,8 @@ pub struct Write {
     /// Bytes that a late write of the same client has already replaced, each with the version that it saw. What that
     /// write must go beneath, this earlier one must too.
     pub superseded: Box<[(Range<u64>, u64)]>,
+    /// Somebody is waiting for it to be safe, so it must not linger.
+    pub is_awaited: bool,
     /// It carries more of a small file's bytes than metadata is worth, and the rank may refuse them with `Bulky`.
     pub is_bulky: bool,
     /// Fails with `Fragmented` if a chunk lacks this room.

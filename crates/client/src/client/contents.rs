@@ -25,12 +25,20 @@ pub(super) struct ContentsShell {
     waiters: FxHashMap<OpId, (Instant, oneshot::Sender<Result<Done, Errno>>)>,
     /// Known from the first opening on, and there are no transfers before that.
     client: Weak<Inner>,
+    /// Where the client's sockets are served.
+    runtime: tokio::runtime::Handle,
 }
 
 impl Default for ContentsShell {
     fn default() -> ContentsShell {
         let machine = Contents::new(Settings::default(), rand::random());
-        ContentsShell { machine, last_op: 0, waiters: FxHashMap::default(), client: Weak::new() }
+        ContentsShell {
+            machine,
+            last_op: 0,
+            waiters: FxHashMap::default(),
+            client: Weak::new(),
+            runtime: tokio::runtime::Handle::current(),
+        }
     }
 }
 
@@ -49,7 +57,8 @@ impl ContentsShell {
                 }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
                 Output::Transfer(transfer) => {
-                    TRANSFERS.get().next().spawn(run(self.client.clone(), transfer));
+                    let runtime = if transfer.is_light() { &self.runtime } else { TRANSFERS.get().next() };
+                    runtime.spawn(run(self.client.clone(), transfer));
                 }
             }
         }

@@ -19,6 +19,7 @@ use super::{
     backlog::{LAST_CHUNK, Piece},
     file::{Committer, Rider, Writers},
     lost_locks::Use,
+    ops::Running,
     outbox::{Purpose, new_attr},
 };
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
@@ -79,6 +80,7 @@ impl Contents {
             mtime: Some(SetTime::To(file.written)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
             superseded: file.backlog.superseded(&commit),
+            is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             is_bulky: commit.is_bulky,
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
@@ -95,7 +97,7 @@ impl Contents {
         answer: Result<Value, Error>,
         early: Option<Ticket>,
     ) {
-        let settings = self.settings;
+        let (settings, now) = (self.settings, self.now.instant);
         let file = self.woken(ino);
         let Committer::Sent(commit, _) = std::mem::replace(&mut file.committer, Committer::Idle) else {
             return;
@@ -141,7 +143,7 @@ impl Contents {
             }
         };
         let pieces = file.backlog.end_commit();
-        file.on_changed(attr);
+        file.on_changed(now, attr);
         (file.overtaken, file.has_compacted) = (0, false);
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {

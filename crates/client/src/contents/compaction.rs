@@ -10,7 +10,7 @@ use std::{
 };
 
 use rankfs_proto::{
-    Core, Errno, Ino, RankId,
+    Core, Errno, Ino, Instant, RankId,
     content::{CHUNK_BYTES, Data, Extent, within},
     mark,
     ops::{Change, SetTime, Write, WriteKind},
@@ -169,7 +169,8 @@ impl Contents {
                 self.fetch_to_compact(ino, found.core, &found.extents)
             }
             (Stage::Committing(reserved), answer) => {
-                let outcome = new_attr(answer).map(|attr| self.woken(ino).on_changed(attr));
+                // It need not have moved the ctime.
+                let outcome = new_attr(answer).map(|attr| self.woken(ino).on_changed(Instant(0), attr));
                 match outcome {
                     Ok(()) => self.reservations.on_used(client, reserved.held()),
                     Err(_) => self.reservations.release(&mut self.outbox, reserved),

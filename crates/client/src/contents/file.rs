@@ -49,6 +49,8 @@ pub struct File {
     seen: Seen,
     /// What this client's last change made of it.
     changed: Option<Attr>,
+    /// When that was answered.
+    pub changed_at: Instant,
 }
 
 /// An operation that only sets the file's times, and is waiting for the backlog. Archivers and copiers do that to
@@ -92,6 +94,7 @@ impl File {
             waiting: BTreeSet::new(),
             seen: Seen::default(),
             changed: None,
+            changed_at: Instant(0),
         }
     }
 
@@ -117,9 +120,14 @@ impl File {
         }
     }
 
-    pub fn on_changed(&mut self, attr: Attr) {
+    /// Whether the file is still as this client's last change left it.
+    pub fn is_as_changed(&self, attr: Attr) -> bool {
+        self.changed == Some(attr) && self.backlog.is_empty()
+    }
+
+    pub fn on_changed(&mut self, now: Instant, attr: Attr) {
         if attr.core.version >= self.seen.version {
-            (self.handle, self.changed) = (attr.handle, Some(attr));
+            (self.handle, self.changed, self.changed_at) = (attr.handle, Some(attr), now);
         }
         self.see(attr.core);
     }

@@ -1,7 +1,7 @@
 //! What callers ask for. Each operation is a plain function that stops when it must wait, and is run again from
 //! its start when that is over. What it has learnt meanwhile is kept in its [`Running`].
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -24,6 +24,9 @@ use crate::{
     Error, Read, Ticket, Value,
     machine::{Call, ClientMachine},
 };
+
+/// Changes that are this close together may share a ctime, as they do on a local disk.
+const CTIME_TICK: Duration = Duration::from_millis(4);
 
 pub enum Stop {
     Wait,
@@ -120,6 +123,10 @@ impl Running {
         }
     }
 
+    pub fn syncs(&self) -> bool {
+        matches!(self.op, Op::Fsync { .. } | Op::Sync)
+    }
+
     /// Such a change names no version, so nothing else would keep it from landing on what a rerun has made.
     pub fn sets_only_attributes(&self) -> bool {
         matches!(self.op, Op::SetAttr { set: SetAttr { size: None, .. }, .. })
@@ -186,7 +193,7 @@ impl Contents {
         self.woken_ops.insert(id);
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
         let Some(file) = self.files.get_mut(&ino) else { return };
-        file.on_changed(attr);
+        file.on_changed(self.now.instant, attr);
         // It is not known through which opening a file is truncated.
         let writers = match running.op {
             Op::Allocate { opening, .. } => [opening].into(),
@@ -337,6 +344,9 @@ impl Contents {
 
     fn setattr(&mut self, client: &mut ClientMachine, run: &mut Running, set: SetAttr) -> Step<Attr> {
         let (node, is_first_run) = (run.file(), run.barriers.is_none());
+        if let Some(attr) = is_first_run.then(|| self.is_set_already(client, run, set)).flatten() {
+            return Ok(attr);
+        }
         let committed = self.committed(run);
         if let Some(file) = self.files.get_mut(&node.ino) {
             let sets_only_times = set == SetAttr { opened: set.opened, ..set.times().into() };
@@ -353,6 +363,27 @@ impl Contents {
         }
         let change = |if_version| Change::SetAttr { node, set: SetAttr { if_version, ..set } };
         self.change_unless_overtaken(client, run, set.size.is_some(), change)
+    }
+
+    /// The attributes, if the call would change nothing but the ctime, and this client has only just moved that.
+    /// Archivers and copiers often give a new file the owner and the mode that it has.
+    fn is_set_already(&self, client: &mut ClientMachine, run: &Running, set: SetAttr) -> Option<Attr> {
+        let (node, now) = (run.file(), self.now.instant);
+        let file = self.files.get(&node.ino).filter(|file| now < file.changed_at + CTIME_TICK)?;
+        let Ok(Value::Attr(attr @ Attr { core, .. })) =
+            client.cached(now, run.caller(), &Read::GetAttr { node })?
+        else {
+            return None;
+        };
+        let is_the_same = set.mode.is_none_or(|mode| mode & 0o7777 == core.mode)
+            && set.uid.is_none_or(|uid| uid == core.uid)
+            && set.gid.is_none_or(|gid| gid == core.gid)
+            && (set.size, set.atime, set.mtime, set.if_version) == (None, None, None, None);
+        // A chown takes set-id bits and capabilities, and any change must meet a seal's marks.
+        let has_other_effects =
+            core.mode & (SET_UID | SET_GID) != 0 || core.has_xattrs || core.seal.has_marks();
+        (is_the_same && !has_other_effects && client.owns(run.caller(), &core) && file.is_as_changed(attr))
+            .then_some(attr)
     }
 
     /// A change of bytes or length names the version that it is meant for. So if its caller is killed while it is

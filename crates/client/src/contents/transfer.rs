@@ -17,7 +17,9 @@ use super::{Parts, reservations::Reserved, shares::Share};
 /// A store that gives no answer is tried for as long as that lasts, as a rank is.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// It computes for milliseconds, so it should not share a thread with sockets.
+const LIGHT_BYTES: usize = 32 << 10;
+
+/// Unless it is light it computes for milliseconds, and should not share a thread with sockets.
 pub struct Transfer(pub(super) Job);
 
 pub struct Transferred(pub(super) Finished);
@@ -56,6 +58,11 @@ pub(super) struct Fetch {
 }
 
 impl Transfer {
+    /// Whether it computes for less time than it takes to wake another thread.
+    pub fn is_light(&self) -> bool {
+        matches!(&self.0, Job::Fetch { fetch, .. } if fetch.range.len() <= LIGHT_BYTES)
+    }
+
     /// It awaits nothing but the store, so the simulator can run it too.
     pub async fn run(self, store: SharedStore) -> Transferred {
         Transferred(match self.0 {

@@ -176,6 +176,10 @@ impl ClientMachine {
         caller.may(wanted, core)
     }
 
+    pub fn owns(&self, caller: &Caller, core: &Core) -> bool {
+        if self.env.config.root_squash { caller.squashed().owns(core) } else { caller.owns(core) }
+    }
+
     /// Looks in the table of the inode's own rank, and then among the shadows that others have lent.
     fn owned_or_lent<T>(&mut self, node: Handle, look: impl Fn(&mut Table) -> Option<T>) -> Option<T> {
         if let Some(owned) = self.table_of(node).and_then(&look) {

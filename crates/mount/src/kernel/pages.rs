@@ -1,5 +1,7 @@
 //! When the kernel may keep a file's pages.
 
+use std::{mem, sync::atomic::Ordering::Relaxed};
+
 use fuser::INodeNo;
 use rankfs_proto::Errno;
 
@@ -19,6 +21,10 @@ pub(super) struct Pages {
     oldest: Option<Version>,
     /// It has read since the last append, so it may have the last page, filled up with zeros.
     has_read: bool,
+    /// It has read or written through its cache at some time.
+    may_have_any: bool,
+    /// The opening that made the file is still there, and writes round the cache.
+    is_being_made: bool,
 }
 
 impl Kernel {
@@ -42,7 +48,25 @@ impl Kernel {
 
     /// Before the bytes are read, so that the read either has an append or is noticed by it.
     pub fn note_read(&self, id: INodeNo) {
-        self.inodes.with(id, |known| known.pages.has_read = true);
+        self.inodes.with(id, |known| (known.pages.has_read, known.pages.may_have_any) = (true, true));
+    }
+
+    pub fn note_cached_write(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.pages.may_have_any = true);
+    }
+
+    /// Whether a new file can be written round the cache. Its other openings must then go round too, or they could
+    /// read zeros at its end, and older kernels could not map it through those.
+    pub fn may_make_directly(&self) -> bool {
+        self.maps_direct_files.load(Relaxed)
+    }
+
+    pub fn set_being_made(&self, id: INodeNo, is_being_made: bool) {
+        self.inodes.with(id, |known| known.pages.is_being_made = is_being_made);
+    }
+
+    pub fn is_being_made(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.pages.is_being_made)
     }
 
     /// For a write that went round the page cache, before its answer. Up to Linux 6.5 the kernel keeps the pages
@@ -53,7 +77,9 @@ impl Kernel {
         offset: u64,
         appended: bool,
     ) -> Result<(), Errno> {
-        if !appended || self.inodes.with(id, |known| std::mem::take(&mut known.pages.has_read)) {
+        let has_some =
+            |pages: &mut Pages| if appended { mem::take(&mut pages.has_read) } else { pages.may_have_any };
+        if self.inodes.with(id, |known| has_some(&mut known.pages)) {
             self.drop_pages_from(id, offset).await?;
         }
         Ok(())

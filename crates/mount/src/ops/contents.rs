@@ -44,6 +44,9 @@ pub struct OpenFile {
     /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, would
     /// keep the bytes at its own guess of their place, and could show zeros at the end of a log that is growing.
     is_direct: bool,
+    /// It made the file, and only writes. That goes round the cache as well: the next `open` would drop the pages
+    /// anyway, and through them a write that begins inside a page, as most of `tar`'s do, takes two requests.
+    is_maker: bool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
@@ -54,14 +57,26 @@ impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
         let id = mount.kernel.id(file.handle().ino);
         let is_direct = flags & libc::O_APPEND != 0
+            || mount.kernel.is_being_made(id)
             || (flags & libc::O_ACCMODE == libc::O_RDONLY && mount.kernel.is_shared_log(id));
-        OpenFile { id, file, version, is_direct, is_emptying: false.into(), is_sealed: false }
+        OpenFile {
+            id,
+            file,
+            version,
+            is_direct,
+            is_maker: false,
+            is_emptying: false.into(),
+            is_sealed: false,
+        }
     }
 
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
         if self.is_sealed {
             // Without a flush, an `fcntl` lock lasts until the release. It is a read lock, in nobody's way.
             return FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        }
+        if self.is_maker {
+            mount.kernel.set_being_made(self.id, true);
         }
         let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
         let mut flags = FopenFlags::empty();
@@ -83,10 +98,18 @@ impl Call {
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
-            Ok((file, attr)) => Ok((
-                Found::new(dir, name, attr),
-                OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }, flags),
-            )),
+            Ok((file, attr)) => {
+                let mut open =
+                    OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }, flags);
+                if !access.read
+                    && !open.is_direct
+                    && attr.core.version == 0
+                    && self.mount.kernel.may_make_directly()
+                {
+                    (open.is_maker, open.is_direct) = (true, true);
+                }
+                Ok((Found::new(dir, name, attr), open))
+            }
             // The kernel must look the name up again, and follow it.
             Err(Errno::Again) => Err(Errno::Stale),
             Err(errno) => Err(errno),
@@ -164,6 +187,8 @@ impl Call {
                     if syncs {
                         open.file.fsync().await?;
                     }
+                } else {
+                    self.mount.kernel.note_cached_write(open.id);
                 }
             }
             // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
@@ -210,6 +235,9 @@ impl Call {
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
         open.note_in_use(&self.mount);
+        if open.is_maker {
+            self.mount.kernel.set_being_made(open.id, false);
+        }
         let (unlocked, flushed) = futures::join!(open.file.unlock_opening(), open.file.flush());
         flushed.and(unlocked)
     }

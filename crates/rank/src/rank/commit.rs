@@ -104,6 +104,9 @@ impl Rank {
         if early || replay.is_some() {
             self.coherence.read_early(&plan, seq, no);
         }
+        if matches!(&request.change, Change::Write { write, .. } if write.is_awaited) {
+            self.cx.db.hurry(seq);
+        }
         if let Some(record) = self.cx.db.ledger().sessions.get(&no) {
             charge.count_results(record.results.len());
         }

@@ -119,7 +119,9 @@ impl Connection {
 /// Whether the store gives a verdict on the object or, if there is none, Ceph's monitors answer.
 async fn answers(pool: Arc<Pool>, object: Option<&str>) -> bool {
     match object {
-        Some(name) => !matches!(pool.read(name, 0, 0).await.map_err(translate), Err(StoreError::Unknown(_))),
+        Some(name) => {
+            !matches!(pool.read(name, 0, 0, false).await.map_err(translate), Err(StoreError::Unknown(_)))
+        }
         None => {
             let ask = move || pool.cluster.command(Service::Monitor, &json!({"prefix": "fsid"})).is_ok();
             crate::off_thread(ask).await

@@ -79,12 +79,13 @@ impl RadosStore {
         self.write(name, steps)
     }
 
-    fn snapshot(&self, name: &str, offset: u64, length: usize) -> Pending<Snapshot> {
+    fn snapshot(&self, name: &str, offset: u64, length: usize, with_guard: bool) -> Pending<Snapshot> {
         let object = name.to_owned();
         self.0.run(Some(name), move |pool| async move {
             let mut buffer_bytes = length.min(FIRST_BUFFER_BYTES);
             loop {
-                let snapshot = pool.read(&object, offset, buffer_bytes).await.map_err(translate)?;
+                let snapshot =
+                    pool.read(&object, offset, buffer_bytes, with_guard).await.map_err(translate)?;
                 let wanted = snapshot.size.saturating_sub(offset).min(length as u64) as usize;
                 if wanted <= buffer_bytes {
                     return Ok(snapshot);
@@ -98,11 +99,11 @@ impl RadosStore {
 
 impl Store for RadosStore {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        Box::pin(self.snapshot(name, offset, length).map_ok(|mut snapshot| take_data(&mut snapshot)))
+        Box::pin(self.snapshot(name, offset, length, false).map_ok(|mut snapshot| take_data(&mut snapshot)))
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
-        let snapshot = self.snapshot(name, 0, usize::MAX);
+        let snapshot = self.snapshot(name, 0, usize::MAX, true);
         Box::pin(async {
             let mut snapshot = snapshot.await?;
             Ok((take_data(&mut snapshot), take_guard(&mut snapshot)?))
@@ -110,7 +111,7 @@ impl Store for RadosStore {
     }
 
     fn guard(&self, name: &str) -> Pending<Guard> {
-        let snapshot = self.snapshot(name, 0, 0);
+        let snapshot = self.snapshot(name, 0, 0, true);
         Box::pin(async { take_guard(&mut snapshot.await?) })
     }
 

@@ -120,8 +120,14 @@ impl Pool {
         self.submit((), start).await
     }
 
-    /// The object's size and attributes, with up to `length` bytes from `offset`.
-    pub async fn read(&self, object: &str, offset: u64, length: usize) -> io::Result<Snapshot> {
+    /// The object's size, with up to `length` bytes from `offset`, and its attributes if they are wanted.
+    pub async fn read(
+        &self,
+        object: &str,
+        offset: u64,
+        length: usize,
+        attributes: bool,
+    ) -> io::Result<Snapshot> {
         let (api, object) = (self.cluster.api, CString::new(object)?);
         let blank =
             Snapshot { api, size: 0, data: Vec::with_capacity(length), filled: 0, attributes: null_mut() };
@@ -129,7 +135,9 @@ impl Pool {
         let start = move |completion, into: *mut Snapshot| unsafe {
             let op = (api.create_read_op)();
             (api.read_op_stat)(op, &raw mut (*into).size, null_mut(), null_mut());
-            (api.read_op_getxattrs)(op, &raw mut (*into).attributes, null_mut());
+            if attributes {
+                (api.read_op_getxattrs)(op, &raw mut (*into).attributes, null_mut());
+            }
             // To RADOS, a length of zero means the whole object.
             if length > 0 {
                 (api.read_op_read)(
