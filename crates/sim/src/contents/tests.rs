@@ -1,7 +1,11 @@
 //! Scripts for the machine for contents, each of which stages one defect.
 
 use rankfs_client::contents::Settings;
-use rankfs_proto::{Caller, Handle, Kind, content::CHUNK_BYTES, control::Action as Order};
+use rankfs_proto::{
+    Caller, Handle, Kind,
+    content::{CHUNK_BYTES, SMALL_FILE_BYTES},
+    control::Action as Order,
+};
 use rankfs_rank::Limits;
 
 use super::{record::Action, *};
@@ -131,4 +135,29 @@ fn a_commit_that_is_too_much_work_for_one_task_goes_in_parts() {
         let written: Vec<_> = range.clone().map(|at| record::byte(1, at)).collect();
         assert_eq!(script.perform(opening, Action::Read(range)), written);
     }
+}
+
+#[test]
+fn closing_a_small_file_waits_for_no_store_and_its_bytes_survive_the_holder() {
+    let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 1) };
+    let mut script = Script::new(shape, Settings::default());
+    let file = script.own_file(script.ids[0]);
+    let [writer, reader] = script.ids.map(|client| script.open(client, file));
+    script.run_for(1);
+    script.perform(writer, Action::Read(0..1));
+
+    let (node, holder) = (script.cluster.clients[script.ids[0]], script.cluster.holder(0).unwrap());
+    for node in [node, holder] {
+        script.cluster.inflict(Fault::Isolate { node, from: vec![STORE], ways: Ways::Out });
+    }
+    let half = u64::from(SMALL_FILE_BYTES) / 2;
+    for offset in [0, half] {
+        script
+            .perform(writer, Action::Write { stamp: 1, offset: Some(offset), length: half, appends: false });
+        script.perform(writer, Action::Flush);
+    }
+    assert_eq!(script.cluster.holder(0), Some(holder));
+    script.cluster.inflict(Fault::Kill(holder));
+    let written: Vec<_> = (0..2 * half).map(|at| record::byte(1, at)).collect();
+    assert!(script.perform(reader, Action::Read(0..3 * half)) == written);
 }

@@ -12,6 +12,7 @@ mod locks;
 mod neighbours;
 mod sealed;
 mod sizes;
+mod small_files;
 mod upgrade;
 mod users;
 mod waiting;
