@@ -27,6 +27,7 @@ mod neighbours;
 mod op;
 mod ops;
 mod outbox;
+mod packing;
 mod parts;
 mod reads;
 mod reservations;
