@@ -37,7 +37,7 @@ pub fn encrypt(name: BlockName, owner: Ino, key: BlockKey, parts: &[&[u8]]) -> U
     index.extend(format::label(owner));
     object.extend_from_slice(&index);
     Upload {
-        block: Block { name, size, key, digest: format::hash(&index), resent: false, packed: None },
+        block: Block { name, size, key, digest: format::hash(&index), resent: false },
         object: object.into(),
     }
 }
@@ -46,10 +46,6 @@ impl Upload {
     /// Good for reading the block. A file must be given the one that [`Upload::put`] returns.
     pub fn block(&self) -> &Block {
         &self.block
-    }
-
-    pub fn object(&self) -> Bytes {
-        self.object.clone()
     }
 
     /// Tries once to store the block. After a failure it may be called again.

@@ -62,13 +62,11 @@ pub struct Block {
     pub digest: Digest,
     /// A try at storing it got no answer, and may yet land, even after the block has been deleted.
     pub resent: bool,
-    /// The client's pack that it lies in, and where.
-    pub packed: Option<(BlockId, u32)>,
 }
 
 impl Block {
     /// For tests of the metadata alone: a reference that the rank accepts, and that nobody can read.
     pub fn unreadable(name: BlockName, size: u32) -> Block {
-        Block { name, size, key: BlockKey::default(), digest: Digest::default(), resent: false, packed: None }
+        Block { name, size, key: BlockKey::default(), digest: Digest::default(), resent: false }
     }
 }

@@ -27,7 +27,6 @@ mod neighbours;
 mod op;
 mod ops;
 mod outbox;
-mod packing;
 mod parts;
 mod reads;
 mod reservations;

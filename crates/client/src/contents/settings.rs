@@ -63,7 +63,7 @@ impl Default for Settings {
             layout_bytes: 32 << 20,
             block_bytes: CHUNK_BYTES as usize,
             inline_bytes: 4096,
-            small_file_bytes: if super::packing::MODE.is_some() { 0 } else { SMALL_FILE_BYTES },
+            small_file_bytes: SMALL_FILE_BYTES,
             file_pieces: 1024,
             reserved_blocks: MAX_RESERVED_BLOCKS,
             commit_chunks: MAX_CHUNKS_WRITTEN,

@@ -8,11 +8,11 @@ use rankfs_blocks::{Index, ReadError};
 use rankfs_proto::{
     Errno, Ino,
     block::{Block, BlockKey, BlockName},
-    content::{Data, Extent, SMALL_FILE_BYTES},
+    content::{Data, Extent},
 };
 use rankfs_store::{SharedStore, Store, StoreError};
 
-use super::{Parts, packing, reservations::Reserved, shares::Share};
+use super::{Parts, reservations::Reserved, shares::Share};
 
 /// A store that gives no answer is tried for as long as that lasts, as a rank is.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -67,12 +67,12 @@ impl Transfer {
     pub async fn run(self, store: SharedStore) -> Transferred {
         Transferred(match self.0 {
             Job::Upload { upload, blocks } => {
-                let stored = join_all(blocks.into_iter().map(|block| put(&store, upload.file, block))).await;
+                let stored = join_all(blocks.into_iter().map(|block| put(&*store, upload.file, block))).await;
                 let extents = stored.into_iter().collect::<Result<Vec<_>, _>>();
                 Finished::Upload(upload, extents.map(|extents| extents.concat()))
             }
             Job::Fetch { fetch, index } => {
-                let result = get(&store, &fetch, index).await;
+                let result = get(&*store, &fetch, index).await;
                 Finished::Fetch(fetch, result)
             }
         })
@@ -91,20 +91,13 @@ impl Transfer {
 }
 
 async fn put(
-    shared: &SharedStore,
+    store: &dyn Store,
     file: Ino,
     NewBlock { name, key, runs }: NewBlock,
 ) -> Result<Vec<Extent>, Errno> {
     let mut upload =
         rankfs_blocks::encrypt(name, file, key, &runs.iter().flat_map(Parts::slices).collect::<Vec<_>>());
-    let store = &**shared;
     let block = loop {
-        if packing::MODE.is_some() && upload.block().size <= SMALL_FILE_BYTES {
-            break Block {
-                packed: Some(packing::put(shared, name, upload.object()).await),
-                ..*upload.block()
-            };
-        }
         match upload.put(store).await {
             Ok(block) => break block,
             Err(StoreError::Unknown(reason)) => pause(store, &reason).await,
@@ -124,11 +117,7 @@ async fn put(
     Ok(runs.iter().map(extent).collect())
 }
 
-async fn get(shared: &SharedStore, fetch: &Fetch, index: Option<Index>) -> Result<(Bytes, Index), ReadError> {
-    if let Some(place) = fetch.block.packed {
-        return packing::get(shared, &fetch.block, place, fetch.range.clone()).await;
-    }
-    let store = &**shared;
+async fn get(store: &dyn Store, fetch: &Fetch, index: Option<Index>) -> Result<(Bytes, Index), ReadError> {
     loop {
         match rankfs_blocks::get(store, &fetch.block, fetch.range.clone(), index.clone()).await {
             Err(ReadError::Store(StoreError::Unknown(reason))) => pause(store, &reason).await,
