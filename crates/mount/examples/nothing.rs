@@ -1,11 +1,11 @@
-//! A file system that only keeps names in memory, and that the kernel may not cache. No mount that
+//! A file system that only keeps names and sizes in memory, and that the kernel may not cache. No mount that
 //! answers for every name is faster, so it is the limit to measure against. It reads requests as rankfs does.
 //!
 //! `cargo run --release --example nothing PATH`, and `fusermount3 -u PATH` to end it.
 
 use std::{
     ffi::{OsStr, OsString},
-    sync::OnceLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -19,6 +19,9 @@ const THREADS: usize = 8;
 const ATTR_BITS: u32 = 13;
 const NEVER: Duration = Duration::ZERO;
 
+static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+/// Only of files that have been written.
+static SIZES: LazyLock<RwLock<FxHashMap<INodeNo, u64>>> = LazyLock::new(RwLock::default);
 static READERS: OnceLock<Readers> = OnceLock::new();
 
 fn pause() {
@@ -47,7 +50,8 @@ impl Nothing {
 fn attr(ino: INodeNo) -> FileAttr {
     let kind = if ino.0 % 2 == 1 { FileType::Directory } else { FileType::RegularFile };
     let [atime, mtime, ctime, crtime] = [UNIX_EPOCH; 4];
-    let (size, blocks, uid, gid, rdev, flags) = (0, 0, 0, 0, 0, 0);
+    let size = SIZES.read().get(&ino).copied().unwrap_or(0);
+    let (blocks, uid, gid, rdev, flags) = (0, 0, 0, 0, 0);
     FileAttr {
         ino,
         size,
@@ -71,6 +75,7 @@ fn attr(ino: INodeNo) -> FileAttr {
 impl Filesystem for Nothing {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
         _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
+        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV);
         Ok(())
     }
 
@@ -96,7 +101,30 @@ impl Filesystem for Nothing {
 
     fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
               _: &[SecurityContext], reply: ReplyCreate) {
-        reply.created(&NEVER, &self.make(dir, name, mode, false), Generation(0), FileHandle(0), FopenFlags::empty());
+        reply.created(&NEVER, &self.make(dir, name, mode, false), Generation(0), FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
+        pause();
+    }
+
+    fn setattr(&self, request: &Request, ino: INodeNo, _: SetAttr, file: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+        self.getattr(request, ino, file, reply);
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(FileHandle(0), FopenFlags::empty());
+        pause();
+    }
+
+    fn write(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
+             _: Option<LockOwner>, reply: ReplyWrite) {
+        let end = offset + data.len() as u64;
+        SIZES.write().entry(ino).and_modify(|size| *size = end.max(*size)).or_insert(end);
+        reply.written(data.len() as u32);
+        pause();
+    }
+
+    fn read(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+            _: Option<LockOwner>, reply: ReplyData) {
+        reply.data(&ZEROS[..attr(ino).size.saturating_sub(offset).min(length.into()) as usize]);
         pause();
     }
 
@@ -105,8 +133,11 @@ impl Filesystem for Nothing {
         pause();
     }
 
-    /// Every directory looks empty.
-    fn readdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: u64, reply: ReplyDirectory) {
+    /// It walks a whole shard for each page, so it suits only small trees.
+    fn readdir(&self, _: &Request, dir: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        let shard = self.shard(dir).read();
+        let own = shard.iter().filter(|((parent, _), _)| *parent == dir);
+        own.zip(1..).skip(offset as usize).any(|(((_, name), &ino), next)| reply.add(ino, next, attr(ino).kind, name));
         reply.ok();
     }
 
