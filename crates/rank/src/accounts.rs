@@ -71,6 +71,10 @@ impl MemoryLimits {
 pub struct Tenant(u64);
 
 impl Tenant {
+    /// Every node may start an environment at once. Other jobs should wait behind one share for that, and not behind
+    /// a turn for each node.
+    pub const SEALED_READERS: Tenant = Tenant(1);
+
     pub fn of(identity: &Identity) -> Tenant {
         if identity.is_limited() { Tenant(xxh3_64(identity.name.as_bytes())) } else { Tenant::default() }
     }

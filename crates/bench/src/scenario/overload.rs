@@ -1,5 +1,5 @@
 //! Enough modest clients to keep one rank busy are joined by greedy ones, each with hundreds of jobs. The rank should
-//! serve as much as before, and a greedy client should get no more of it than a modest one.
+//! serve as much as before, and it should be the greedy who wait.
 
 use anyhow::Result;
 
@@ -23,17 +23,15 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     })?;
     let pools = [modest_pool, greedy_pool];
     for (name, stage) in [("changes", Stage::Load), ("reads", Stage::Stat)] {
-        conductor.begin(modest_pool, stage, None)?;
-        conductor.measure(name, seconds)?;
-        conductor.begin(greedy_pool, stage, None)?;
-        let requests = |conductor: &Conductor| pools.map(|pool: PoolId| conductor.requests_of(pool) as f64);
-        let before = requests(conductor);
-        conductor.measure(&format!("{name}_overloaded"), seconds)?;
-        let after = requests(conductor);
-        let [each_modest, each_greedy] =
-            [(after[0] - before[0]) / modest as f64, (after[1] - before[1]) / greedy as f64];
-        conductor
-            .note(&format!("{name}_of_a_greedy_client_for_each_of_a_modest_one"), each_greedy / each_modest);
+        let mut requests_of_the_modest = |name: &str, joining: PoolId| {
+            conductor.begin(joining, stage, None)?;
+            let before = conductor.requests_of(modest_pool);
+            conductor.measure(name, seconds)?;
+            anyhow::Ok((conductor.requests_of(modest_pool) - before) as f64)
+        };
+        let alone = requests_of_the_modest(name, modest_pool)?;
+        let crowded = requests_of_the_modest(&format!("{name}_overloaded"), greedy_pool)?;
+        conductor.note(&format!("percent_of_their_{name}_that_modest_clients_kept"), 100.0 * crowded / alone);
         pools.into_iter().try_for_each(|pool| conductor.finish(pool))?;
     }
     pools.into_iter().try_for_each(|pool| conductor.audit(pool))

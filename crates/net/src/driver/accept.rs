@@ -112,7 +112,7 @@ impl<M: Machine + Send + 'static> Acceptor<M> {
             return handshake::accept(socket, &credential).await;
         }
         let work = async move { handshake::accept(socket, &credential).await };
-        AbortOnDropHandle::new(self.shared.threads.next().spawn(work)).await?
+        AbortOnDropHandle::new(threads::for_handshake().spawn(work)).await?
     }
 
     fn welcome(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) {

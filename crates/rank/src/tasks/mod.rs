@@ -14,7 +14,7 @@ use std::{
 };
 
 use rankfs_namespace::RemoteRows;
-use rankfs_proto::{Instant, Now, Resource, Timestamp, session::Request};
+use rankfs_proto::{Instant, Now, Resource, Timestamp, ops::Query, session::Request};
 use rustc_hash::FxHashMap;
 
 use self::ready::{Class, ReadyQueue};
@@ -109,6 +109,11 @@ impl Tasks {
     pub fn push(&mut self, task: Task) {
         let class = match &task.goal {
             Goal::Commit(_) | Goal::Finish { .. } => return self.settling.push_back(task),
+            Goal::Query(QueryTask { session, caller, query: Query::Sealed { .. }, .. })
+                if !task.tenant.is_limited() =>
+            {
+                Class::Sessions(Tenant::SEALED_READERS, Some((*session, caller.uid)))
+            }
             Goal::Query(QueryTask { session, caller, .. })
             | Goal::Change(ChangeTask { session, request: Request { caller, .. }, .. }) => {
                 Class::Sessions(task.tenant, Some((*session, caller.uid)))

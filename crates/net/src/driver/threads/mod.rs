@@ -1,4 +1,4 @@
-//! Where work runs. Clients' connections use a driver's [`Threads`]. Two more runtimes are shared by the
+//! Where work runs. Clients' connections use a driver's [`Threads`]. The other runtimes are shared by the
 //! whole process, and start on first use.
 
 mod io_thread;
@@ -25,6 +25,7 @@ const HEAVY_NICENESS: i32 = 5;
 /// Three times that share, for the two threads that every request and every commit must pass. When cores are short they
 /// would otherwise wait their turn among a dozen threads that only feed them.
 pub const URGENT_NICENESS: i32 = -5;
+const MAX_HANDSHAKE_THREADS: usize = 12;
 
 /// Runtimes for connections.
 pub struct Threads {
@@ -42,7 +43,11 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        let threads = (0..count.max(1)).map(|_| start_thread("clients")).collect();
+        Threads::named("clients", count)
+    }
+
+    fn named(name: &str, count: usize) -> Threads {
+        let threads = (0..count.max(1)).map(|_| start_thread(name, 0)).collect();
         Threads { runtimes: Runtimes::Own(threads), turn: AtomicUsize::new(0) }
     }
 
@@ -92,12 +97,19 @@ fn loads(threads: &[&IoThread]) -> Vec<load::Percent> {
 /// A daemon's timers, store calls, and connections to other daemons. Its liveness is judged by these,
 /// so they never queue behind clients.
 pub fn urgent() -> &'static Handle {
-    static THREAD: PerProcess<&IoThread> = PerProcess::new(|| {
-        let thread = start_thread("urgent");
-        thread.runtime.spawn(async { set_niceness(URGENT_NICENESS) });
-        thread
-    });
+    static THREAD: PerProcess<&IoThread> = PerProcess::new(|| start_thread("urgent", URGENT_NICENESS));
     &THREAD.get().runtime
+}
+
+/// A storm of new clients is seconds of cryptography, which those who are connected must not queue behind.
+pub fn for_handshake() -> &'static Handle {
+    static THREADS: PerProcess<Threads> = PerProcess::new(|| {
+        Threads::named(
+            "handshakes",
+            available_parallelism().map_or(1, usize::from).min(MAX_HANDSHAKE_THREADS),
+        )
+    });
+    THREADS.get().next()
 }
 
 pub fn heavy() -> &'static Handle {
@@ -118,13 +130,17 @@ pub fn set_niceness(relative: i32) {
 
 /// This kind of runtime serves its tasks in order. The work-stealing kind neglects all beyond the first
 /// 256, which under overload makes some connections wait ten times as long as the rest.
-fn start_thread(name: &str) -> &'static IoThread {
+fn start_thread(name: &str, niceness: i32) -> &'static IoThread {
     // What other threads send, such as a job to start, gets every other turn.
     let runtime = build(Builder::new_current_thread().global_queue_interval(2), name);
     let thread = IoThread::new(runtime.handle().clone());
     let main_loop = thread.run();
     let builder = std::thread::Builder::new().name(name.to_owned());
-    builder.spawn(move || runtime.block_on(runtime.spawn(main_loop))).expect("a thread can be started");
+    let run = move || {
+        set_niceness(niceness);
+        runtime.block_on(runtime.spawn(main_loop))
+    };
+    builder.spawn(run).expect("a thread can be started");
     thread
 }
 
