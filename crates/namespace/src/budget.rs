@@ -29,10 +29,10 @@ pub struct WorkLimits {
 }
 
 impl Default for WorkLimits {
-    /// A turn is a few milliseconds, and a step moves about a thousand small files.
+    /// A turn is a millisecond or two, and a step moves about a thousand small files.
     fn default() -> WorkLimits {
         WorkLimits {
-            turn: 2048,
+            turn: 1024,
             step: 16 << 10,
             task: 64 << 10,
             small_file: 1024,

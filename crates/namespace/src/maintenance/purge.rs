@@ -182,8 +182,8 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
 
 /// Deletes as many of a dead inode's rows as there is room for, and frees their blocks. Returns what is left.
 fn purge_rows(view: &mut View, ino: Ino, from: &RawKey) -> Step<Option<Purge>> {
-    // Such steps follow each other for minutes, and a request waits for several in a row. So each is only a turn long.
-    let work = (view.budget.spent_in_task() + view.budget.limits().turn / 2).min(view.budget.step() / 2);
+    // Such steps follow each other for minutes, and a request waits for several in a row. So each is only a few turns long.
+    let work = (view.budget.spent_in_task() + 2 * view.budget.limits().turn).min(view.budget.step() / 2);
     let scanned = view.scan_heads_within(from, &Table::Inodes.end_of(ino.0), usize::MAX, work)?;
     for (key, value) in scanned.rows {
         if let Key::Chunk(..) = key {

@@ -27,7 +27,7 @@ const WINDOW: Duration = Duration::from_millis(2);
 const DRY_AFTER: Duration = Duration::from_micros(100);
 /// More than a rank works off in a turn. A backlog then builds up in its queue, which is fair, and not in this one,
 /// where whoever sends most is served most.
-const MESSAGES_PER_TURN: usize = 1024;
+const MESSAGES_PER_TURN: usize = 512;
 
 pub struct Engine<T> {
     running: AtomicBool,

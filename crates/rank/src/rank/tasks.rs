@@ -14,8 +14,8 @@ use crate::{
 /// A task that has waited for more blocks than this may be losing them as fast as it gets them.
 const USUAL_MISSES: u32 = 32;
 /// A rename between ranks waits for the end of about ten turns, one after another. So a credential that is not
-/// trusted to leave the rank to others may fill only a small part of each.
-const LIMITED_TURNS_IN_A_TURN: usize = 8;
+/// trusted to leave the rank to others may fill only part of each.
+const LIMITED_TURNS_IN_A_TURN: usize = 2;
 
 impl Rank {
     pub(super) fn run_tasks(&mut self) {
