@@ -21,7 +21,7 @@ use super::{
     env::Env,
     link::Link,
     shadows::Patience,
-    shares::Shares,
+    shares::{Placed, Shares},
     window::{Order, Sent, Window},
 };
 
@@ -35,6 +35,8 @@ pub(super) struct Asked {
     pub caller: Caller,
     pub query: Query,
 }
+
+impl Placed for Asked {}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -205,7 +207,7 @@ impl Session {
         let (sent, asked) = self.asked.remove(&id)?;
         self.cache.renew(sent + CACHE_LEASE);
         self.deferrals.note_progress();
-        self.unasked.release(asked.caller.uid);
+        self.unasked.release(asked.caller.uid, &asked);
         self.served_at = env.now;
         self.cache.learn_answer(id, &asked.query, answer);
         self.send_queries(env);

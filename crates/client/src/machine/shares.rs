@@ -6,9 +6,18 @@ use std::collections::{BTreeMap, VecDeque};
 /// and however many of its calls are stuck, there are places left for others.
 const PLACES_FOR_EACH_FREE: usize = 3;
 
+/// Most things take one place.
+pub(super) trait Placed {
+    fn places(&self) -> usize {
+        1
+    }
+}
+
 /// What waits for a place, in order for each user, and how many places each user has.
 pub(super) struct Shares<T> {
-    free: usize,
+    all: usize,
+    /// The last item to get in may take this beyond `all`.
+    taken: usize,
     users: BTreeMap<u32, User<T>>,
     /// Who was served last, so that users take turns.
     last: u32,
@@ -19,9 +28,9 @@ struct User<T> {
     waiting: VecDeque<T>,
 }
 
-impl<T> Shares<T> {
+impl<T: Placed> Shares<T> {
     pub fn new(places: usize) -> Shares<T> {
-        Shares { free: places, users: BTreeMap::new(), last: 0 }
+        Shares { all: places, taken: 0, users: BTreeMap::new(), last: 0 }
     }
 
     /// Whether nothing has a place or waits for one.
@@ -38,25 +47,25 @@ impl<T> Shares<T> {
 
     /// Takes an item's place away, and puts it ahead of its user's others.
     pub fn put_back(&mut self, uid: u32, item: T) {
-        self.release(uid);
+        self.release(uid, &item);
         self.user(uid).waiting.push_front(item);
     }
 
     /// The next item that can have a place. It keeps that until its user releases one.
     pub fn pop(&mut self) -> Option<T> {
-        let may_go =
-            |user: &User<T>| !user.waiting.is_empty() && user.places < PLACES_FOR_EACH_FREE * self.free;
+        let free = self.all.saturating_sub(self.taken);
+        let may_go = |user: &User<T>| !user.waiting.is_empty() && user.places < PLACES_FOR_EACH_FREE * free;
         let later = self.users.range(self.last..).skip_while(|(uid, _)| **uid == self.last);
         self.last = *later.chain(self.users.range(..=self.last)).find(|(_, user)| may_go(user))?.0;
-        self.free -= 1;
-        let user = self.user(self.last);
-        user.places += 1;
-        user.waiting.pop_front()
+        let item = self.user(self.last).waiting.pop_front()?;
+        self.taken += item.places();
+        self.user(self.last).places += item.places();
+        Some(item)
     }
 
-    pub fn release(&mut self, uid: u32) {
-        self.free += 1;
-        self.user(uid).places -= 1;
+    pub fn release(&mut self, uid: u32, item: &T) {
+        self.taken -= item.places();
+        self.user(uid).places -= item.places();
     }
 
     /// Says whether it dropped any of those that wait.
@@ -85,6 +94,9 @@ impl<T> User<T> {
     }
 }
 
+#[cfg(test)]
+impl Placed for (u32, u32) {}
+
 #[test]
 fn users_take_turns_and_none_gets_the_last_places() {
     let mut shares = Shares::new(8);
@@ -92,6 +104,6 @@ fn users_take_turns_and_none_gets_the_last_places() {
     assert_eq!(std::iter::from_fn(|| shares.pop()).count(), 6);
     (0..20).for_each(|n| shares.push(2, (2, n)));
     assert_eq!(std::iter::from_fn(|| shares.pop()).collect::<Vec<_>>(), [(2, 0), (2, 1)]);
-    (0..6).for_each(|_| shares.release(1));
+    (0..6).for_each(|_| shares.release(1, &(1, 0)));
     assert_eq!([(); 4].map(|()| shares.pop().unwrap()), [(1, 6), (2, 2), (1, 7), (2, 3)]);
 }

@@ -12,8 +12,12 @@ use rankfs_proto::{
 use super::{
     SessionId, Ticket,
     cache::{Released, Stamp},
-    shares::Shares,
+    shares::{Placed, Shares},
 };
+
+/// A full window is then half of what a rank keeps for a session. Beyond that the rank would turn requests away whoever
+/// they were for, and one user's small files would keep the others out.
+const BYTES_PER_PLACE: usize = 8 << 10;
 
 /// A caller's change. It becomes a new request at each rank that it is sent on to.
 pub(super) struct Order {
@@ -27,6 +31,12 @@ pub(super) struct Order {
     pub given: Option<Box<Change>>,
     /// Its caller has gone, so it is to happen only if the rank has it already.
     pub is_abandoned: bool,
+}
+
+impl Placed for Order {
+    fn places(&self) -> usize {
+        1 + self.change.check().unwrap_or_default() / BYTES_PER_PLACE
+    }
 }
 
 impl Order {
@@ -168,7 +178,7 @@ impl Window {
             self.early.remove(place);
         }
         self.safe_end = self.safe_end.max(id + 1);
-        self.unsent.release(sent.order.caller.uid);
+        self.unsent.release(sent.order.caller.uid, &sent.order);
         Some(sent)
     }
 

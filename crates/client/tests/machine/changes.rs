@@ -215,3 +215,14 @@ fn a_sync_asks_the_rank_to_hurry_unless_the_last_early_reply_said_that_it_does()
         assert_eq!(stage.sent(0).len(), usize::from(!hurried));
     }
 }
+
+#[test]
+fn one_users_large_changes_leave_room_at_the_rank_for_anothers() {
+    let (mut stage, bytes) = (Stage::new(1).joined(&[0]), 60 << 10);
+    let (name, value) = (rankfs_proto::Name::new("user.a"), Some(vec![0; bytes].into()));
+    let large = Change::SetXattr { node: ROOT, name, value, mode: rankfs_proto::ops::XattrMode::Any };
+    (0..WINDOW).for_each(|_| _ = stage.change(large.clone()));
+    assert!((4 << 20..8 << 20).contains(&(stage.requests(0).len() * bytes)));
+    stage.call(Call::Change { caller: Caller { uid: 7, ..Caller::root() }, change: large, session: None });
+    assert_eq!(stage.request(0).caller.uid, 7);
+}
