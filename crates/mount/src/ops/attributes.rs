@@ -72,6 +72,9 @@ impl Call {
             return Ok(Xattr { bytes: self.seal_report(id)?, room });
         }
         let (client, handle, name) = (&self.mount.client, self.handle(id)?, supported(&name)?);
+        if self.is_sealed_without_xattrs(id) {
+            return Err(Errno::NoAttribute);
+        }
         let mut bytes = client.getxattr(&self.caller, handle, name).await?;
         if **name == *CAPABILITIES {
             // Our own writes take them, once they are committed.
@@ -82,6 +85,9 @@ impl Call {
     }
 
     pub async fn listxattrs(self, id: INodeNo, room: u32) -> Result<Xattr> {
+        if self.is_sealed_without_xattrs(id) {
+            return Ok(Xattr { bytes: Bytes::new(), room });
+        }
         let (client, handle) = (&self.mount.client, self.handle(id)?);
         let mut names = client.listxattrs(&self.caller, handle).await?;
         if names.iter().any(|name| **name == *CAPABILITIES) {
@@ -89,6 +95,11 @@ impl Call {
             names = client.listxattrs(&self.caller, handle).await?;
         }
         Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
+    }
+
+    /// `ls -l` and `cp -a` ask this of every file, and the client caches a sealed file's attributes only by name.
+    fn is_sealed_without_xattrs(&self, id: INodeNo) -> bool {
+        self.mount.kernel.fixed(id).is_some_and(|node| !node.attr.core.has_xattrs)
     }
 
     pub async fn setxattr(
