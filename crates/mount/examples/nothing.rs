@@ -15,17 +15,16 @@ use rankfs_mount::Readers;
 use rustc_hash::FxHashMap;
 
 const SHARDS: usize = 256;
-const THREADS: usize = 8;
 const ATTR_BITS: u32 = 13;
 const NEVER: Duration = Duration::ZERO;
 
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 /// Only of files that have been written.
 static SIZES: LazyLock<RwLock<FxHashMap<INodeNo, u64>>> = LazyLock::new(RwLock::default);
-static READERS: OnceLock<Readers> = OnceLock::new();
+static READERS: OnceLock<std::sync::Arc<Readers>> = OnceLock::new();
 
-fn pause() {
-    READERS.get().inspect(|readers| readers.pause());
+fn pause(request: &Request) {
+    READERS.get().inspect(|readers| readers.pause(request.pid()));
 }
 
 /// An inode number ends in the mode, and then a bit that is set for a directory.
@@ -79,58 +78,58 @@ impl Filesystem for Nothing {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let found = self.shard(dir).read().get(&(dir, name.to_owned())).copied();
         match found {
             Some(ino) => reply.entry(&NEVER, &attr(ino), Generation(0)),
             None => reply.error(Errno::ENOENT),
         }
-        pause();
+        pause(request);
     }
 
-    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(&NEVER, &attr(ino));
-        pause();
+        pause(request);
     }
 
-    fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &[SecurityContext],
+    fn mkdir(&self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &[SecurityContext],
              reply: ReplyEntry) {
         reply.entry(&NEVER, &self.make(dir, name, mode, true), Generation(0));
-        pause();
+        pause(request);
     }
 
-    fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
+    fn create(&self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
               _: &[SecurityContext], reply: ReplyCreate) {
         reply.created(&NEVER, &self.make(dir, name, mode, false), Generation(0), FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
-        pause();
+        pause(request);
     }
 
     fn setattr(&self, request: &Request, ino: INodeNo, _: SetAttr, file: Option<FileHandle>, _: bool, reply: ReplyAttr) {
         self.getattr(request, ino, file, reply);
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         reply.opened(FileHandle(0), FopenFlags::empty());
-        pause();
+        pause(request);
     }
 
-    fn write(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
+    fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
              _: Option<LockOwner>, reply: ReplyWrite) {
         let end = offset + data.len() as u64;
         SIZES.write().entry(ino).and_modify(|size| *size = end.max(*size)).or_insert(end);
         reply.written(data.len() as u32);
-        pause();
+        pause(request);
     }
 
-    fn read(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
             _: Option<LockOwner>, reply: ReplyData) {
         reply.data(&ZEROS[..attr(ino).size.saturating_sub(offset).min(length.into()) as usize]);
-        pause();
+        pause(request);
     }
 
-    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
         reply.ok();
-        pause();
+        pause(request);
     }
 
     /// It walks a whole shard for each page, so it suits only small trees.
@@ -141,24 +140,24 @@ impl Filesystem for Nothing {
         reply.ok();
     }
 
-    fn release(&self, _: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+    fn release(&self, request: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
                reply: ReplyEmpty) {
         reply.ok();
-        pause();
+        pause(request);
     }
 
-    fn batch_forget(&self, _: &Request, _: &[Forget]) {
-        pause();
+    fn batch_forget(&self, request: &Request, _: &[Forget]) {
+        pause(request);
     }
 
-    fn forget(&self, _: &Request, _: INodeNo, _: u64) {
-        pause();
+    fn forget(&self, request: &Request, _: INodeNo, _: u64) {
+        pause(request);
     }
 
-    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.shard(dir).write().remove(&(dir, name.to_owned()));
         reply.ok();
-        pause();
+        pause(request);
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -169,12 +168,12 @@ impl Filesystem for Nothing {
 fn main() -> std::io::Result<()> {
     let path = std::env::args_os().nth(1).ok_or_else(|| std::io::Error::other("usage: nothing PATH"))?;
     let mut config = Config::default();
-    (config.n_threads, config.clone_fd) = (Some(THREADS), true);
+    (config.n_threads, config.clone_fd) = (Some(Readers::wanted()), true);
     let session = Session::new(
         Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() },
         path,
         &config,
     )?;
-    _ = READERS.set(Readers::new(&session, THREADS)?);
+    _ = READERS.set(Readers::start(&session, Readers::wanted(), true)?);
     session.run()
 }

@@ -57,9 +57,9 @@ fn new_node(kind: Kind, mode: Mode, rdev: u32) -> NewNode {
 
 impl Filesystem {
     /// The kernel takes this request, and all later ones of its kind, to have succeeded.
-    fn never_ask_again(&self, reply: impl Fail) {
+    fn never_ask_again(&self, req: &Request, reply: impl Fail) {
         reply.fail(fuser::Errno::ENOSYS);
-        self.0.pause();
+        self.0.pause(req.pid());
     }
 
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
@@ -91,21 +91,21 @@ impl fuser::Filesystem for Filesystem {
         Ok(())
     }
 
-    fn forget(&self, _: &Request, id: INodeNo, lookups: u64) {
+    fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
         self.0.kernel.forget(id, lookups);
-        self.0.pause();
+        self.0.pause(req.pid());
     }
 
-    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+    fn batch_forget(&self, req: &Request, nodes: &[Forget]) {
         nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
-        self.0.pause();
+        self.0.pause(req.pid());
     }
 
     /// Many programs ask whether each file that they open is a terminal.
-    fn ioctl(&self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
+    fn ioctl(&self, req: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
              reply: ReplyIoctl) {
         reply.error(fuser::Errno::ENOTTY);
-        self.0.pause();
+        self.0.pause(req.pid());
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -202,7 +202,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
+        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
@@ -228,12 +228,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn flush(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
+        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve(req, reply, |call| call.flush(file, owner.0));
     }
 
     fn fsync(&self, req: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
-        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
+        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve(req, reply, |call| call.fsync(file));
     }
 
@@ -266,7 +266,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        if self.0.sealed.kernel_decides { return self.never_ask_again(reply) }
+        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir_sealed(node.clone())),
             None => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id)),

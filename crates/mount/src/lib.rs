@@ -1,7 +1,7 @@
 //! The FUSE mount.
 //!
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
-//! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads stay awake.
+//! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads read, and on which cores.
 //!
 //! A request does not say all about its caller, so [`groups`] and [`kills`] look at its [`process`].
 //!
@@ -86,7 +86,8 @@ impl Mount {
         let session = fuser::Session::new(Filesystem(shared.clone()), path, &config)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.connect(session.notifier());
-        let readers = Readers::new(&session, config.n_threads.unwrap_or(1)).map_err(Error::Session)?;
+        let readers =
+            Readers::start(&session, Readers::wanted(), options.follow_callers).map_err(Error::Session)?;
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         Ok(Mount { session, shared, entry })
@@ -100,7 +101,7 @@ impl Mount {
     /// Serves until it is unmounted, then makes all changes safe and closes the client.
     pub async fn serve(self) -> Result<(), Error> {
         let Mount { session, shared, .. } = self;
-        let served = tokio::task::spawn_blocking(move || session.run()).await;
+        let served = readers::spawn_blocking(move || session.run()).await;
         let closed = shared.close().await;
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)

@@ -2,8 +2,8 @@
 
 use fuser::{MountOption, SessionACL};
 
-/// Requests never block these threads, so they need only keep up with the cache.
-const MAX_THREADS: usize = 8;
+use crate::Readers;
+
 /// These are for mount(8), or about access times, which reads never change.
 const IGNORED: &str =
     "defaults auto noauto nofail _netdev user users nouser atime noatime relatime nodiratime";
@@ -18,18 +18,28 @@ pub struct Options {
     pub allow_other: bool,
     /// The root is a sealed tree, mounted by itself and read-only.
     pub sealed: bool,
+    /// Serves a busy program on its own core, if the mount has the privilege that this takes.
+    pub follow_callers: bool,
     flags: Vec<MountOption>,
 }
 
 impl Options {
     pub fn new(source: String) -> Options {
-        Options { source, root: "/".to_owned(), allow_other: false, sealed: false, flags: Vec::new() }
+        Options {
+            source,
+            root: "/".to_owned(),
+            allow_other: false,
+            sealed: false,
+            follow_callers: true,
+            flags: Vec::new(),
+        }
     }
 
     /// Applies one option of `mount -o`. Of two opposites, the later wins.
     pub fn set(&mut self, option: &str) -> Result<(), String> {
         match option.split_once('=').unwrap_or((option, "")) {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
+            ("follow_callers" | "nofollow_callers", "") => self.follow_callers = option == "follow_callers",
             ("sealed", "") => self.sealed = true,
             ("root", root) => self.root = root.to_owned(),
             (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
@@ -69,8 +79,7 @@ impl Options {
             config.mount_options.push(MountOption::DefaultPermissions);
         }
         config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads =
-            Some(std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS));
+        config.n_threads = Some(Readers::wanted());
         config.clone_fd = true;
         config
     }

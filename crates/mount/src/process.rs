@@ -2,16 +2,19 @@
 //!
 //! A caller controls much of its own state there, so only the groups, which the kernel guards, bear on its access.
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
-//! so they are read on threads that serve no requests.
+//! so they are never read by a thread that the mount cannot do without.
 
-use std::{fs::File, io::Read, path::Path, time::Duration};
+use std::{fs::File, io::Read, path::Path, str::FromStr, time::Duration};
 
-use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
+use tokio::{sync::Semaphore, time::sleep};
+
+use crate::readers::spawn_blocking;
 
 /// The number of every thread that is in a namespace which the mount cannot see.
 pub const UNSEEN: u32 = 0;
-/// A field of `/proc/PID/stat`, counted from the one after the name.
+/// Fields of `/proc/PID/stat`, counted from the one after the name.
 const EXIT_CODE: usize = 49;
+const LAST_CORE: usize = 36;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
 const LOOKS_FOR_SLEEP: u32 = 1000;
 
@@ -83,9 +86,18 @@ fn has_fatal_signal(status: &str, pending: &str) -> bool {
 /// of shells, with a status of 128 more than the signal's number. Nothing else could end its wait, because Linux
 /// discards a SIGKILL for a process that is exiting.
 fn exits_by_signal(stat: &str) -> bool {
-    let field = stat.rsplit(')').next().unwrap_or_default().split_whitespace().nth(EXIT_CODE);
-    let code = field.and_then(|field| field.parse().ok()).unwrap_or(0);
+    let code = stat_field(stat, EXIT_CODE).unwrap_or(0);
     libc::WIFSIGNALED(code) || (129..=128 + libc::SIGSYS).contains(&libc::WEXITSTATUS(code))
+}
+
+/// The core on which the thread last ran. This blocks while its process is in `execve`.
+pub fn last_core(pid: u32) -> Option<usize> {
+    // The process's own `stat` would add up the times of all its threads.
+    stat_field(&read(pid, &format!("task/{pid}/stat")), LAST_CORE)
+}
+
+fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
+    stat.rsplit(')').next()?.split_whitespace().nth(index)?.parse().ok()
 }
 
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.

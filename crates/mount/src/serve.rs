@@ -58,13 +58,13 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub sealed: Sealed,
-    pub readers: OnceLock<Readers>,
+    pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
     pub recent_groups: RecentGroups,
     kills: Kills,
     runtime: tokio::runtime::Handle,
-    bulk: OnceLock<Threads>,
+    bulk: Threads,
 }
 
 /// One request.
@@ -90,6 +90,8 @@ impl Shared {
         kernel_checks_permissions: bool,
         sealed: Sealed,
     ) -> Shared {
+        // Threads that a reader started later could inherit its scheduling class and its core.
+        Client::start_transfer_threads();
         Shared {
             files: Files::new(client.clone()),
             client,
@@ -105,7 +107,7 @@ impl Shared {
             recent_groups: RecentGroups::new(),
             kills: Kills::new(),
             runtime: tokio::runtime::Handle::current(),
-            bulk: OnceLock::new(),
+            bulk: Threads::start(BULK_THREADS),
         }
     }
 
@@ -141,11 +143,7 @@ impl Shared {
 
     /// Where to wait for an answer of this size. Copying a large one would hold up the sockets.
     pub fn runtime_for(&self, bytes: u32) -> &tokio::runtime::Handle {
-        if bytes < BULK_BYTES {
-            &self.runtime
-        } else {
-            self.bulk.get_or_init(|| Threads::start(BULK_THREADS)).next()
-        }
+        if bytes < BULK_BYTES { &self.runtime } else { self.bulk.next() }
     }
 
     pub fn serve_on<R, T, F>(
@@ -160,6 +158,7 @@ impl Shared {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.readers.get().inspect(|readers| readers.begin());
         let _runtime = runtime.enter();
         let pid = request.pid();
         let caller = match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
@@ -172,13 +171,13 @@ impl Shared {
             Some(result) => self.finish(pid, reply, result),
             None => drop(tokio::spawn(self.clone().wait(pid, if_killed, reply, work))),
         }
-        self.pause();
+        self.pause(pid);
     }
 
     /// Ends every request's time on the thread that read it.
-    pub fn pause(&self) {
+    pub fn pause(&self, pid: u32) {
         self.trips.fetch_add(1, Relaxed);
-        self.readers.get().inspect(|readers| readers.pause());
+        self.readers.get().inspect(|readers| readers.pause(pid));
     }
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make

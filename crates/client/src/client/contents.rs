@@ -79,6 +79,11 @@ async fn run(client: Weak<Inner>, transfer: Transfer) {
 }
 
 impl Client {
+    /// Otherwise they are started by whichever thread first needs them.
+    pub fn start_transfer_threads() {
+        TRANSFERS.get();
+    }
+
     pub(crate) fn contents<T>(&self, look: impl FnOnce(&Contents) -> T) -> T {
         self.0.driver.read(|shell, _| look(&shell.contents.machine))
     }

@@ -108,6 +108,7 @@ impl Helper {
     }
 
     fn start(&self) -> io::Result<Running> {
+        crate::readers::stop_following();
         let mut command = Command::new("/proc/self/exe");
         command.arg0("rankfs").arg(HELPER_COMMAND).arg(&self.mount_point);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;

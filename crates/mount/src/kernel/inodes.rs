@@ -121,7 +121,7 @@ impl Kernel {
     fn prune(&self, id: INodeNo) {
         let oldest = self.inodes.shard(id).lock().excess();
         if let Some(notifier) = self.notifier.get().filter(|_| !oldest.is_empty()).cloned() {
-            tokio::task::spawn_blocking(move || notifier.prune(&oldest));
+            crate::readers::spawn_blocking(move || notifier.prune(&oldest));
         }
     }
 

@@ -88,7 +88,8 @@ impl Kernel {
     async fn drop_pages_from(&self, id: INodeNo, offset: u64) -> Result<(), Errno> {
         let Some(notifier) = self.notifier.get().cloned() else { return Ok(()) };
         // It waits for reads of those pages, which this runtime must answer.
-        let dropped = tokio::task::spawn_blocking(move || notifier.inval_inode(id, offset as i64, 0)).await;
+        let dropped =
+            crate::readers::spawn_blocking(move || notifier.inval_inode(id, offset as i64, 0)).await;
         dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)
     }
 }

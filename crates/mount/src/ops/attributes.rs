@@ -58,6 +58,8 @@ impl Call {
     }
 
     pub async fn statfs(self) -> Result<StatFs> {
+        // This may connect to the data pool, which starts threads.
+        crate::readers::stop_following();
         Ok(self.mount.client.statfs(&self.caller).await?)
     }
 

@@ -103,7 +103,7 @@ impl Shared {
                 Err(_) => continue,
             }
             let mount = self.clone();
-            _ = tokio::task::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
+            _ = crate::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
         }
         let mut trees = self.sealed.trees.0.lock();
         if trees.get(&top.ino).is_some_and(|known| known.strong_count() == 0) {

@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long)]
     foreground: bool,
     /// As for mount(8): ro, noexec, suid, sync, default_permissions, dev (which implies that), allow_other (which is
-    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree), credential=NAME
+    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree), nofollow_callers (never serve a program on its own core), credential=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
     /// This is the background process
