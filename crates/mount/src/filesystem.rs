@@ -104,7 +104,7 @@ impl fuser::Filesystem for Filesystem {
     /// Many programs ask whether each file that they open is a terminal.
     fn ioctl(&self, req: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
              reply: ReplyIoctl) {
-        reply.error(fuser::Errno::ENOTTY);
+        self.0.reply(req.pid(), || reply.error(fuser::Errno::ENOTTY));
         self.0.pause(req.pid());
     }
 

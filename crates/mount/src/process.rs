@@ -15,6 +15,7 @@ pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const EXIT_CODE: usize = 49;
 const LAST_CORE: usize = 36;
+const SCHEDULING_CLASS: usize = 38;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
 const LOOKS_FOR_SLEEP: u32 = 1000;
 
@@ -94,6 +95,16 @@ fn exits_by_signal(stat: &str) -> bool {
 pub fn last_core(pid: u32) -> Option<usize> {
     // The process's own `stat` would add up the times of all its threads.
     stat_field(&read(pid, &format!("task/{pid}/stat")), LAST_CORE)
+}
+
+/// Only for the mount's own threads, which are never in `execve`.
+pub fn scheduling_class(pid: u32) -> Option<i32> {
+    stat_field(&read(pid, "stat"), SCHEDULING_CLASS)
+}
+
+/// Whether the thread has a core, or wants one.
+pub fn is_runnable(pid: u32) -> bool {
+    field(&read(pid, "status"), "State:").starts_with('R')
 }
 
 fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {

@@ -168,10 +168,22 @@ impl Shared {
         };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
-            Some(result) => self.finish(pid, reply, result),
+            Some(result) => {
+                let mount = self.clone();
+                self.reply(pid, move || {
+                    let _runtime = mount.runtime.enter();
+                    mount.finish(pid, reply, result);
+                });
+            }
             None => drop(tokio::spawn(self.clone().wait(pid, if_killed, reply, work))),
         }
         self.pause(pid);
+    }
+
+    /// Has the answer to the thread `pid` sent, perhaps by another reader.
+    pub fn reply(&self, pid: u32, send: impl FnOnce() + Send + 'static) {
+        let readers = self.readers.get().expect("requests are read only after the readers have started");
+        readers.reply(pid, send);
     }
 
     /// Ends every request's time on the thread that read it.

@@ -67,7 +67,9 @@ impl Call {
         if (id, &*name) == (INodeNo::ROOT, COUNTERS) {
             let (trips, group_reads) = (self.mount.trips.load(Relaxed), self.mount.recent_groups.reads());
             let requests = self.mount.client.stats().requests_sent;
-            let counters = format!("trips={trips} requests={requests} group_reads={group_reads}");
+            let followed = self.mount.readers.get().map_or(0, |readers| readers.followed_answers());
+            let counters =
+                format!("trips={trips} requests={requests} followed={followed} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });
         }
         if *name == *control::SEAL.as_bytes() {

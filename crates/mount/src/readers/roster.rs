@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::process::UNSEEN;
 
@@ -28,11 +28,12 @@ pub struct Roster {
     /// Those that have no order.
     spare: usize,
     orders: VecDeque<Order>,
-    /// By caller: whether its follower has arrived on its core.
-    followed: FxHashMap<u32, bool>,
+    /// The callers that have a follower, or for which one has been ordered.
+    followed: FxHashSet<u32>,
     /// How many requests each of the other callers has made in this window.
     requests: FxHashMap<u32, u32>,
     window_began: Instant,
+    has_ended: bool,
 }
 
 impl Roster {
@@ -42,19 +43,16 @@ impl Roster {
             on_duty: readers,
             spare: 0,
             orders: VecDeque::new(),
-            followed: FxHashMap::default(),
+            followed: FxHashSet::default(),
             requests: FxHashMap::default(),
             window_began: Instant::now(),
+            has_ended: false,
         }
-    }
-
-    pub fn is_followed(&self, caller: u32) -> bool {
-        self.followed.get(&caller) == Some(&true)
     }
 
     /// Counts a request, and orders a follower if its caller is busy. Says whether it gave an order.
     pub fn count_request(&mut self, caller: u32, now: Instant) -> bool {
-        if caller == UNSEEN || self.followed.contains_key(&caller) {
+        if caller == UNSEEN || self.followed.contains(&caller) {
             return false;
         }
         if now - self.window_began > WINDOW {
@@ -68,7 +66,7 @@ impl Roster {
             return false;
         }
         self.requests.remove(&caller);
-        self.followed.insert(caller, false);
+        self.followed.insert(caller);
         self.give(Order::Follow(caller))
     }
 
@@ -92,10 +90,6 @@ impl Roster {
         is_relieved
     }
 
-    pub fn note_arrival(&mut self, caller: u32) {
-        self.followed.insert(caller, true);
-    }
-
     /// The follower is a spare reader again. If nobody else is reading, it gets an order to.
     pub fn end_following(&mut self, caller: u32) {
         self.followed.remove(&caller);
@@ -103,8 +97,13 @@ impl Roster {
         self.call_one();
     }
 
+    /// Only by reading does a thread learn that the mount has ended, so all go on duty.
+    pub fn end(&mut self) {
+        self.has_ended = true;
+    }
+
     pub fn next_order(&mut self) -> Option<Order> {
-        self.orders.pop_front()
+        if self.has_ended { Some(Order::Duty) } else { self.orders.pop_front() }
     }
 
     fn give(&mut self, order: Order) -> bool {
@@ -112,4 +111,18 @@ impl Roster {
         self.orders.push_back(order);
         true
     }
+}
+
+#[test]
+fn only_a_busy_caller_is_followed_and_one_reader_is_always_left_to_read() {
+    let (mut roster, start) = (Roster::new(3), Instant::now());
+    assert_eq!([0; 3].map(|_| roster.relieve(false)), [true, true, false]);
+    assert!((1..100).all(|n| !roster.count_request(1, start + n * WINDOW)));
+    let is_followed =
+        |roster: &mut Roster, caller| (0..BUSY_REQUESTS).any(|_| roster.count_request(caller, start));
+    assert_eq!([UNSEEN, 7, 7].map(|caller| is_followed(&mut roster, caller)), [false, true, false]);
+    assert!(roster.relieve(true));
+    assert_eq!([8, 9].map(|caller| is_followed(&mut roster, caller)), [true, false]);
+    roster.end_following(7);
+    assert_eq!(roster.orders, [Order::Follow(7), Order::Follow(8), Order::Duty]);
 }

@@ -4,12 +4,18 @@ use std::{io, thread};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
+use crate::process;
+
 /// The cores on which the mount may run.
 pub struct Cores(CpuSet);
 
 impl Cores {
     /// None unless a thread can return from the idle class, which takes `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20.
     pub fn if_class_can_change() -> Option<Cores> {
+        // An administrator has chosen another class for the mount.
+        if process::scheduling_class(gettid().as_raw_pid() as u32) != Some(libc::SCHED_OTHER) {
+            return None;
+        }
         let there_and_back =
             || set_class(gettid(), libc::SCHED_IDLE).and(set_class(gettid(), libc::SCHED_OTHER));
         thread::spawn(there_and_back).join().ok()?.ok()?;
@@ -25,10 +31,6 @@ impl Cores {
         }
     }
 
-    pub fn enter_idle_class(&self) {
-        _ = set_class(gettid(), libc::SCHED_IDLE);
-    }
-
     /// Gives the calling thread the normal class and all the cores again.
     pub fn restore(&self) {
         _ = set_class(gettid(), libc::SCHED_OTHER);
@@ -42,6 +44,10 @@ impl Cores {
         _ = sched_setaffinity(Some(thread), &others);
         _ = set_class(thread, libc::SCHED_OTHER);
     }
+}
+
+pub fn enter_idle_class() {
+    _ = set_class(gettid(), libc::SCHED_IDLE);
 }
 
 pub fn current_core() -> usize {

@@ -80,7 +80,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
     let path = std::path::absolute(&args.path)?;
     if args.detached {
-        rustix::process::setsid()?;
+        // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
+        // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
+        rustix::process::setpgid(None, None)?;
         // Once mounted, nobody is listening.
         return serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"));
     }

@@ -5,6 +5,7 @@ mod coherence;
 mod confined;
 mod contents;
 mod differential;
+mod followers;
 mod imported;
 mod jobs;
 mod links;
