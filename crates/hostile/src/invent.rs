@@ -135,7 +135,11 @@ impl Inventor {
             Verb::Lookup => query(Query::Lookup { dir: dir.ino, name, counts: flag }),
             Verb::Shadow => query(Query::Shadow { dir: dir.ino, name }),
             Verb::GetAttr => query(Query::GetAttr { node: node.ino, counts: flag }),
-            Verb::Parent if flag => query(Query::Directory { dir: dir.ino, limit: self.number() as u32 }),
+            Verb::Parent if flag => query(Query::Directory {
+                dir: dir.ino,
+                limit: self.number() as u32,
+                or_page: self.number().is_multiple_of(2),
+            }),
             Verb::Parent => query(Query::Parent { dir: dir.ino }),
             Verb::List => {
                 let after = if self.rng.random() { Name::default() } else { name };

@@ -57,6 +57,8 @@ pub enum Query {
     Directory {
         dir: Ino,
         limit: u32,
+        /// If it is small and not quiet, a `Page` with attributes will do, where that takes no wait.
+        or_page: bool,
     },
     ReadLink {
         node: Ino,

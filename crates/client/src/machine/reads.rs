@@ -8,7 +8,9 @@ use rankfs_proto::{
 };
 
 use super::{
-    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value, routes, sealed,
+    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value,
+    cache::AskWhole,
+    routes, sealed,
     session::{Asked, Purpose},
     shadows::Hedge,
 };
@@ -31,8 +33,8 @@ pub(super) struct OpenRead {
     pub hedge: Hedge,
     /// A note of an earlier move has sent it elsewhere than its handle says.
     diverted: bool,
-    /// It is asking for this directory whole, with up to so many names, in the hope of answering from the cache.
-    whole: Option<(Handle, u32)>,
+    /// It is asking for this directory whole, in the hope of answering from the cache.
+    whole: Option<(Handle, AskWhole)>,
     /// It is asking for these names of a sealed directory.
     sealed: Option<(Handle, Span)>,
 }
@@ -43,8 +45,8 @@ impl OpenRead {
         if let Some((dir, span)) = self.sealed.clone() {
             return (dir, Query::Sealed { dir: dir.ino, span });
         }
-        if let Some((dir, limit)) = self.whole {
-            return (dir, Query::Directory { dir: dir.ino, limit });
+        if let Some((dir, AskWhole { limit, or_page })) = self.whole {
+            return (dir, Query::Directory { dir: dir.ino, limit, or_page });
         }
         let counts = matches!(self.read, Read::Lookup { .. } | Read::GetAttr { .. });
         if let Some(Entry { handle, .. }) = self.found {
@@ -117,10 +119,10 @@ impl ClientMachine {
         );
     }
 
-    fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, u32)> {
+    fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, AskWhole)> {
         // With no lease it may be no miss at all.
-        let limit = self.table_of(dir)?.note_miss(dir.ino, name)?;
-        Some((dir, limit))
+        let ask = self.table_of(dir)?.note_miss(dir.ino, name)?;
+        Some((dir, ask))
     }
 
     /// A rank's lease has been renewed, so reads that were sent there only for lack of it need wait no longer.

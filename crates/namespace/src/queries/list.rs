@@ -1,8 +1,9 @@
 //! readdir, a page at a time.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Name, Resource,
+    Caller, Counts, Entry, Errno, Ino, Name, Resource,
     access::{EXECUTE, READ},
+    mark,
     name::MAX_NAME,
     ops::{Answer, Listed, MAX_PAGE_ENTRIES},
 };
@@ -13,6 +14,8 @@ use crate::{
     stop::{Obstacle, Step, Stop, require},
     view::View,
 };
+
+const MAX_STAT_AHEAD: u32 = 64;
 
 pub fn list(
     view: &mut View,
@@ -27,6 +30,34 @@ pub fn list(
     {
         return Ok(Answer::Directory(whole));
     }
+    page(view, caller, dir, after, limit, attrs)
+}
+
+/// For a client that is looking at the files of a directory which it has listed, and which changes too often to be leased
+/// whole. Each file is leased by itself, so a change revokes only that one. Like a lease of the whole, it declines if it
+/// would have to wait for a lock or an absent client, since the name that the client wants may be free.
+pub fn small_page_if_at_hand(view: &mut View, caller: &Caller, dir: Ino) -> Step<Answer> {
+    let depended_on = view.plan.depends_on;
+    let mut read = || {
+        let handle = view.home(dir)?.handle();
+        let is_small = Counts::from(view.stored_counts(handle)?).entries <= u64::from(MAX_STAT_AHEAD);
+        if !(is_small && view.host.would_lease(Resource::counts(dir), dir)) {
+            return Ok(None);
+        }
+        mark!("rank: sends a small directory's attributes ahead");
+        page(view, caller, dir, &Name::default(), MAX_STAT_AHEAD, true).map(Some)
+    };
+    match read() {
+        Ok(Some(page)) => Ok(page),
+        Ok(None) | Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => {
+            view.plan.depends_on = depended_on;
+            Ok(Answer::Directory(None))
+        }
+        Err(stop) => Err(stop),
+    }
+}
+
+fn page(view: &mut View, caller: &Caller, dir: Ino, after: &Name, limit: u32, attrs: bool) -> Step<Answer> {
     let dir = view.home(dir)?;
     dir.directory()?;
     caller.may(READ, dir.core())?;

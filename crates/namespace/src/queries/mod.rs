@@ -30,9 +30,11 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
         Query::List { dir, after, limit, attrs } => list::list(view, caller, *dir, after, *limit, *attrs),
-        Query::Directory { dir, limit } => {
-            Ok(Answer::Directory(directory::lease_whole(view, caller, *dir, *limit)?))
-        }
+        Query::Directory { dir, limit, or_page } => match directory::lease_whole(view, caller, *dir, *limit)?
+        {
+            None if *or_page => list::small_page_if_at_hand(view, caller, *dir),
+            whole => Ok(Answer::Directory(whole)),
+        },
         Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
         Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),

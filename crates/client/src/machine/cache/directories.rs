@@ -43,13 +43,20 @@ pub(super) struct Directories {
     misses: FxHashMap<Ino, Misses>,
 }
 
+/// How to ask for a whole directory.
+#[derive(Clone, Copy)]
+pub(in crate::machine) struct AskWhole {
+    pub limit: u32,
+    pub or_page: bool,
+}
+
 struct Misses {
     count: u32,
     ask_at: u32,
     /// A name that is missed over and over counts once.
     last_name: Option<Resource>,
-    /// We have listed it and could not keep the page, most likely because our read grant was still on its way.
-    just_listed: bool,
+    /// We have listed it, and have not changed it since.
+    is_listed: bool,
 }
 
 impl Directories {
@@ -61,15 +68,17 @@ impl Directories {
     /// It is no use asking for a directory that we are changing ourselves.
     pub(super) fn note_change(&mut self, dir: Ino) {
         let misses = self.misses_in(dir);
-        (misses.count, misses.just_listed) = (0, false);
+        (misses.count, misses.is_listed) = (0, false);
         misses.ask_at = misses.ask_at.max(2 * MISSES_BEFORE_ASKING);
     }
 
     /// Whoever lists a directory and then looks into it is likely to look at more, so the next miss asks.
-    pub(super) fn note_uncached_listing(&mut self, dir: Ino, names: usize) {
+    pub(super) fn note_listing(&mut self, dir: Ino, names: usize) {
         if names >= MISSES_BEFORE_ASKING as usize {
             let misses = self.misses_in(dir);
-            misses.just_listed = misses.ask_at == MISSES_BEFORE_ASKING;
+            if !std::mem::replace(&mut misses.is_listed, true) && misses.ask_at == MISSES_BEFORE_ASKING {
+                misses.ask_at = misses.count + 1;
+            }
         }
     }
 
@@ -81,14 +90,14 @@ impl Directories {
             count: 0,
             ask_at: MISSES_BEFORE_ASKING,
             last_name: None,
-            just_listed: false,
+            is_listed: false,
         })
     }
 }
 
 impl Table {
-    /// Counts a miss of a name. If it is time to ask for the whole, says for how many names at most.
-    pub fn note_miss(&mut self, dir: Ino, name: &[u8]) -> Option<u32> {
+    /// Counts a miss of a name. If it is time to ask for the whole, says how.
+    pub fn note_miss(&mut self, dir: Ino, name: &[u8]) -> Option<AskWhole> {
         let limit = self.most_in_a_whole() as u32;
         if limit == 0 || self.whole(dir).is_some() {
             return None;
@@ -100,7 +109,7 @@ impl Table {
         if is_due {
             misses.ask_at = misses.count.saturating_mul(2);
         }
-        (std::mem::take(&mut misses.just_listed) || is_due).then_some(limit)
+        is_due.then_some(AskWhole { limit, or_page: misses.is_listed })
     }
 
     pub(super) fn most_in_a_whole(&self) -> usize {

@@ -38,10 +38,13 @@ impl Table {
             (Query::GetAttr { node: ino, .. }, Answer::Node(node)) => intake.node(*ino, node),
             (Query::Extents { file, .. }, Answer::Extents { core, .. }) => intake.leased_core(*file, core),
             (Query::List { dir, after, .. }, Answer::Page { entries, next }) => {
-                if !entries.cacheable && after.is_empty() && next.is_none() {
-                    intake.table.directories.note_uncached_listing(*dir, entries.value.len());
+                if after.is_empty() && next.is_none() {
+                    intake.table.directories.note_listing(*dir, entries.value.len());
                 }
                 intake.page(*dir, after, entries, next)
+            }
+            (Query::Directory { dir, .. }, Answer::Page { entries, next }) => {
+                intake.page(*dir, &Name::default(), entries, next)
             }
             (Query::Directory { dir, .. } | Query::List { dir, .. }, Answer::Directory(Some(whole))) => {
                 intake.directory(*dir, whole)
