@@ -34,6 +34,7 @@ pub struct Follower {
     /// How many answers it has given its caller since it began.
     answers: AtomicU64,
     answers_at_last_check: AtomicU64,
+    was_starved: AtomicBool,
     mailbox: Mutex<Option<Reply>>,
     has_mail: AtomicBool,
 }
@@ -59,6 +60,7 @@ impl Follower {
         let Some(core) = process::last_core(caller).filter(|&core| cores.move_to(core)) else { return false };
         self.core.store(core, SeqCst);
         self.answers.store(0, SeqCst);
+        self.was_starved.store(false, SeqCst);
         self.answers_at_last_check.store(u64::MAX, SeqCst);
         self.caller.0.store(caller, SeqCst);
         self.thread.store(gettid().as_raw_pid(), SeqCst);
@@ -124,9 +126,9 @@ impl Follower {
         }
     }
 
-    /// Whether the supervisor has ended its stint. Ask before it leaves.
-    pub fn was_evicted(&self) -> bool {
-        self.caller.0.load(SeqCst) == UNSEEN && self.thread.load(SeqCst) != 0
+    /// Whether it was evicted while its caller slept, and so most likely waited for it. Otherwise the caller was computing.
+    pub fn was_starved(&self) -> bool {
+        self.was_starved.load(SeqCst)
     }
 
     /// An eviction is repeated until the thread has left, because the thread may undo it if it was just moving.
@@ -136,7 +138,12 @@ impl Follower {
         if self.answers_at_last_check.swap(answers, SeqCst) != answers {
             return Check::Serving;
         }
-        let was_following = self.caller.0.swap(UNSEEN, SeqCst) != UNSEEN;
+        let caller = self.caller.0.load(SeqCst);
+        let was_following = caller != UNSEEN;
+        if was_following {
+            self.was_starved.store(!process::is_runnable(caller), SeqCst);
+            self.caller.0.store(UNSEEN, SeqCst);
+        }
         cores.evict(thread, self.core.load(SeqCst));
         if was_following { Check::Stalled } else { Check::Leaving }
     }

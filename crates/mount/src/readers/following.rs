@@ -18,7 +18,7 @@ use super::{
     roster::Roster,
     scheduling::{self, Cores},
 };
-use crate::process::{self, UNSEEN};
+use crate::process::UNSEEN;
 
 /// How often the supervisor checks the followers.
 const TICK: Duration = Duration::from_millis(1);
@@ -35,10 +35,10 @@ const LATE_ANSWERS_BEFORE_LOOKING: u32 = 6;
 /// Credit is counted in answers, each of which saves some tens of microseconds.
 const MAX_CREDIT: i64 = 2048;
 const MAX_DEBT: i64 = 512;
-/// The caller may have waited for two ticks.
-const COST_OF_EVICTION: i64 = 64;
-/// The follower may have spun while the caller wanted the core, as Linux lets it if they are in different cgroups.
-const COST_OF_SPINNING_OUT: i64 = 8;
+/// For moving to the caller's core, and away again.
+const COST_OF_A_STINT: i64 = 8;
+/// The caller has waited for up to two ticks.
+const COST_OF_STARVING: i64 = 64;
 
 pub struct Following {
     /// None if readers never follow.
@@ -180,14 +180,9 @@ impl Readers {
 
     pub(super) fn end_stint(&self, Stint { caller, reader, .. }: Stint) {
         let follower = &self.following.followers[reader];
-        let was_evicted = follower.was_evicted();
         self.following.leave(reader);
         follower.take_last_mail().into_iter().for_each(|send| send());
-        let cost = match was_evicted {
-            true => COST_OF_EVICTION,
-            false if process::is_runnable(caller) => COST_OF_SPINNING_OUT,
-            false => 0,
-        };
+        let cost = if follower.was_starved() { COST_OF_STARVING } else { COST_OF_A_STINT };
         self.following.settle(follower.answers(), cost);
         self.wake_supervisor();
         self.roster.lock().end_following(caller);
@@ -247,7 +242,7 @@ fn stints_that_do_not_pay_suspend_following_for_longer_and_longer_until_one_does
         following.suspended_for_ticks.load(Relaxed)
     };
     assert_eq!(suspension_after(5, 0), 0);
-    let suspensions = [0; 10].map(|answers| suspension_after(answers, COST_OF_EVICTION));
+    let suspensions = [0; 10].map(|answers| suspension_after(answers, COST_OF_STARVING));
     assert!(suspensions.is_sorted() && suspensions[0] > 0 && suspensions[9] == 256, "{suspensions:?}");
-    assert_eq!([1000, 0].map(|answers| suspension_after(answers, COST_OF_EVICTION)), [0, 0]);
+    assert_eq!([1000, 0].map(|answers| suspension_after(answers, COST_OF_STARVING)), [0, 0]);
 }
