@@ -114,3 +114,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 139 [Damage to a table stays small](139-damage-stays-small.md)
 - 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
 - 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
+- 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)

@@ -7,6 +7,7 @@ pub mod kit;
 mod monitors;
 pub mod output;
 pub mod runtime;
+pub mod snapshots;
 pub mod status;
 pub mod subtree;
 

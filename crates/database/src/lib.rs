@@ -23,12 +23,16 @@ mod memory;
 mod objects;
 mod pack;
 mod rows;
+mod snapshot;
 mod table;
 mod tuning;
 mod waits;
 mod work;
 
-pub use database::{ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, UnusableTail, Wanted};
+pub use database::{
+    ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, SnapshotReader, SnapshotState, UnusableTail,
+    Wanted,
+};
 pub use failure::{Failure, Halt};
 pub use follower::Follower;
 pub use ledger::Ledger;

@@ -12,6 +12,7 @@ use crate::{
     ledger::StoredLedger,
     objects::{Id, Object, Objects},
     pack::Catalog,
+    snapshot::Snapshots,
     table::{HotBlocks, Sample, StoredTable, TableId},
 };
 
@@ -24,6 +25,7 @@ pub struct Manifest {
     pub tables: Vec<StoredTable>,
     pub sample: Sample,
     pub packs: Catalog,
+    pub snapshots: Snapshots,
     /// The table that the scrub read last.
     pub scrubbed: TableId,
     /// What the holder had cached, for followers to cache too.

@@ -32,7 +32,7 @@ impl Id {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Object {
     Manifest,
     /// Exists once the rank has been formatted, so that a lost manifest is not taken for a new rank.

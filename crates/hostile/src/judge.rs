@@ -7,6 +7,7 @@ use rankfs_proto::{
     ops::{Answer, Change, Node, Outcome, Query},
     seal::SealStep,
     session::ToClient,
+    snapshot::SnapshotRequest,
 };
 
 use crate::{OUTSIDER, Targets};
@@ -50,8 +51,8 @@ impl Judge {
             | Query::Extents { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
-            Query::Layouts { .. } | Query::Usage => false,
-            Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => true,
+            Query::Layouts { .. } | Query::Usage | Query::Snapshots(SnapshotRequest::List) => false,
+            Query::Rows { .. } | Query::Manage(_) | Query::Import(_) | Query::Snapshots(_) => true,
         }
     }
 

@@ -222,7 +222,7 @@ impl Session {
         self.next_query += 1;
         let forbidden = env.judge.forbids_query(&query).then(|| describe_query(&query));
         self.queries.insert(self.next_query, Open { forbidden, about, request: None });
-        ToRank::Query { id: self.next_query, caller: env.inventor.caller(file), query }
+        ToRank::Query { id: self.next_query, caller: env.inventor.caller(file), query, snapshot: None }
     }
 
     /// No id is used twice, so each reply can be judged.

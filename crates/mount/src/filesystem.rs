@@ -77,8 +77,9 @@ impl fuser::Filesystem for Filesystem {
         }
         self.0.kernel.note_capabilities(config.capabilities());
         config.remove_capabilities(BACKGROUND_READS);
-        if self.0.sealed.kernel_decides {
-            // We hear of no openings, so we could not end their locks. The kernel keeps them, for this machine.
+        if self.0.sealed.kernel_decides || self.0.client.snapshot().is_some() {
+            // On a tree's own mount we hear of no openings, so we could not end their locks, and a snapshot can
+            // store none. The kernel keeps them, for this machine.
             config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
         }
         _ = config.set_max_write(MAX_WRITE_BYTES);

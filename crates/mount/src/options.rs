@@ -20,6 +20,8 @@ pub struct Options {
     pub sealed: bool,
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
+    /// The name of the snapshot that the client has been set to see.
+    pub snapshot: Option<String>,
     flags: Vec<MountOption>,
 }
 
@@ -31,6 +33,7 @@ impl Options {
             allow_other: false,
             sealed: false,
             follow_callers: true,
+            snapshot: None,
             flags: Vec::new(),
         }
     }
@@ -41,6 +44,7 @@ impl Options {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
             ("follow_callers" | "nofollow_callers", "") => self.follow_callers = option == "follow_callers",
             ("sealed", "") => self.sealed = true,
+            ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),
             (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
             ("", "") => {}
@@ -71,7 +75,7 @@ impl Options {
         config.mount_options =
             vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
         config.mount_options.extend(self.flags.iter().cloned());
-        if self.sealed {
+        if self.sealed || self.snapshot.is_some() {
             config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
             config.mount_options.push(MountOption::RO);
         }

@@ -17,6 +17,7 @@ pub mod ops;
 pub mod probe;
 pub mod seal;
 pub mod session;
+pub mod snapshot;
 pub mod time;
 pub mod token;
 pub mod validate;

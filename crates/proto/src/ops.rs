@@ -12,6 +12,7 @@ use crate::{
     lock::FileLock,
     manage::{Manage, Report},
     seal::{SealId, SealStep, SealedPage, Span, WriterSearch, Writers},
+    snapshot::{SnapshotList, SnapshotRequest},
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
@@ -103,6 +104,8 @@ pub enum Query {
         seal: SealId,
         search: Option<WriterSearch>,
     },
+    /// For rank 0. The answer is `Snapshots`.
+    Snapshots(SnapshotRequest),
 }
 
 /// A value, and whether a capability comes with it.
@@ -203,6 +206,7 @@ pub enum Answer {
         page: Arc<SealedPage>,
     },
     Writers(Writers),
+    Snapshots(Box<SnapshotList>),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.

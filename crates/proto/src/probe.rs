@@ -119,6 +119,12 @@ pub enum Breach {
     WriteThroughSeal,
     /// A removed sealed tree is taken apart although a client holds it.
     HeldTreeGoes,
+    /// Ranks cut a snapshot as soon as they are told to, and go on with their changes and transactions.
+    UnpausedSnapshot,
+    /// A snapshot does not wait for clients that alone know of their early replies.
+    SnapshotWithoutReplays,
+    /// A rank that has been given files deletes their blocks before it has heard which snapshots there are.
+    UninformedCollector,
     /// A rank believes any replay.
     UncheckedReplays,
     /// A dead holder is not replaced.

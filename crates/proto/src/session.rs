@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use crate::{
     Caller, Epoch, Ino, Instant, RankId, Resource,
     ops::{Answer, Change, Outcome, Query},
+    snapshot::SnapshotId,
     token::{OpenToken, Receipt},
 };
 
@@ -115,6 +116,8 @@ pub enum ToRank {
         id: u64,
         caller: Caller,
         query: Query,
+        /// It is about the namespace as it was then. Nothing there needs a capability, so none is kept or revoked.
+        snapshot: Option<SnapshotId>,
     },
     Change(Request),
     Renew {

@@ -12,6 +12,7 @@ use crate::{
     access::WRITE,
     ops::Outcome,
     session::{Request, SessionToken},
+    snapshot::SnapshotId,
 };
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,11 +78,19 @@ enum Purpose {
     Receipt,
     Client,
     Hashing,
+    Snapshot,
 }
 
 impl ClusterKey {
     pub fn open_token(&self, credential: &str, file: Ino, access: Access) -> OpenToken {
         OpenToken { file, access, tag: self.sign(Purpose::Open, (credential, file, access)) }
+    }
+
+    /// For open tokens. What a credential could open in a snapshot says nothing of what it can now, or in another.
+    pub fn within(&self, snapshot: Option<SnapshotId>) -> ClusterKey {
+        let Some(snapshot) = snapshot else { return *self };
+        let purpose = postcard::to_stdvec(&(Purpose::Snapshot, snapshot)).expect("a message always encodes");
+        ClusterKey(*blake3::keyed_hash(&self.0, &purpose).as_bytes())
     }
 
     /// A replay repeats the request's id, caller and change. The rest of it may differ.

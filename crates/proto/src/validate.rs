@@ -14,6 +14,7 @@ use crate::{
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
     session::{Acked, MAX_RESOURCES, Request, ToRank, WINDOW},
+    snapshot::{self, SnapshotRequest},
 };
 
 /// Linux's limits.
@@ -98,7 +99,11 @@ impl Query {
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),
+            Query::Snapshots(SnapshotRequest::Create { name, .. }) => {
+                at_most(name.as_bytes(), snapshot::MAX_NAME_BYTES, Errno::NameTooLong)
+            }
             Query::GetAttr { .. }
+            | Query::Snapshots(_)
             | Query::Parent { .. }
             | Query::Directory { .. }
             | Query::ReadLink { .. }

@@ -8,16 +8,19 @@
 //! Nothing can stop a frozen client from finishing its upload when it wakes. So the sweep looks for such blocks again
 //! and again, ever more seldom. Its schedule is in the seconds for which the rank has had a holder, which neither a
 //! takeover nor a jump of the wall clock upsets.
+//!
+//! A freed block stays for as long as a snapshot may have it: one that was taken after the block's id was issued, and
+//! before the block was freed. Its row stays too, and is looked at again whenever a snapshot has been removed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use rankfs_database::{Database, Key as RawKey, Seq};
-use rankfs_namespace::rows::{self, Garbage, Key, LateUpload, Purge, Table};
+use rankfs_namespace::rows::{self, BlockIds, Garbage, Key, LateUpload, Purge, Table};
 use rankfs_proto::{Instant, machine::Job, mark, probe::Breach};
 use rankfs_store::{SharedStore, Store, StoreError};
 
-use crate::ledger::{Edit, Ledger};
+use crate::ledger::{Catalog, Edit, Ledger};
 
 /// A reader whose extents have just been replaced gets this long to finish, rather than start again.
 const GRACE: Duration = Duration::from_secs(4);
@@ -36,7 +39,8 @@ const WATCH_EVICTED_SECONDS: u32 = 365 * 24 * 3600;
 /// A takeover sets the sweep back by this much at most.
 const JOURNAL_UPTIME_EVERY_SECONDS: u64 = 60;
 
-type Rows = Vec<(Key, Garbage)>;
+/// Each with the ids that it is to be left with, for the sake of snapshots.
+type Rows = Vec<(Key, Garbage, BlockIds)>;
 
 /// Rows whose blocks were not in the pool, or are no longer.
 pub enum Collected {
@@ -52,6 +56,46 @@ pub struct Collector {
     watched: Queue,
     /// The rank's uptime when this holder began, and that instant.
     began: (u64, Instant),
+    holds: Holds,
+}
+
+/// The blocks that snapshots may have.
+#[derive(Default)]
+struct Holds {
+    catalog: Arc<Catalog>,
+    /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger.
+    cuts: Vec<Seq>,
+    /// The record by which the catalog is durable.
+    journaled: Seq,
+    has_shrunk: bool,
+}
+
+impl Holds {
+    /// False while it is not sure which snapshots there are, or what they have.
+    fn follow(&mut self, db: &Database<Ledger>) -> bool {
+        let Ledger { snapshots: catalog, newest_snapshots, .. } = db.ledger();
+        if catalog.version != self.catalog.version {
+            let cut = |id| db.snapshots().find(|(stored, _)| *stored == id).map_or(0, |(_, seq)| seq);
+            self.has_shrunk |= self.catalog.taken.iter().any(|taken| catalog.has_dropped(taken.snapshot.id));
+            self.cuts = catalog.taken.iter().map(|taken| cut(taken.snapshot.id)).collect();
+            (self.catalog, self.journaled) = (catalog.clone(), db.submitted());
+        }
+        self.journaled <= db.durable() && catalog.attempt.is_none() && catalog.version >= *newest_snapshots
+    }
+
+    /// Takes the ids that must stay out of a row, and returns them.
+    fn take_from(&self, key: &Key, garbage: &mut Garbage) -> BlockIds {
+        // An evicted session's ids were never used.
+        let (&Key::Freed(freed, _), false) = (key, garbage.late == LateUpload::Evicted) else {
+            return BlockIds::default();
+        };
+        // Of those that it was freed after, the newest has the most ids.
+        let newest = self.catalog.taken.iter().zip(&self.cuts).rfind(|(_, cut)| **cut < freed);
+        let Some((taken, _)) = newest else { return BlockIds::default() };
+        let held: BlockIds = garbage.ids.iter().filter(|&id| taken.may_have(id)).collect();
+        held.iter().for_each(|id| garbage.ids.remove(id));
+        held
+    }
 }
 
 /// The rows of a table that are due and that no job has yet. New rows always come after them.
@@ -67,15 +111,18 @@ impl Queue {
 
     /// The next rows, which may be none if there were only tombstones. `None` means that there is nothing to do
     /// until some event.
-    fn take(&mut self, db: &mut Database<Ledger>) -> Option<Rows> {
+    fn take(&mut self, db: &mut Database<Ledger>, holds: &Holds) -> Option<Rows> {
         if self.idle_jobs == 0 || self.due.is_empty() {
             return None;
         }
         let (mut rows, mut blocks) = (Rows::new(), 0);
         let scanned = db.scan(&self.due.start, &self.due.end, |key, value| {
-            if let (Some(key), Some(Purge::Blocks(garbage))) = (Key::decode(key), rows::decode(value)) {
+            if let (Some(key), Some(Purge::Blocks(mut garbage))) = (Key::decode(key), rows::decode(value)) {
                 blocks += garbage.ids.len();
-                rows.push((key, garbage));
+                let held = holds.take_from(&key, &mut garbage);
+                if held.is_empty() || !garbage.ids.is_empty() {
+                    rows.push((key, garbage, held));
+                }
             }
             blocks < BLOCKS_PER_JOB
         });
@@ -93,6 +140,7 @@ impl Collector {
             ripening: (0, now),
             watched: Queue::new(Table::Watched, SWEEPING_JOBS),
             began: (ledger.uptime_seconds, now),
+            holds: Holds::default(),
         }
     }
 
@@ -123,7 +171,13 @@ impl Collector {
         if db.throttled() {
             return false;
         }
-        let (freed, watched) = (self.freed.take(db), self.watched.take(db));
+        let is_sure = self.holds.follow(db);
+        // No row may be given to a second job.
+        if self.holds.has_shrunk && self.freed.idle_jobs == DELETING_JOBS {
+            (self.freed.due.start, self.holds.has_shrunk) = (Table::Freed.start(), false);
+        }
+        let freed = if is_sure && !self.holds.has_shrunk { self.freed.take(db, &self.holds) } else { None };
+        let watched = self.watched.take(db, &self.holds);
         let advanced = freed.is_some() || watched.is_some();
         if let Some(rows) = freed.filter(|rows| !rows.is_empty()) {
             run(Job::light(delete(self.store.clone(), rows)));
@@ -142,8 +196,9 @@ impl Collector {
         };
         queue.idle_jobs += 1;
         let (uptime, seq, mut writes) = (self.uptime_seconds(now), db.submitted() + 1, Vec::new());
-        for (at, (key, mut garbage)) in (0..).zip(rows) {
-            writes.push((key.encode(), None));
+        for (at, (key, mut garbage, held)) in (0..).zip(rows) {
+            let left = (!held.is_empty()).then(|| Garbage::new(garbage.place, held, garbage.late));
+            writes.push((key.encode(), left.map(|left| rows::encode(&Purge::Blocks(left)))));
             if let Some(rest) = rest(&garbage) {
                 garbage.watched_for += rest;
                 let key = Key::Watched { due: uptime + u64::from(rest), seq, at };
@@ -171,7 +226,7 @@ fn rest_before_next_look(&Garbage { late, watched_for, .. }: &Garbage) -> Option
 
 /// Leaves to the sweep what may never have been stored, so that no number of unused ids holds up the freeing of space.
 async fn delete(store: SharedStore, rows: Rows) -> Collected {
-    let stored = rows.iter().filter(|(_, garbage)| garbage.late == LateUpload::Impossible);
+    let stored = rows.iter().filter(|(_, garbage, _)| garbage.late == LateUpload::Impossible);
     let objects = objects(stored);
     stream::iter(objects)
         .for_each_concurrent(OPERATIONS_PER_JOB, |object| delete_object(&*store, object))
@@ -191,8 +246,8 @@ async fn sweep(store: SharedStore, rows: Rows) -> Collected {
     Collected::Swept(rows)
 }
 
-fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage)>) -> Vec<String> {
-    rows.flat_map(|(_, garbage)| garbage.names()).map(|name| name.object()).collect()
+fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage, BlockIds)>) -> Vec<String> {
+    rows.flat_map(|(_, garbage, _)| garbage.names()).map(|name| name.object()).collect()
 }
 
 async fn delete_object(store: &dyn Store, object: String) {

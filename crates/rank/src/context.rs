@@ -34,6 +34,8 @@ pub struct Context {
     pub accounts: Accounts,
     pub quarantine: Quarantine,
     pub counters: RankCounters,
+    /// For a snapshot. Rows change only as open transactions end.
+    pub is_paused: bool,
 }
 
 /// A plan that nothing on this rank stands in the way of, with the rest of its record and the result that it will have.
@@ -91,6 +93,11 @@ impl Context {
     /// Holds back new changes while the journal or the tables are behind.
     pub fn admit(&self) -> Progress<()> {
         if self.db.throttled() { Err(Wait::Throttle.into()) } else { Ok(()) }
+    }
+
+    /// The same for what may change the namespace.
+    pub fn admit_change(&self) -> Progress<()> {
+        if self.is_paused { Err(Wait::Snapshot.into()) } else { self.admit() }
     }
 
     /// Journals a change to the ledger alone.

@@ -17,8 +17,9 @@
 //! | `outbox` | connections, and messages that wait to leave |
 //! | `context` | those of the above that every part works with |
 //! | `coherence` | clients' caches, and who may see what is not yet durable |
-//! | `host` | the rank as the namespace's operations see it |
+//! | `host`, `snapshot_host` | the rank, and a snapshot of it, as the namespace's operations see them |
 //! | `txn` | transactions with other ranks |
+//! | `snapshots` | taking snapshots together with the other ranks, and removing them |
 //! | `sessions` | clients joining, staying and leaving, and running each change once |
 //! | `takeover` | a new holder's phases |
 //! | `background` | migration, purging, draining and balancing |
@@ -38,6 +39,8 @@ pub mod quarantine;
 mod rank;
 pub mod server;
 mod sessions;
+mod snapshot_host;
+mod snapshots;
 mod takeover;
 mod tasks;
 mod txn;

@@ -14,7 +14,9 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Kind, access::WRITE, control::RankMap};
+use rankfs_proto::{
+    Caller, Core, Errno, Handle, Ino, Kind, access::WRITE, control::RankMap, snapshot::SnapshotId,
+};
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -43,6 +45,8 @@ pub struct Options {
     pub cache_entries: usize,
     /// How long `connect` waits for a monitor. No later call has a time limit.
     pub connect_timeout: Duration,
+    /// To see this snapshot, read-only, instead of the present.
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Default for Options {
@@ -51,6 +55,7 @@ impl Default for Options {
             credential: "client".to_owned(),
             cache_entries: Config::DEFAULT_CACHE_ENTRIES,
             connect_timeout: Duration::from_secs(30),
+            snapshot: None,
         }
     }
 }
@@ -118,6 +123,7 @@ impl Connector {
             root_squash: cluster.credential.identity().root_squash,
             confined: cluster.credential.identity().path.is_some(),
             label: label(),
+            snapshot: cluster.options.snapshot,
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
@@ -242,6 +248,11 @@ impl Client {
     /// How many calls wait for their answer.
     pub fn open_calls(&self) -> usize {
         MAX_OPEN_CALLS - self.0.room.available_permits()
+    }
+
+    /// The one that this client sees instead of the present.
+    pub fn snapshot(&self) -> Option<SnapshotId> {
+        self.0.cluster.options.snapshot
     }
 
     pub fn stats(&self) -> Stats {

@@ -6,6 +6,7 @@ use rankfs_proto::{
     content::Extent,
     lock::FileLock,
     ops::{Answer, Change, Outcome, Query, SetAttr},
+    snapshot::SnapshotId,
 };
 
 use crate::{Error, Lost};
@@ -35,6 +36,8 @@ pub struct Config {
     pub confined: bool,
     /// What administrators see this client as.
     pub label: String,
+    /// The client sees this snapshot instead of the present, and can change nothing.
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Config {
@@ -48,6 +51,7 @@ impl Config {
             root_squash: false,
             confined: false,
             label: String::new(),
+            snapshot: None,
         }
     }
 }

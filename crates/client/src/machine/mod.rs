@@ -49,7 +49,7 @@ use std::{
 
 pub use call::*;
 use rankfs_proto::{
-    Ino, Instant, Message, Now, RankId,
+    Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     seal::MAX_WRITERS,
@@ -154,6 +154,9 @@ impl ClientMachine {
             _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
             Call::Read { .. } | Call::Change { .. } if self.revoked => {
                 self.env.finish(ticket, Err(Error::Refused(REVOKED.to_owned())));
+            }
+            Call::Change { .. } if self.env.config.snapshot.is_some() => {
+                self.env.finish(ticket, Err(Errno::ReadOnly.into()))
             }
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
@@ -354,7 +357,9 @@ impl ClientMachine {
             ToClient::Renewed { lease: None, .. } | ToClient::Farewell => {}
             ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
             ToClient::Census(census) => {
-                env.send(conn, ToRank::Holding { census, open: self.held.keys().copied().collect() });
+                // What is open in a snapshot needs nothing of the inode as it is now.
+                let open = self.held.keys().copied().filter(|_| env.config.snapshot.is_none()).collect();
+                env.send(conn, ToRank::Holding { census, open });
             }
             ToClient::WriterCensus(census) => {
                 let open = self.writing.keys().take(MAX_WRITERS).map(|&file| (file, self.tokens.get(file)));

@@ -177,7 +177,9 @@ impl Session {
         }
         self.link.say_hello(heir, self.token, self.new, env);
         self.replay(env);
-        for resources in self.cache.reclaim().chunks(MAX_RESOURCES) {
+        // A snapshot never changes, so no rank keeps track of who has cached it.
+        let capabilities = if env.config.snapshot.is_none() { self.cache.reclaim() } else { Vec::new() };
+        for resources in capabilities.chunks(MAX_RESOURCES) {
             self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
         self.link.send(ToRank::Ready, env);
@@ -269,8 +271,15 @@ impl Session {
             && let Some(asked) = self.unasked.pop()
         {
             let id = self.cache.stamp();
-            self.link
-                .send(ToRank::Query { id, caller: asked.caller.clone(), query: asked.query.clone() }, env);
+            self.link.send(
+                ToRank::Query {
+                    id,
+                    caller: asked.caller.clone(),
+                    query: asked.query.clone(),
+                    snapshot: env.config.snapshot,
+                },
+                env,
+            );
             self.asked.insert(id, (env.now, asked));
             env.stats.requests_sent += 1;
         }

@@ -92,6 +92,12 @@ impl<L: Ledger> Database<L> {
     }
 
     fn is_checkpoint_due(&self) -> bool {
+        if self.snapshots.is_wanted() {
+            return true;
+        }
+        if self.snapshots.is_expected(self.last_poll) && !self.owes_much() {
+            return false;
+        }
         let journaled = self.journal.framed.volume - self.checkpoints.latest.position.volume;
         let deleted = self.checkpoints.deleted_samples * self.tuning.bytes_per_sample as u64;
         journaled.max(deleted) >= self.checkpoint_bytes()
@@ -107,6 +113,7 @@ impl<L: Ledger> Database<L> {
         self.checkpoints.deleted_samples = 0;
         let id = self.new_id();
         self.checkpoints.writing = Some(id);
+        self.snapshots.checkpoint_began();
         self.freeze_memtable();
         self.rows.recent.checkpointing = position.seq;
         let inputs: Vec<Frozen> = self.rows.recent.newest_first().cloned().collect();
@@ -151,8 +158,9 @@ impl<L: Ledger> Database<L> {
         rows.recent.forget_through(checkpoint.position.seq, &mut rows.trash);
         let previous = std::mem::replace(&mut self.checkpoints.latest, checkpoint);
         self.checkpoints.writing = None;
-        self.publisher
-            .change(previous.ledger.objects().chain(self.journal.trim(checkpoint.position.segment)));
+        self.keep_as_snapshot();
+        let trimmed: Vec<_> = self.journal.trim(checkpoint.position.segment).collect();
+        self.let_go_of(previous.ledger.objects().chain(trimmed));
         self.install_packs(layer.packs);
     }
 }

@@ -164,7 +164,7 @@ impl<L: Ledger> Database<L> {
         compaction.budget = stepped.built.budget;
         self.rows.sample.dropped(stepped.dropped);
         let used_up = self.rows.tables.take_step(&compaction.layers, stepped);
-        self.publisher.change(used_up.iter().flat_map(|table| table.stored.objects()));
+        self.let_go_of(used_up.iter().flat_map(|table| table.stored.objects()));
         self.rows.trash.put(used_up);
         self.install_packs(packs);
         Ok(())

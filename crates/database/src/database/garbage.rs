@@ -85,6 +85,10 @@ impl<L: Ledger> Database<L> {
     }
 
     fn needs(&self, object: Object) -> bool {
+        self.is_in_use(object) || self.publisher.may_still_name(object)
+    }
+
+    pub(super) fn is_in_use(&self, object: Object) -> bool {
         let is_unfinished = |id: Id| {
             id > self.last_id
                 || self.loading.contains_key(&id)
@@ -98,6 +102,6 @@ impl<L: Ledger> Database<L> {
             Object::Table(id, part) => is_unfinished(id) || self.rows.tables.use_object(id, part),
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,
         };
-        in_use || self.publisher.may_still_name(object)
+        in_use || self.snapshots.has_object(object)
     }
 }

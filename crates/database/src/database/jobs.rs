@@ -4,6 +4,7 @@ use rankfs_proto::{
     Instant,
     machine::Job,
     mark,
+    snapshot::SnapshotId,
     time::{HOLDER_LEASE, outwait},
 };
 use rankfs_store::{Space, StoreError};
@@ -67,6 +68,7 @@ pub enum Finished {
     Append(Fallible<()>),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
+    FetchedForSnapshot(SnapshotId, Fetched),
     Merged(Merged),
     Checkpoint(Fallible<Written>),
     Compaction(Id, Fallible<Stepped>),
@@ -104,12 +106,13 @@ impl<L: Ledger> Database<L> {
                 self.begin_checkpoint(jobs);
             }
         }
-        let had_warmed = self.rows.fetcher.waits.has_warmed();
+        let had_warmed = self.has_warmed();
         if is_open(Lane::Fetch) {
             let (Rows { fetcher, tables, .. }, epoch) = (&mut self.rows, Some(self.last_id.epoch));
             while let Some(job) = fetcher.next_job(tables, &self.objects, epoch) {
                 jobs.run(job, Finished::Fetched);
             }
+            self.fetch_for_snapshots(jobs);
         }
         while is_open(Lane::PackRead)
             && let Some(job) = self.packs.cache.next_job()
@@ -138,10 +141,11 @@ impl<L: Ledger> Database<L> {
         jobs.run(self.rows.recent.merge(&self.tuning), Finished::Merged);
         jobs.empty(&mut self.rows.trash);
         let awaited = self.rows.fetcher.waits.oldest().into_iter().chain(self.packs.cache.oldest_awaited());
-        self.rows.tables.maintain(now, awaited.min());
+        self.rows.tables.maintain(now, awaited.chain(self.snapshots.oldest_awaited()).min());
+        self.snapshots.maintain(self.rows.tables.tick, self.tuning.cache_bytes);
         self.packs.cache.maintain(now, self.rows.tables.tick);
         // A piece can turn out to need no read, and then no job comes back to say so.
-        let newly_warmed = (self.rows.fetcher.waits.has_warmed() && !had_warmed).then_some(now);
+        let newly_warmed = (self.has_warmed() && !had_warmed).then_some(now);
         let append = is_open(Lane::Append).then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         pauses
@@ -164,6 +168,7 @@ impl<L: Ledger> Database<L> {
                 self.publisher.cache_changed = true;
                 (Lane::Fetch, self.rows.fetcher.fetched(fetched, &mut self.rows.tables))
             }
+            Finished::FetchedForSnapshot(id, fetched) => (Lane::Fetch, self.snapshots.fetched(id, fetched)),
             Finished::Spare(id, result) => {
                 self.garbage.doom(self.journal.spare_finished(id, result.is_ok()).into_iter());
                 (Lane::Spare, result)
@@ -175,7 +180,8 @@ impl<L: Ledger> Database<L> {
             Finished::Listing(result) => (Lane::Garbage, self.listed(now, result)),
             Finished::Pages(pages) => {
                 let (Packs { cache, catalog, .. }, tick) = (&mut self.packs, self.rows.tables.tick);
-                (Lane::PackRead, cache.fetched(pages, |pack| catalog.is_in_use(pack), tick))
+                let is_in_use = |pack| catalog.is_in_use(pack) || self.snapshots.stored.has_pack(pack);
+                (Lane::PackRead, cache.fetched(pages, is_in_use, tick))
             }
             Finished::PackDeletion(pack, result) => (Lane::PackUpkeep, self.packs.deleted(now, pack, result)),
             Finished::Scrub(purpose, table, result) => {
@@ -187,6 +193,10 @@ impl<L: Ledger> Database<L> {
             Ok(()) => self.backoffs[lane as usize].succeed(),
             Err(failure) => self.fail(now, lane, failure),
         }
+    }
+
+    fn has_warmed(&self) -> bool {
+        self.rows.fetcher.waits.has_warmed() || self.snapshots.has_warmed()
     }
 
     fn handover(&self, now: Instant) -> Option<Handover> {

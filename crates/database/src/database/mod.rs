@@ -10,6 +10,7 @@ mod packs;
 mod publish;
 mod read;
 mod scrub;
+mod snapshots;
 mod space;
 mod throttle;
 
@@ -29,6 +30,8 @@ use rankfs_proto::Instant;
 use rankfs_store::Guard;
 pub use read::Wanted;
 use scrub::Scrub;
+use snapshots::SnapshotKeeper;
+pub use snapshots::{SnapshotReader, SnapshotState};
 use space::SpaceWatch;
 
 use crate::{
@@ -41,6 +44,7 @@ use crate::{
     objects::{Id, Object, Objects},
     pack::Catalog,
     rows::Rows,
+    snapshot::Snapshots,
     table::TableId,
     work::Owner,
 };
@@ -62,6 +66,7 @@ pub struct Database<L: Ledger> {
     compactions: Compactions,
     space: SpaceWatch,
     scrub: Scrub,
+    snapshots: SnapshotKeeper,
     /// Layers that loaders are writing, and when each reservation lapses.
     loading: BTreeMap<Id, Instant>,
     publisher: Publisher,
@@ -98,6 +103,7 @@ pub struct Inheritance<L: Ledger> {
     pub rows: Rows,
     pub packing: Packing,
     pub catalog: Catalog,
+    pub snapshots: Snapshots,
     pub scrubbed: TableId,
     /// Empty.
     pub row_cache: RowCache,
@@ -119,6 +125,7 @@ impl<L: Ledger> Database<L> {
             rows,
             packing,
             catalog,
+            snapshots,
             scrubbed,
             row_cache,
             ledger,
@@ -147,7 +154,8 @@ impl<L: Ledger> Database<L> {
             row_cache,
             memtable: Memtable::with_room(tuning.memtable_bytes),
             rows,
-            packs: Packs::new(packing, &objects, catalog, &tuning),
+            packs: Packs::new(packing, &objects, catalog, &snapshots, &tuning),
+            snapshots: SnapshotKeeper::new(snapshots),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
@@ -259,14 +267,24 @@ impl<L: Ledger> Database<L> {
     /// that stops early does not touch the blocks that an earlier one went on to read.
     pub fn insist(&mut self, cold: Cold) {
         match cold {
-            Cold::Table(piece) => self.rows.fetcher.waits.insist(piece, self.rows.tables.tick),
+            Cold::Table(piece) => {
+                self.rows.fetcher.waits.insist(piece, self.rows.tables.tick);
+                self.snapshots.insist(piece, self.rows.tables.tick);
+            }
             Cold::Pack(pages) => self.packs.cache.waits.insist(pages, self.rows.tables.tick),
         }
     }
 
     /// Every [`Cold`] that was handed out comes back here.
     pub fn take_warmed(&mut self) -> Vec<Cold> {
-        let pieces = self.rows.fetcher.waits.take_warmed().into_iter().map(Cold::Table);
+        let pieces = self
+            .rows
+            .fetcher
+            .waits
+            .take_warmed()
+            .into_iter()
+            .chain(self.snapshots.take_warmed())
+            .map(Cold::Table);
         pieces.chain(self.packs.cache.waits.take_warmed().into_iter().map(Cold::Pack)).collect()
     }
 

@@ -21,6 +21,7 @@ use crate::{
     failure::Fallible,
     objects::{Id, Object, Objects},
     pack::{Catalog, HeadLength, PackChanges, PackId, PackStore, Packer, PageCache},
+    snapshot::Snapshots,
     work::Jobs,
 };
 
@@ -68,7 +69,13 @@ struct Outage {
 
 impl Packs {
     /// `catalog` is that of the sealed manifest.
-    pub fn new(packing: Packing, objects: &Objects, mut catalog: Catalog, tuning: &Tuning) -> Packs {
+    pub fn new(
+        packing: Packing,
+        objects: &Objects,
+        mut catalog: Catalog,
+        snapshots: &Snapshots,
+        tuning: &Tuning,
+    ) -> Packs {
         let derive = || blake3::derive_key("rankfs 2027-01 the keys of packs", &packing.secret);
         let secret = *catalog.secret.get_or_insert_with(derive);
         let data = Objects { store: packing.data_pool, rank: objects.rank };
@@ -77,7 +84,11 @@ impl Packs {
             cache: PageCache::new(store.clone(), tuning.clone()),
             store,
             head_length: packing.head_length,
-            doomed: catalog.all().filter(|(_, live)| *live == 0).map(|(pack, _)| pack).collect(),
+            doomed: catalog
+                .all()
+                .filter(|&(pack, live)| live == 0 && !snapshots.has_pack(pack))
+                .map(|(pack, _)| pack)
+                .collect(),
             catalog,
             outage: None,
             failures: 0,
@@ -208,7 +219,7 @@ impl<L: Ledger> Database<L> {
         packs.failures *= u32::from(changes.written.is_empty());
         packs.cache.insert(changes.pages, self.rows.tables.tick);
         let markers = changes.written.into_iter().map(|(pack, _)| Object::Marker(pack));
-        self.publisher.change(markers.chain(emptied.into_iter().map(Object::Pack)));
+        self.let_go_of(markers.chain(emptied.into_iter().map(Object::Pack)));
     }
 
     pub(super) fn tend_packs(&mut self, now: Instant, jobs: &mut Jobs<L>) {

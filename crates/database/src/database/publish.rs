@@ -1,7 +1,7 @@
 //! Writes the manifest after the layers have changed. What it drops becomes garbage only once it is stored.
 
 use bytes::Bytes;
-use rankfs_proto::{Instant, machine::Job};
+use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
 use rankfs_store::Guard;
 
 use super::{Database, Finished};
@@ -26,6 +26,7 @@ struct Swap {
     /// It names other layers, or another checkpoint, than the stored one.
     has_changes: bool,
     volume: u64,
+    newest_snapshot: SnapshotId,
     dropped: Vec<Object>,
     running: bool,
 }
@@ -76,6 +77,7 @@ impl<L: Ledger> Database<L> {
                 tables: tables.stored(),
                 sample: self.rows.sample.clone(),
                 packs: self.packs.catalog.clone(),
+                snapshots: self.snapshots.stored.clone(),
                 scrubbed: self.scrub.all.last,
                 hot: tables.hot_blocks(),
             }
@@ -85,6 +87,7 @@ impl<L: Ledger> Database<L> {
                 bytes,
                 has_changes: publisher.changed,
                 volume: checkpoint.position.volume,
+                newest_snapshot: self.snapshots.stored.all.keys().copied().max().unwrap_or(0),
                 dropped,
                 running: false,
             });
@@ -106,6 +109,7 @@ impl<L: Ledger> Database<L> {
         swap.running = false;
         result?;
         self.checkpoints.note_published(swap.volume);
+        self.snapshots.published = self.snapshots.published.max(swap.newest_snapshot);
         for object in swap.dropped.drain(..) {
             match object {
                 Object::Pack(pack) => self.packs.doom(pack),

@@ -10,6 +10,7 @@ use crate::{
         merge::{Keyed, Merge},
         row::{Kept, successor},
     },
+    memory::Memtable,
     pack::{PageCache, Pointer},
     rows::Rows,
     table::{Step, Tick},
@@ -69,9 +70,7 @@ impl<L: Ledger> Database<L> {
         let value = match kept {
             None => None,
             Some(Kept::Whole(value)) => Some(value),
-            Some(Kept::Packed(packed)) => {
-                return unpack(&mut self.packs.cache, key.key, packed, wanted, now).map(Some);
-            }
+            Some(packed) => return wanted.of(key.key, packed, &mut self.packs.cache, now).map(Some),
         };
         self.row_cache.set(key, value);
         Ok(value)
@@ -82,13 +81,43 @@ impl<L: Ledger> Database<L> {
         wanted: Wanted,
         from: &[u8],
         to: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+        visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<Option<Key>, Miss> {
         self.memtable.sort();
-        let Rows { recent, tables, fetcher, .. } = &mut self.rows;
+        let source = Source {
+            memtable: Some(&self.memtable),
+            rows: &mut self.rows,
+            pages: &mut self.packs.cache,
+            most_rows: self.tuning.scan_rows,
+            stepped_over: &mut self.compactions.stepped_over,
+        };
+        source.scan(wanted, from, to, visit)
+    }
+}
+
+/// What a scan reads: the rank's rows, or a snapshot's.
+pub(super) struct Source<'a> {
+    /// Sorted.
+    pub memtable: Option<&'a Memtable>,
+    pub rows: &'a mut Rows,
+    pub pages: &'a mut PageCache,
+    pub most_rows: usize,
+    /// Counts the dead rows.
+    pub stepped_over: &'a mut u64,
+}
+
+impl Source<'_> {
+    pub fn scan(
+        self,
+        wanted: Wanted,
+        from: &[u8],
+        to: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<Option<Key>, Miss> {
+        let Rows { recent, tables, fetcher, .. } = self.rows;
         let keys = Bump::new();
         let mut sources: Vec<Box<dyn Iterator<Item = Step>>> =
-            vec![Box::new(self.memtable.rows_from(from).map(Step::Row))];
+            Vec::from_iter(self.memtable.map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
         sources.extend(recent.newest_first().map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
         let (keys, now) = (&keys, tables.tick);
         sources.extend(tables.onwards_from(from).map(|layer| {
@@ -99,7 +128,7 @@ impl<L: Ledger> Database<L> {
         while let Some((step, hidden)) = steps.next_version().filter(|(step, _)| step.key() < to) {
             work += 1;
             let is_dead = hidden || matches!(step, Step::Row(row) if row.value.is_none());
-            self.compactions.stepped_over += u64::from(is_dead);
+            *self.stepped_over += u64::from(is_dead);
             match step {
                 // A newer layer has already spoken for this key, but not for those after it.
                 Step::Gap(key, _) if hidden => return Ok(Some(successor(key))),
@@ -117,18 +146,13 @@ impl<L: Ledger> Database<L> {
                     return Err(miss);
                 }
                 Step::Row(_) if hidden => {}
-                Step::Row(row) if work > self.tuning.scan_rows.max(1) => return Ok(Some(row.key.into())),
+                Step::Row(row) if work > self.most_rows.max(1) => return Ok(Some(row.key.into())),
                 Step::Row(row) => {
-                    let value = match row.kept() {
-                        None => continue,
-                        Some(Kept::Whole(value)) => value,
-                        Some(Kept::Packed(packed)) => {
-                            match unpack(&mut self.packs.cache, row.key, packed, wanted, now) {
-                                Ok(value) => value,
-                                Err(_) if row.key > from => return Ok(Some(row.key.into())),
-                                Err(miss) => return Err(miss),
-                            }
-                        }
+                    let Some(kept) = row.kept() else { continue };
+                    let value = match wanted.of(row.key, kept, self.pages, now) {
+                        Ok(value) => value,
+                        Err(_) if row.key > from => return Ok(Some(row.key.into())),
+                        Err(miss) => return Err(miss),
                     };
                     if !visit(row.key, value) {
                         return Ok(Some(successor(row.key)));
@@ -140,15 +164,21 @@ impl<L: Ledger> Database<L> {
     }
 }
 
-fn unpack<'a>(
-    pages: &'a mut PageCache,
-    key: &[u8],
-    packed: &'a [u8],
-    wanted: Wanted,
-    now: Tick,
-) -> Result<&'a [u8], Miss> {
-    match wanted {
-        Wanted::Whole => pages.whole(key, packed, now),
-        Wanted::Head => Pointer::split(packed).map(|(_, head)| head).ok_or(Miss::Damaged),
+impl Wanted {
+    /// That much of a row's value.
+    pub(super) fn of<'a>(
+        self,
+        key: &[u8],
+        kept: Kept<'a>,
+        pages: &'a mut PageCache,
+        now: Tick,
+    ) -> Result<&'a [u8], Miss> {
+        match (kept, self) {
+            (Kept::Whole(value), _) => Ok(value),
+            (Kept::Packed(packed), Wanted::Whole) => pages.whole(key, packed, now),
+            (Kept::Packed(packed), Wanted::Head) => {
+                Pointer::split(packed).map(|(_, head)| head).ok_or(Miss::Damaged)
+            }
+        }
     }
 }

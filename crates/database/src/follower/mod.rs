@@ -178,6 +178,7 @@ impl<L: Ledger> Follower<L> {
             rows,
             packing: self.packing,
             catalog: contents.packs,
+            snapshots: contents.snapshots,
             scrubbed: contents.scrubbed,
             row_cache: self.row_cache,
             ledger,

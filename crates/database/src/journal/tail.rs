@@ -10,7 +10,7 @@ use crate::{
     objects::{Id, Object, Objects},
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tail {
     pub segment: Id,
     pub offset: u64,

@@ -104,13 +104,20 @@ impl Tables {
 
     /// Does a bounded amount of eviction. `oldest_fetch` is the tick of the earliest that is awaited.
     pub fn maintain(&mut self, now: Instant, oldest_fetch: Option<Tick>) {
-        let mut excess = self.cached_bytes().saturating_sub(self.limit);
+        let excess = self.cached_bytes().saturating_sub(self.limit);
         let may_tick = oldest_fetch.is_none_or(|tick| tick == self.tick) || excess > MAX_OVERSHOOT;
         if may_tick && now >= self.tick_ends {
             // Stopping after a year and a half of ticks would freeze the cache, so the clock wraps.
             self.tick = self.tick.wrapping_add(1);
             self.tick_ends = now + SHORTEST_TICK;
         }
+        self.maintain_at(self.tick, self.limit);
+    }
+
+    /// The same for tables that go by another cache's clock.
+    pub fn maintain_at(&mut self, now: Tick, limit: usize) {
+        (self.tick, self.limit) = (now, limit);
+        let mut excess = self.cached_bytes().saturating_sub(limit);
         for _ in 0..PARTITIONS_SWEPT_AT_ONCE {
             if excess == 0 || !self.advance_hand() {
                 break;

@@ -6,6 +6,7 @@ use rankfs_proto::{
     ops::{Change, Query, SetAttr},
     probe::Breach,
     seal::SealStep,
+    snapshot::SnapshotRequest,
     token::{Access, ClusterKey, OpenToken},
 };
 
@@ -63,11 +64,11 @@ pub fn check_opened(
 
 pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
     require(!(identity.read_only && matches!(query, Query::Writers { .. })), Errno::NotPermitted)?;
-    require(
-        identity.role == Role::Admin
-            || !matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
-        Errno::NotPermitted,
-    )
+    let administers = match query {
+        Query::Snapshots(request) => *request != SnapshotRequest::List,
+        _ => matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
+    };
+    require(identity.role == Role::Admin || !administers, Errno::NotPermitted)
 }
 
 pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {

@@ -43,8 +43,11 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::Layouts { files } => contents::layouts(view, reader, files),
         Query::TestLock { file, lock } => contents::test_lock(view, reader.client, *file, lock),
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
-        Query::Writers { .. } | Query::Usage | Query::Rows { .. } | Query::Import(_) | Query::Manage(_) => {
-            Err(Errno::Invalid.into())
-        }
+        Query::Writers { .. }
+        | Query::Usage
+        | Query::Rows { .. }
+        | Query::Import(_)
+        | Query::Manage(_)
+        | Query::Snapshots(_) => Err(Errno::Invalid.into()),
     }
 }

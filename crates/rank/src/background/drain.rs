@@ -105,6 +105,9 @@ impl Background {
 
     /// The clients that keep an empty rank from retiring, in words. It cannot see their locks, which have moved.
     pub fn drain_waits_for(&self, cx: &Context) -> Option<String> {
+        if cx.heir().is_some() && has_snapshots(cx) {
+            return Some("every snapshot to be removed, before the drain can begin".into());
+        }
         self.drain.closed_at.filter(|&at| cx.now.instant - at >= LINGERING)?;
         let oldest = cx.name_of(*cx.db.ledger().sessions.keys().min()?);
         let others = match cx.db.ledger().sessions.len() - 1 {
@@ -139,7 +142,7 @@ impl Background {
     }
 
     pub(super) fn drain(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions) {
-        if cx.heir().is_none() || self.is_drained() {
+        if cx.heir().is_none() || self.is_drained() || has_snapshots(cx) {
             return;
         }
         let (now, drain) = (cx.now.instant, &mut self.drain);
@@ -195,6 +198,11 @@ impl Background {
             sessions.tell_all_welcomed(cx, ToClient::Leave);
         }
     }
+}
+
+/// No other rank could serve this one's part of them.
+fn has_snapshots(cx: &Context) -> bool {
+    !cx.db.ledger().snapshots.is_empty() || cx.db.snapshots().next().is_some()
 }
 
 /// An evicted client may come back long after its rank has retired, and must still learn what it lost.

@@ -276,7 +276,7 @@ impl Background {
         work: &mut Work,
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
-        cx.admit()?;
+        cx.admit_change()?;
         let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());
         let tombstones = match work {
             Work::Bequeath(sessions) if heir.is_some() => drain::tombstones_of(cx.db.ledger(), sessions),

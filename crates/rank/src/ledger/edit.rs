@@ -14,7 +14,7 @@ use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Absence, Decision, Ledger, Prepared, RANGE_BITS, Reach, Tombstone};
+use super::{Absence, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, Tombstone};
 
 /// Those of one record.
 pub type Edits = SmallVec<[Edit; 4]>;
@@ -124,6 +124,9 @@ pub enum Edit {
     Replayed {
         session: SessionNo,
     },
+    Snapshots(Arc<Catalog>),
+    /// Another rank has this version of the catalog.
+    NewerSnapshots(u64),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -167,6 +170,11 @@ impl rankfs_database::Ledger for Ledger {
                 self.edit(session, |record| ids.iter().for_each(|id| record.blocks.remove(id)))
             }
             Edit::Uptime { seconds } => self.uptime_seconds = seconds,
+            Edit::Snapshots(catalog) => {
+                self.newest_snapshots = self.newest_snapshots.max(catalog.version);
+                self.snapshots = catalog;
+            }
+            Edit::NewerSnapshots(version) => self.newest_snapshots = version,
             Edit::Cover(cover) => self.cover = cover,
             Edit::TailAdopted => {
                 self.cover = Cover::Nothing;

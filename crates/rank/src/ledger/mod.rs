@@ -3,6 +3,7 @@
 
 mod edit;
 mod session;
+mod snapshots;
 mod transactions;
 
 use std::{
@@ -25,6 +26,7 @@ pub(crate) use self::session::SessionRecord;
 pub use self::{
     edit::{Edit, Edits},
     session::{Absence, Reach, Tombstone},
+    snapshots::{Catalog, Taken},
     transactions::{Decision, NameLock, Prepared, Share},
 };
 
@@ -56,6 +58,10 @@ pub struct Ledger {
     pub(crate) uptime_seconds: u64,
     /// Some client may have a cache lease of the length that a slow store calls for.
     pub(crate) long_leases: bool,
+    pub(crate) snapshots: Arc<Catalog>,
+    /// The newest version of that which any coordinator of a transaction has had. A rank that is new, and has yet to
+    /// hear from rank 0, learns in this way that the files which it is given may be in a snapshot.
+    pub(crate) newest_snapshots: u64,
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -73,6 +79,10 @@ impl Ledger {
         Ino(number_base(rank) | (self.last_range + 1) << RANGE_BITS)
     }
 
+    pub(crate) fn next_block(&self, rank: RankId) -> BlockId {
+        BlockId(number_base(rank) | self.blocks_issued)
+    }
+
     /// The edit that reserves block ids for a session, and the outcome that tells it of them.
     pub(crate) fn reserve_blocks(
         &self,
@@ -84,7 +94,7 @@ impl Ledger {
         if record.blocks.len() + count as usize > MAX_RESERVED_BLOCKS {
             return Err(Errno::TooBig);
         }
-        let first = BlockId(number_base(rank) | self.blocks_issued);
+        let first = self.next_block(rank);
         Ok((
             Edit::ReserveBlocks { session, first, count },
             Outcome::Blocks { first, count, place: record.place() },

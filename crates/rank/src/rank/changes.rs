@@ -56,7 +56,7 @@ impl Rank {
         let mut room = Ok(());
         if replay.is_none() {
             self.coherence.release(no, &request.released);
-            self.cx.admit()?;
+            self.cx.admit_change()?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
         }

@@ -134,7 +134,7 @@ impl Rank {
                 &mut self.cx,
                 if early { 0 } else { seq },
                 conn,
-                &identity,
+                (&identity, None),
                 tokens::shown_by_outcome(&outcome),
             );
         }

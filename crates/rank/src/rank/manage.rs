@@ -140,6 +140,7 @@ impl Rank {
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Quarantine => "`rankfs rank resume`".into(),
             Wait::RoomForContents => "the journal and the packs to catch up with small files".into(),
+            Wait::Snapshot => "a snapshot to be cut".into(),
             Wait::Throttle => "the journal and the tables to catch up".into(),
             Wait::LockSweep(_) => "the file locks of ended sessions to be dropped".into(),
             Wait::Until(_) => "another try, after the last was refused".into(),

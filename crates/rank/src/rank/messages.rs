@@ -23,8 +23,12 @@ impl Rank {
             }
             (&Link::Peer(rank, _), Message::Peer(bytes)) => {
                 let message = PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?;
-                if let PeerMessage::Load { requests_per_s, moving } = message {
-                    self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant);
+                match &message {
+                    &PeerMessage::Load { requests_per_s, moving } => {
+                        self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant)
+                    }
+                    PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
+                    _ => {}
                 }
                 self.txns.peer_message(&mut self.cx, rank, conn, message);
             }
@@ -72,12 +76,12 @@ impl Rank {
             ToRank::Query { .. } | ToRank::Change(_) if !welcomed => {
                 return Err(Violation("a request before the welcome"));
             }
-            ToRank::Query { id, caller, query } => {
+            ToRank::Query { id, caller, query, snapshot } => {
                 if let Some(charge) =
                     sessions.charge_or_defer(cx, no, conn, Deferred::Query(id), Cost::of_query(bytes))
                 {
                     coherence.extend_lease(cx.now.instant, no, CACHE_LEASE);
-                    sessions.accept_query(cx, (no, conn), id, caller, query, charge)?;
+                    sessions.accept_query(cx, (no, conn), id, caller, (query, snapshot), charge)?;
                 }
             }
             ToRank::Change(request) => {

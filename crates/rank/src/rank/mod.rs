@@ -37,6 +37,7 @@ use crate::{
     outbox::{Held, Link, Outbox, RankDone},
     quarantine::Quarantine,
     sessions::Sessions,
+    snapshots::Snapshots,
     takeover::Takeover,
     tasks::{Tasks, Wait},
     txn::Transactions,
@@ -80,6 +81,7 @@ pub struct Rank {
     cx: Context,
     coherence: Coherence,
     txns: Transactions,
+    snapshots: Snapshots,
     sessions: Sessions,
     takeover: Takeover,
     background: Background,
@@ -129,6 +131,7 @@ impl Rank {
             accounts: Accounts::new(limits.memory),
             quarantine,
             counters: RankCounters::default(),
+            is_paused: false,
         };
         let mut coherence = Coherence::new(&cx);
         let sessions = Sessions::inherit(&mut cx, &mut coherence);
@@ -136,6 +139,7 @@ impl Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
             background: Background::new(now.instant, epoch, data, cx.db.ledger()),
             txns: Transactions::new(first_dial),
+            snapshots: Snapshots::default(),
             ready_pages: ReadyPages::default(),
             hears_monitors: true,
             map_changed: true,
@@ -291,6 +295,7 @@ impl Rank {
         self.coherence.flush_revokes(&mut self.cx);
         let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         let active = self.takeover.phase() == Phase::Active;
+        let snapshot_due = self.snapshots.poll(&mut self.cx, &mut self.txns, active);
         let background_due =
             if active && self.is_serving() && self.cx.quarantine.is_ready(self.cx.now.instant) {
                 self.background.look(&mut self.cx, &mut self.coherence, &self.sessions, &mut self.txns)
@@ -306,7 +311,7 @@ impl Rank {
         if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
             return self.cx.now.instant;
         }
-        self.next_tick.min(phase_ends).min(background_due).min(self.cx.tasks.next_alarm())
+        self.next_tick.min(phase_ends).min(snapshot_due).min(background_due).min(self.cx.tasks.next_alarm())
     }
 }
 
@@ -355,6 +360,10 @@ impl Machine for Rank {
         let database_due = self.cx.db.poll(now.instant, &mut jobs);
         self.cx.outbox.flush(out);
         out.extend(jobs.into_iter().map(|job| Effect::Run(job.map(RankDone::Database))));
-        due.min(database_due)
+        if !self.has_stopped() && self.snapshots.has_news(&self.cx) {
+            now.instant
+        } else {
+            due.min(database_due)
+        }
     }
 }

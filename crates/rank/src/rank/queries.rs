@@ -1,11 +1,12 @@
 //! A query runs at once, and its answer is held until all that it saw is durable.
 
 use bytes::Bytes;
+use rankfs_database::Wanted;
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
     cost_of_row, import, queries,
-    queries::Reader,
+    queries::{Reader, ReadyPages},
     rows::{self, Key, SessionNo, Table},
 };
 use rankfs_proto::{
@@ -21,10 +22,10 @@ use rankfs_proto::{
 use super::Rank;
 use crate::{
     coherence::Lessor,
-    context::Context,
     host::{Actor, operate},
     ledger::Edit,
     sessions::tokens,
+    snapshot_host::read_snapshot,
     tasks::{Progress, QueryTask, Work},
 };
 
@@ -62,7 +63,7 @@ impl Rank {
             cx,
             depends_on,
             task.conn,
-            &task.identity,
+            (&task.identity, task.snapshot),
             tokens::shown_by_answer(&task.query, &answer),
         );
         cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
@@ -79,12 +80,22 @@ impl Rank {
     ) -> (Step<Answer>, Plan) {
         let QueryTask { session, ref identity, ref caller, ref query, .. } = *task;
         let after = |depends_on, answer| (answer, Plan { depends_on, ..Plan::default() });
+        if let Some(id) = task.snapshot.filter(|_| !matches!(query, Query::Usage)) {
+            return after(0, read_snapshot(&mut self.cx, id, remote, |view| run_in_snapshot(view, task)));
+        }
         let is_confined = identity.path.is_some();
         let writers = match *query {
             Query::Manage(request) => return after(0, Ok(self.answer_administrator(session, request))),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),
+            Query::Snapshots(ref request) => {
+                let (list, depends_on) = self.snapshots.request(&mut self.cx, request);
+                return after(
+                    depends_on,
+                    list.map(|list| Answer::Snapshots(list.into())).ok_or(Errno::Invalid.into()),
+                );
+            }
             Query::Rows { ref from } if !is_confined => {
-                return after(self.cx.db.submitted(), dump_rows(&mut self.cx, from));
+                return after(self.cx.db.submitted(), self.rows_and_transactions(from));
             }
             Query::Import(ref request) if !is_confined => return self.import(session, request, remote),
             Query::Writers { seal, search } => {
@@ -113,6 +124,19 @@ impl Rank {
                 }
             }
         })
+    }
+
+    fn rows_and_transactions(&mut self, from: &[u8]) -> Step<Answer> {
+        let mut answer =
+            self.operate(Actor::Rank, &mut RemoteRows::default(), |view| dump_rows(view, from)).0?;
+        if let Answer::Rows { rows, next: None } = &mut answer {
+            let ledger = self.cx.db.ledger();
+            let open = ledger.prepared.keys().chain(ledger.decisions.keys());
+            rows.extend(
+                open.map(|&txn| (Bytes::copy_from_slice(&Key::Transaction(txn).encode()), Bytes::new())),
+            );
+        }
+        Ok(answer)
     }
 
     fn usage(&mut self) -> Step<Answer> {
@@ -168,19 +192,25 @@ impl Rank {
 }
 
 /// The next of all the rank's rows, for `rankfs check`. File contents are left out where they lie in packs.
-fn dump_rows(cx: &mut Context, from: &[u8]) -> Step<Answer> {
-    let mut rows = Vec::new();
-    let next = cx.db.scan_heads(from, &[u8::MAX], |key, value| {
+fn dump_rows(view: &mut View, from: &[u8]) -> Step<Answer> {
+    let (mut rows, budget) = (Vec::new(), &mut *view.budget);
+    let next = view.host.scan(from, &[u8::MAX], Wanted::Head, &mut |key, value| {
         rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-        cx.budget.count(cost_of_row(key.len() + value.len()));
-        cx.budget.has_room()
+        budget.count(cost_of_row(key.len() + value.len()));
+        budget.has_room()
     })?;
-    if next.is_none() {
-        let ledger = cx.db.ledger();
-        let open = ledger.prepared.keys().chain(ledger.decisions.keys());
-        rows.extend(open.map(|&txn| (Bytes::copy_from_slice(&Key::Transaction(txn).encode()), Bytes::new())));
-    }
     Ok(Answer::Rows { rows, next: next.map(|key| Bytes::copy_from_slice(&key)) })
+}
+
+/// The credential's limits and the caller's permissions are judged by the tree as it was.
+fn run_in_snapshot(view: &mut View, task: &QueryTask) -> Step<Answer> {
+    let QueryTask { identity, caller, query, .. } = task;
+    confine::check_query(view, identity, caller, query)?;
+    match query {
+        Query::Rows { from } => dump_rows(view, from),
+        Query::TestLock { .. } => Ok(Answer::Lock(None)),
+        _ => queries::run(view, &mut ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
+    }
 }
 
 /// About how much memory it holds. Numbers take several times more there than on the wire.

@@ -107,7 +107,11 @@ impl Rank {
                 self.explain(wait)
             )
         });
-        longest.into_iter().chain(self.background.stuck_drain(&self.cx)).collect()
+        longest
+            .into_iter()
+            .chain(self.background.stuck_drain(&self.cx))
+            .chain(self.snapshots.stuck(&self.cx))
+            .collect()
     }
 
     fn waiting_for(&self) -> Vec<String> {

@@ -10,6 +10,7 @@ use rankfs_proto::{
     ops::Query,
     probe::Breach,
     session::{Deferred, Request, RequestId, ToClient, WINDOW},
+    snapshot::SnapshotId,
 };
 
 use super::{Sessions, Violation, tokens};
@@ -27,7 +28,7 @@ impl Sessions {
         (no, conn): (SessionNo, Conn),
         id: u64,
         mut caller: Caller,
-        query: Query,
+        (query, snapshot): (Query, Option<SnapshotId>),
         charge: Charge,
     ) -> Result<(), Violation> {
         let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
@@ -36,11 +37,11 @@ impl Sessions {
         }
         session.open_queries += 1;
         let identity = session.identity.clone();
-        authority::vet(&identity, &cx.key, &mut caller);
+        authority::vet(&identity, &cx.key.within(snapshot), &mut caller);
         cx.counters.queries_total += 1;
         cx.spawn_for(
             charge.tenant(),
-            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, charge }),
+            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, snapshot, charge }),
         );
         Ok(())
     }
@@ -72,7 +73,7 @@ impl Sessions {
             mark!("rank: a retry gets the original result");
             let (seq, identity) = (cx.db.submitted(), session.identity.clone());
             cx.accounts.keep_until_durable(seq, charge);
-            tokens::send(cx, seq, conn, &identity, tokens::shown_by_outcome(&outcome));
+            tokens::send(cx, seq, conn, (&identity, None), tokens::shown_by_outcome(&outcome));
             cx.send_after(
                 seq,
                 conn,

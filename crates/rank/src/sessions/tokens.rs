@@ -8,6 +8,7 @@ use rankfs_proto::{
     machine::Conn,
     ops::{Answer, Node, Outcome, Query},
     session::ToClient,
+    snapshot::SnapshotId,
     token::Access,
 };
 
@@ -46,15 +47,15 @@ pub fn send<'a>(
     cx: &mut Context,
     seq: Seq,
     conn: Conn,
-    identity: &Identity,
+    (identity, snapshot): (&Identity, Option<SnapshotId>),
     shown: impl IntoIterator<Item = Shown<'a>>,
 ) {
     if !identity.needs_tokens() {
         return;
     }
     let files = shown.into_iter().filter(|(_, kind, _)| *kind != Kind::Directory);
-    let sign =
-        |(file, _, core)| cx.key.open_token(&identity.name, file, Access::to(core, identity.root_squash));
+    let key = cx.key.within(snapshot);
+    let sign = |(file, _, core)| key.open_token(&identity.name, file, Access::to(core, identity.root_squash));
     let tokens: Vec<_> = files.map(sign).collect();
     if !tokens.is_empty() {
         cx.send_after(seq, conn, ToClient::Tokens(tokens));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rankfs_namespace::rows::{Key, SessionNo};
-use rankfs_proto::{Caller, Identity, Timestamp, TxnId, machine::Conn, ops::Query, session::Request};
+use rankfs_proto::{
+    Caller, Identity, Timestamp, TxnId, machine::Conn, ops::Query, session::Request, snapshot::SnapshotId,
+};
 
 use super::{BackgroundTask, Batch, Work};
 use crate::accounts::Charge;
@@ -28,6 +30,7 @@ pub struct QueryTask {
     pub id: u64,
     pub caller: Caller,
     pub query: Query,
+    pub snapshot: Option<SnapshotId>,
     pub charge: Charge,
 }
 
@@ -45,6 +48,7 @@ pub struct PeerRead {
     pub id: u64,
     pub keys: Vec<Key>,
     pub ancestors: bool,
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Goal {

@@ -23,6 +23,8 @@ pub enum Wait {
     Peer(RankId),
     /// For a background task to be let out of quarantine.
     Quarantine,
+    /// For every rank to have made its cut.
+    Snapshot,
     Throttle,
     /// For the journal to have room for more of files' bytes.
     RoomForContents,

@@ -2,17 +2,18 @@
 
 use rankfs_database::{Seq, Value};
 use rankfs_namespace::{
-    RemoteRows, Step, View,
+    RemoteRows, Step, Stop, View,
     rows::{self, Key, Place, Shadow},
 };
-use rankfs_proto::{Ino, RankId};
+use rankfs_proto::{Errno, Ino, RankId};
 
 use super::{PeerMessage, Transactions};
 use crate::{
     coherence::Coherence,
     context::Context,
     host::{Actor, operate},
-    tasks::{PeerRead, Progress, Task},
+    snapshot_host::read_snapshot,
+    tasks::{Goal, PeerRead, Progress, Task},
 };
 
 pub struct Fetch {
@@ -40,6 +41,7 @@ impl Transactions {
                 tenant: task.tenant,
                 keys: keys.clone(),
                 ancestors: std::mem::take(&mut task.remote.climbs),
+                snapshot: if let Goal::Query(query) = &task.goal { query.snapshot } else { None },
             },
         );
         self.fetches.insert(id, Fetch { rank, task, keys });
@@ -78,9 +80,17 @@ impl Transactions {
             return Ok(());
         }
         let durable = cx.db.durable();
-        let (found, _) =
-            operate((cx, coherence, &self.locks), Actor::Rank, remote, |view| read_rows(view, read, durable));
-        let (rows, mut depends_on) = found?;
+        let operation = |view: &mut View| read_rows(view, read, durable);
+        let (rows, mut depends_on) = match read.snapshot {
+            None => operate((cx, coherence, &self.locks), Actor::Rank, remote, operation).0?,
+            Some(snapshot) => match read_snapshot(cx, snapshot, remote, operation) {
+                // The peer asks again, until it too hears that the snapshot is gone.
+                Err(Stop::Fail(Errno::Stale)) => {
+                    (PeerMessage::Rows { id: read.id, values: Vec::new(), ancestors: Vec::new() }, 0)
+                }
+                found => found?,
+            },
+        };
         if read.keys.iter().any(|key| matches!(key, Key::Session(..))) {
             // No vote will confirm what a test of a file lock is told, and a successor may be serving already.
             depends_on = cx.db.commit([], []);

@@ -14,19 +14,23 @@ mod name_locks;
 mod participant;
 mod peers;
 mod priority;
+mod snapshot_messages;
 
 use std::{collections::BTreeMap, fmt::Debug};
 
 use rankfs_database::Value;
 use rankfs_namespace::{Mode, rows::Key};
-use rankfs_proto::{Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach};
+use rankfs_proto::{
+    Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach, snapshot::SnapshotId,
+};
 use serde::{Deserialize, Serialize};
 
 use self::peers::Peers;
+pub use self::snapshot_messages::{Order, Report, SnapshotMessage};
 use crate::{
     accounts::Tenant,
     context::Context,
-    ledger::{NameLock, Share},
+    ledger::{Edit, NameLock, Share},
     locks::Locks,
     tasks::{Goal, PeerRead, Task, Wait},
 };
@@ -41,6 +45,7 @@ pub enum PeerMessage {
         keys: Vec<Key>,
         /// The directories above the first that `keys` name are wanted too.
         ancestors: bool,
+        snapshot: Option<SnapshotId>,
     },
     Rows {
         id: u64,
@@ -54,6 +59,8 @@ pub enum PeerMessage {
         tenant: Tenant,
         born: Timestamp,
         share: Box<Share>,
+        /// The newest version of the catalog of snapshots that the coordinator knows of.
+        snapshots: u64,
     },
     Vote {
         txn: TxnId,
@@ -79,6 +86,7 @@ pub enum PeerMessage {
     Applied {
         txn: TxnId,
     },
+    Snapshot(SnapshotMessage),
 }
 
 impl PeerMessage {
@@ -195,6 +203,11 @@ impl Transactions {
         self.name_locks.iter().map(|(&txn, name_lock)| (txn, name_lock.until))
     }
 
+    /// Whether a transaction that this rank has begun may still commit.
+    pub fn is_coordinating(&self) -> bool {
+        !self.undecided.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.undecided.is_empty() && self.incoming.is_empty()
     }
@@ -203,12 +216,15 @@ impl Transactions {
         self.heard_from_peer(cx, from, conn);
         match message {
             PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
-            PeerMessage::Pong | PeerMessage::Load { .. } => {}
-            PeerMessage::Read { id, tenant, keys, ancestors } => {
-                cx.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors }))
+            PeerMessage::Pong | PeerMessage::Load { .. } | PeerMessage::Snapshot(_) => {}
+            PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {
+                cx.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors, snapshot }))
             }
             PeerMessage::Rows { id, values, ancestors } => self.fetched(cx, id, values, ancestors),
-            PeerMessage::Prepare { txn, tenant, born, share } => {
+            PeerMessage::Prepare { txn, tenant, born, share, snapshots } => {
+                if snapshots > cx.db.ledger().newest_snapshots && !Breach::UninformedCollector.planted() {
+                    cx.edit_ledger(Edit::NewerSnapshots(snapshots));
+                }
                 self.accept_prepare(cx, conn, tenant, txn, born, *share)
             }
             PeerMessage::Vote { txn, yes } => self.vote(cx, from, txn, yes),

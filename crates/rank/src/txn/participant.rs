@@ -95,6 +95,10 @@ impl Transactions {
         incoming: &Incoming,
         closed: bool,
     ) -> Progress<()> {
+        if cx.is_paused {
+            // The coordinator is about to pause too, and cannot make its cut while it waits for this vote.
+            return Err(Stop::Retry.into());
+        }
         cx.admit()?;
         let Share { part, tombstones } = &incoming.share;
         let mut changed = None;

@@ -20,6 +20,7 @@ mod rank;
 mod seal;
 mod server;
 mod session;
+mod snapshot;
 mod spread;
 mod status;
 mod survey;
@@ -73,6 +74,9 @@ enum Command {
     Spread(spread::Args),
     /// Make a tree immutable, so that every client can cache it for good; or remove such a tree
     Seal(seal::Args),
+    /// Take, list, schedule or remove snapshots of the whole file system
+    #[command(subcommand)]
+    Snapshot(snapshot::Args),
     /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
     Import(import::Args),
     /// Verify the whole namespace; the exit status is not 0 on any damage
@@ -129,6 +133,7 @@ impl Cli {
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Seal(args) => block_on(seal::run(dir, args)),
+            Command::Snapshot(args) => block_on(snapshot::run(dir, args)),
             Command::Import(args) => block_on(import::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),

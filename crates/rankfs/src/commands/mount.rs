@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rankfs_admin::{output::say, runtime::StopRequests};
+use rankfs_admin::{output::say, runtime::StopRequests, snapshots};
 use rankfs_client::Client;
 use rankfs_mount::{Mount, Mounted, Options};
 use rankfs_net::Credential;
@@ -31,11 +31,15 @@ pub struct Args {
     /// Mount only this sealed tree, read-only. Its path starts at the root of the file system
     #[arg(long, value_name = "TREE")]
     sealed: Option<String>,
+    /// Mount the file system as it was in this snapshot, read-only
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
     /// As for mount(8): ro, noexec, suid, sync, default_permissions, dev (which implies that), allow_other (which is
-    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree), nofollow_callers (never serve a program on its own core), credential=NAME
+    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree),
+    /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
     /// This is the background process
@@ -114,6 +118,7 @@ fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
         .args(["--cluster".as_ref(), dir.as_os_str(), "mount".as_ref(), path.as_os_str()])
         .args(["--detached", "-o", &args.options.join(",")])
         .args(args.sealed.iter().map(|tree| format!("--sealed={tree}")))
+        .args(args.snapshot.iter().map(|name| format!("--snapshot={name}")))
         .args(args.helper.sloppy.then_some("-s"))
         .current_dir("/")
         .stdin(Stdio::null())
@@ -154,7 +159,18 @@ fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)
     if let Some(tree) = &args.sealed {
         (options.root, options.sealed) = (tree.clone(), true);
     }
+    options.snapshot = args.snapshot.clone().or(options.snapshot);
     Ok((client, options))
+}
+
+async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Options) -> Result<Client> {
+    if let Some(name) = &options.snapshot {
+        let present = Client::connect(dir, settings.clone()).await?;
+        let found = snapshots::find(&present, name).await;
+        _ = present.close_within(super::session::CLOSE_PATIENCE).await;
+        settings.snapshot = Some(found?.id);
+    }
+    Ok(Client::connect(dir, settings).await?)
 }
 
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
@@ -165,7 +181,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let served = runtime.block_on(async {
         rankfs_net::spin_before_sleeping();
         let stop = StopRequests::new()?;
-        let client = Client::connect(dir, client).await?;
+        let client = connect(dir, client, &options).await?;
         let mount = Mount::new(client.clone(), path, &options).await;
         if mount.is_err() {
             // A session that is left behind holds up every seal and every purge, until it is evicted.

@@ -51,7 +51,7 @@ async fn depose(cluster: &Harness, fs: &Paths, path: &str, load: Option<&mut Loa
     assert_ne!(cluster.holder(0).await.unwrap(), old);
 
     let query = Query::Lookup { dir: dir.ino, name: Name::new("fresh"), counts: true };
-    reader.send(ToRank::Query { id: 0, caller: Caller::root(), query });
+    reader.send(ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
     (0..DOOMED_CHANGES).for_each(|id| writer.send_change(id, make(dir, &format!("doomed-{id:0100}"))));
     cluster.resume(old);
     let answered =

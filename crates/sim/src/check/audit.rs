@@ -77,7 +77,7 @@ pub fn await_sound_rows(cluster: &mut Cluster, auditor: ClientId) {
 }
 
 /// The reads join the history, which is how they are checked.
-fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth: usize) {
+pub fn read_everything(cluster: &mut Cluster, auditor: ClientId, dir: Handle, depth: usize) {
     promise!(depth < 1000, "the directories form a cycle");
     let mut next = Some(Name::default());
     while let Some(after) = next {

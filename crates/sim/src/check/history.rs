@@ -34,6 +34,8 @@ pub struct History {
     pub records: Vec<Record>,
     /// How many directories a request may walk up, on the ranks that answered.
     pub longest_walk: usize,
+    /// The clients that see a snapshot, each with the ticks between which that was taken.
+    pub snapshot_readers: BTreeMap<ClientId, Span>,
     ticks: u64,
     /// The calls that have no reply yet, or only an early one.
     unfinished: Vec<CallId>,

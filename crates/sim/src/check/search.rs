@@ -33,6 +33,8 @@ pub struct Step {
 #[derive(Debug)]
 pub enum Claim {
     Saw(Fact),
+    /// In a snapshot.
+    SawAtOnce(Vec<Fact>),
     Refused(Change, Errno),
     Did(Change, Outcome),
 }
@@ -180,13 +182,14 @@ impl Step {
             | Claim::Refused(change @ Change::Unlink { .. }, Errno::NotFound) => {
                 names_in(change).contains(place)
             }
-            Claim::Refused(..) => false,
+            Claim::Refused(..) | Claim::SawAtOnce(_) => false,
         }
     }
 
     fn holds_in(&self, state: &FileSystem) -> bool {
         match &self.claim {
             Claim::Saw(fact) => state.holds(&self.context, fact),
+            Claim::SawAtOnce(facts) => facts.iter().all(|fact| state.holds(&self.context, fact)),
             Claim::Refused(change, errno) => state.refuses(&self.context, change, *errno),
             Claim::Did(..) => false,
         }

@@ -4,7 +4,7 @@
 //! have happened. And that client may have seen the change itself, so what it read of the inodes
 //! concerned, between making the change and learning of the loss, is not held against anyone.
 
-use std::fmt::Write;
+use std::{collections::BTreeSet, fmt::Write};
 
 use rankfs_client::{
     Error,
@@ -16,7 +16,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    history::{History, Record},
+    history::{ClientId, History, Record},
     search::{self, Claim, Step, Stuck},
 };
 use crate::{
@@ -54,7 +54,11 @@ fn steps(history: &History) -> Vec<Step> {
     let mut steps = Vec::new();
     for (call, record) in history.records.iter().enumerate().filter(|(_, record)| !record.is_lost()) {
         let (Call::Read { caller, .. } | Call::Change { caller, .. }) = &record.call else { continue };
-        let Some((answered, _)) = record.reply else { continue };
+        let Some((answered, _)) =
+            record.reply.as_ref().filter(|_| !history.snapshot_readers.contains_key(&record.client))
+        else {
+            continue;
+        };
         let (from, until) = (record.began.tick, answered.tick);
         let saw_lost = |fact: &Fact| {
             lost.iter().any(|lost| {
@@ -79,7 +83,28 @@ fn steps(history: &History) -> Vec<Step> {
             }
         }
     }
+    for (&reader, &span) in &history.snapshot_readers {
+        steps.insert(
+            steps.partition_point(|step| step.from < span.from),
+            snapshot_step(history, reader, span),
+        );
+    }
     steps
+}
+
+/// All that was read of a snapshot must have been so at one instant while it was taken, counts included.
+fn snapshot_step(history: &History, reader: ClientId, span: Span) -> Step {
+    let is_read = |record: &&Record| record.client == reader && matches!(record.call, Call::Read { .. });
+    let fact = |(claim, _)| if let Claim::Saw(fact) = claim { Some(fact) } else { None };
+    Step {
+        call: history.records.iter().position(|record| is_read(&record)).expect("it has read"),
+        from: span.from,
+        until: span.until,
+        context: Context { client: reader, caller: Caller::root(), call: span, ..Context::default() },
+        claim: Claim::SawAtOnce(
+            history.records.iter().filter(is_read).flat_map(claims).filter_map(fact).collect(),
+        ),
+    }
 }
 
 fn bears_on(lost: &Record, fact: &Fact) -> bool {
@@ -211,6 +236,7 @@ fn explain(history: &History, steps: &[Step], stuck: &Stuck) -> String {
 fn subjects(claim: &Claim) -> Vec<Ino> {
     match claim {
         Claim::Saw(fact) => vec![fact.subject()],
+        Claim::SawAtOnce(facts) => BTreeSet::from_iter(facts.iter().map(Fact::subject)).into_iter().collect(),
         Claim::Did(change, _) | Claim::Refused(change, _) => {
             [change.home()].into_iter().chain(change.other()).map(|handle| handle.ino).collect()
         }

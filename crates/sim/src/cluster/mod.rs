@@ -20,6 +20,7 @@ use rankfs_proto::{
     control::{Action, ServerId},
     manage::Manage,
     ops::Query,
+    snapshot::SnapshotId,
     token::ClusterKey,
 };
 use rankfs_rank::{
@@ -151,7 +152,22 @@ impl Cluster {
     }
 
     pub fn add_client_as(&mut self, identity: Identity, cache_entries: usize) -> ClientId {
+        self.add_client_seeing(None, identity, cache_entries)
+    }
+
+    pub fn add_snapshot_reader(&mut self, snapshot: SnapshotId, cache_entries: usize) -> ClientId {
+        let identity = Identity::unrestricted(Role::Admin, &format!("c{}", self.clients.len()));
+        self.add_client_seeing(Some(snapshot), identity, cache_entries)
+    }
+
+    pub fn add_client_seeing(
+        &mut self,
+        snapshot: Option<SnapshotId>,
+        identity: Identity,
+        cache_entries: usize,
+    ) -> ClientId {
         let config = Config {
+            snapshot,
             cache_entries,
             confined: identity.path.is_some(),
             root_squash: identity.root_squash,

@@ -7,6 +7,7 @@ mod importer;
 mod known;
 pub mod large;
 mod plan;
+mod snapshots;
 mod storm;
 mod workload;
 
@@ -17,6 +18,7 @@ pub use importer::Importer;
 pub use plan::Jobs;
 pub(crate) use plan::{Plan, swarm};
 use rankfs_proto::Instant;
+pub use snapshots::Snapshotter;
 pub(crate) use storm::Storm;
 use workload::Workload;
 
@@ -49,30 +51,45 @@ pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
         vec![cluster.holder(rank).expect("it is active"), cluster.clients[bystander.client], STORE]
     });
     let mut importer = plan.import.map(|rank| Importer::set_up(&mut cluster, rank));
+    let mut snapshotter = (jobs == Jobs::Snapshots).then(|| Snapshotter::set_up(&mut cluster, dice.fork()));
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), spared.unwrap_or_default());
 
     let mut deadline = Instant::NEVER;
-    while storm.next_time() != Instant::NEVER || !workload.is_idle() || importer.is_some() {
+    while storm.next_time() != Instant::NEVER
+        || !workload.is_idle()
+        || importer.is_some()
+        || snapshotter.as_ref().is_some_and(|it| !it.is_idle())
+    {
         if storm.next_time() == Instant::NEVER {
             deadline = deadline.min(cluster.now() + RECOVERY);
             promise!(cluster.now() < deadline, "no progress after the faults\n{}", cluster.situation());
         }
         let bystander_time = bystander.as_ref().map_or(Instant::NEVER, |bystander| bystander.next_time);
         let importer_time = importer.as_ref().map_or(Instant::NEVER, |importer| importer.next_time);
+        let snapshot_time = snapshotter.as_ref().map_or(Instant::NEVER, |snapshotter| snapshotter.next_time);
         cluster.step(
-            storm.next_time().min(workload.next_time()).min(bystander_time).min(importer_time).min(deadline),
+            storm
+                .next_time()
+                .min(workload.next_time())
+                .min(bystander_time)
+                .min(importer_time)
+                .min(snapshot_time)
+                .min(deadline),
         );
         let burst = storm.poll(&mut cluster);
         if burst > 0 {
             workload.burst(cluster.now(), burst);
+            snapshotter.iter_mut().for_each(|snapshotter| snapshotter.burst(cluster.now()));
         }
         bystander.iter_mut().for_each(|bystander| bystander.poll(&mut cluster));
         importer.iter_mut().for_each(|importer| importer.poll(&mut cluster));
         importer.take_if(|importer| importer.is_done());
+        snapshotter.iter_mut().for_each(|snapshotter| snapshotter.poll(&mut cluster));
         workload.poll(&mut cluster);
     }
     cluster.expect("every client is back, or has said goodbye", RETURN, |cluster| !cluster.awaits_a_client());
     workload.close_files(&mut cluster);
+    snapshotter.into_iter().for_each(|snapshotter| snapshotter.conclude(&mut cluster));
     audit::conclude(&mut cluster, plan.kill_all);
     cluster
 }

@@ -45,6 +45,8 @@ pub enum Jobs {
     Sealing,
     /// Any call, while witnesses lag, restart and are replaced, just as their holders die
     Witnesses,
+    /// Any call, while snapshots are taken and removed
+    Snapshots,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +97,7 @@ impl Plan {
             Jobs::Large => plan.large(dice),
             Jobs::Zombies => plan.zombies(),
             Jobs::Leases => plan.leases(dice),
+            Jobs::Snapshots => plan.snapshots(dice),
             Jobs::Witnesses => plan.witnesses(dice),
         }
     }
@@ -112,6 +115,14 @@ impl Plan {
         self.shape.witnesses = dice.one_of(&[1, 2]);
         self.calls.push((Kind::Create, dice.one_of(&[10, 100])));
         Plan { spared: None, burst: 50, read_back: dice.one_of(&[0.2, 1.0]), ..self }
+    }
+
+    fn snapshots(mut self, dice: &mut Dice) -> Plan {
+        self.calls.extend(swarm(
+            dice,
+            &[(Kind::Write, 30), (Kind::Rename, 30), (Kind::Unlink, 10), (Kind::MoveDirectory, 5)],
+        ));
+        Plan { jobs: Jobs::Snapshots, burst: 50, think: dice.one_of(&[millis(2), millis(30)]), ..self }
     }
 
     fn zombies(mut self) -> Plan {

@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, shared_directories,
-    store_limits, witnesses,
+    snapshots, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -221,4 +221,22 @@ fn rarer_breaches_of_the_witnesses_rules() {
         witnesses::lose_a_successor_with_the_tail_that_it_took,
     );
     is_noticed_by_script(Breach::HastyVerdict, witnesses::lose_a_decision_that_a_successor_had_adopted);
+}
+
+#[test]
+fn unpaused_snapshot() {
+    let script = snapshots::a_holder_that_dies_or_pauses_at_any_step_leaves_no_half_of_a_rename;
+    is_noticed_among(Jobs::Snapshots, Breach::UnpausedSnapshot, script);
+}
+
+#[test]
+fn snapshot_without_replays() {
+    let script = snapshots::it_waits_for_an_early_reply_that_only_an_absent_client_knows_of;
+    is_noticed_by_script(Breach::SnapshotWithoutReplays, script);
+}
+
+#[test]
+fn uninformed_collector() {
+    let script = snapshots::a_new_rank_that_cannot_hear_rank_0_deletes_no_block_of_it;
+    is_noticed_by_script(Breach::UninformedCollector, script);
 }

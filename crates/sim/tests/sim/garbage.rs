@@ -39,7 +39,7 @@ fn upload(scene: &Scene, name: BlockName) {
     assert_eq!(scene.data.create(&name.object(), 0, Bytes::new()).now_or_never(), Some(Ok(())));
 }
 
-fn stored(cluster: &Cluster) -> usize {
+pub fn stored(cluster: &Cluster) -> usize {
     cluster.data.list("block.").now_or_never().unwrap().unwrap().len()
 }
 
@@ -56,7 +56,7 @@ fn begin_commit(scene: &mut Scene, session: SessionId, file: Handle, chunk: u64,
 }
 
 /// With a block in each chunk.
-fn make_file(scene: &mut Scene, dir: Handle, name: &str, chunks: u32) -> (Handle, Vec<BlockName>) {
+pub fn make_file(scene: &mut Scene, dir: Handle, name: &str, chunks: u32) -> (Handle, Vec<BlockName>) {
     let file = scene.by(A).make(dir, name, Kind::File);
     let (names, session) = reserve(scene, A, dir.rank, chunks);
     for (chunk, &name) in (0..).zip(&names) {

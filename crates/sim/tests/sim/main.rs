@@ -26,6 +26,7 @@ mod sealing;
 mod seeds;
 mod shared_directories;
 mod slow_store;
+mod snapshots;
 mod store;
 mod store_limits;
 mod takeover;

@@ -165,3 +165,9 @@ fn sixty_seeds_with_failing_witnesses_pass() {
     let total = all_pass(0..60, Jobs::Witnesses);
     assert!(total.takeovers > 120 && total.early_replies > 2000, "too tame: {total:?}");
 }
+
+#[test]
+fn forty_seeds_with_snapshots_pass() {
+    let total = all_pass(0..40, Jobs::Snapshots);
+    assert!(total.takeovers > 40, "too tame: {total:?}");
+}

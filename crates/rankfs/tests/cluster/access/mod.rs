@@ -219,7 +219,7 @@ async fn a_flooding_client_starves_nobody(cluster: &mut Harness) {
                     limit: u32::MAX,
                     attrs: true,
                 };
-                raw.send(Message::from(ToRank::Query { id, caller: Caller::root(), query }));
+                raw.send(Message::from(ToRank::Query { id, caller: Caller::root(), query, snapshot: None }));
                 raw.send_change(id, make(Handle::ROOT, &id.to_string()));
             }
             raw.until(|_| None::<()>).await;

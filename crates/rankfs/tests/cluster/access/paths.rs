@@ -99,7 +99,7 @@ impl Scene {
     async fn token(&self, credential: &str, dir: Handle, name: &str) -> OpenToken {
         let mut raw = Raw::hello(&self.cluster, credential, dir.rank, rand::random(), 0).await.ready().await;
         let query = Query::Lookup { dir: dir.ino, name: Name::new(name), counts: false };
-        raw.send(ToRank::Query { id: 0, caller: Caller::root(), query });
+        raw.send(ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
         let token = raw
             .until(|message| if let ToClient::Tokens(tokens) = message { Some(tokens[0]) } else { None })
             .await;

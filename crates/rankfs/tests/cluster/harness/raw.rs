@@ -91,7 +91,7 @@ impl Raw {
     }
 
     pub async fn query(&mut self, query: Query) -> Answer {
-        self.send(ToRank::Query { id: 0, caller: self.caller.clone(), query });
+        self.send(ToRank::Query { id: 0, caller: self.caller.clone(), query, snapshot: None });
         let answer =
             |message| if let ToClient::Answer { answer, .. } = message { Some(answer) } else { None };
         self.until(answer).await.expect("an answer")

@@ -14,6 +14,7 @@ mod neighbours;
 mod sealed;
 mod sizes;
 mod small_files;
+mod snapshots;
 mod upgrade;
 mod users;
 mod waiting;

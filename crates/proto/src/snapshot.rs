@@ -1,0 +1,71 @@
+//! Snapshots of the whole file system, as clients see them. Rank 0 keeps the list.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+/// They rise, and none is used twice.
+pub type SnapshotId = u64;
+
+/// Each rank's manifest lists the tables of every snapshot, and is written at each checkpoint.
+pub const MAX_SNAPSHOTS: usize = 64;
+pub const MAX_NAME_BYTES: usize = 64;
+/// The names of those that the schedule takes begin with this, and no others do.
+pub const SCHEDULED_PREFIX: &str = "auto-";
+
+/// Each may be repeated, and is answered with the [`SnapshotList`]. Only an administrator may do more than list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotRequest {
+    List,
+    /// Repeat it until the list has the name. If that has another `nonce`, it is somebody else's snapshot.
+    Create {
+        name: String,
+        nonce: u64,
+    },
+    Remove(SnapshotId),
+    Schedule(Option<Schedule>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    pub every_seconds: u64,
+    /// How many of the scheduled ones to keep. Those taken by hand stay until they are removed.
+    pub keep: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub name: String,
+    pub nonce: u64,
+    /// By rank 0's clock. It holds every change that was answered before this.
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotList {
+    /// Oldest first.
+    pub snapshots: Vec<Snapshot>,
+    pub schedule: Option<Schedule>,
+    /// Why one that is wanted has not been taken yet, in words.
+    pub hindrance: Option<String>,
+}
+
+impl Snapshot {
+    pub fn is_scheduled(&self) -> bool {
+        self.name.starts_with(SCHEDULED_PREFIX)
+    }
+}
+
+impl SnapshotList {
+    pub fn named(&self, name: &str) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+}
+
+/// Whether an administrator may give this name. It must be fit for a mount's options.
+pub fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:".contains(&byte))
+        && !name.starts_with(SCHEDULED_PREFIX)
+}

@@ -1,0 +1,47 @@
+//! The list of snapshots. Rank 0's ledger has the original, and every other rank's has a copy, which may lag.
+
+use rankfs_proto::{
+    BlockId,
+    snapshot::{Schedule, Snapshot, SnapshotId},
+};
+use serde::{Deserialize, Serialize};
+
+use super::RANK_SHIFT;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Rises with each change. It is 0 in a cluster that has never had a snapshot.
+    pub version: u64,
+    /// Oldest first.
+    pub taken: Vec<Taken>,
+    /// The one that is being taken. Its id is the version that first had it.
+    pub attempt: Option<SnapshotId>,
+    pub schedule: Option<Schedule>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Taken {
+    pub snapshot: Snapshot,
+    /// For each rank that there was, the first block id that it had not issued.
+    pub next_blocks: Vec<BlockId>,
+}
+
+impl Catalog {
+    pub fn is_empty(&self) -> bool {
+        self.taken.is_empty() && self.attempt.is_none()
+    }
+
+    /// Whether the snapshot has been removed or given up. That is for good, so any durable copy can tell.
+    pub fn has_dropped(&self, id: SnapshotId) -> bool {
+        id <= self.version
+            && self.attempt != Some(id)
+            && self.taken.iter().all(|taken| taken.snapshot.id != id)
+    }
+}
+
+impl Taken {
+    /// Whether the block is old enough for a file in this snapshot to have it.
+    pub fn may_have(&self, block: BlockId) -> bool {
+        self.next_blocks.get((block.0 >> RANK_SHIFT) as usize).is_some_and(|next| block < *next)
+    }
+}

@@ -1,0 +1,38 @@
+//! What rank 0 and the others tell each other about snapshots. The `snapshots` module has the protocol.
+
+use std::sync::Arc;
+
+use rankfs_proto::{BlockId, snapshot::SnapshotId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Catalog;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotMessage {
+    Catalog(Arc<Catalog>),
+    /// The sender has journaled this version of the catalog, or a later one.
+    Knows(u64),
+    Order(SnapshotId, Order),
+    Report(SnapshotId, Report),
+}
+
+/// Each is sent once. If one is lost, the attempt fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Prepare,
+    Pause,
+    Resume,
+    Cancel,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    Ready,
+    /// `ranks` is how many the sender's map has.
+    Cut {
+        next_block: BlockId,
+        ranks: usize,
+    },
+    Stored,
+    Failed(String),
+}

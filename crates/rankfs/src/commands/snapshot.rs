@@ -1,0 +1,92 @@
+//! `rankfs snapshot`: takes, lists, schedules and removes snapshots of the whole file system.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use jiff::{SignedDuration, SpanRelativeTo};
+use rankfs_admin::{
+    output::{say, table},
+    snapshots,
+};
+use rankfs_proto::{
+    Caller,
+    snapshot::{MAX_SNAPSHOTS, Schedule, Snapshot, SnapshotList, SnapshotRequest},
+};
+use serde_json::json;
+
+use super::{Format, session};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Take one, with every change that has been answered so far. `rankfs mount --snapshot` shows it
+    Create { name: String },
+    /// Remove one. Its space comes back within seconds, and its mounts fail from then on
+    Remove { name: String },
+    /// List them, oldest first, and show the schedule
+    List {
+        #[command(flatten)]
+        format: Format,
+        /// The credential to ask with
+        #[arg(long, default_value = "client", value_name = "NAME")]
+        credential: String,
+    },
+    /// Have the cluster take one at intervals, and remove the oldest of those
+    Schedule {
+        /// Such as 15m, 6h or 1d
+        #[arg(long, value_name = "INTERVAL", value_parser = seconds, required_unless_present = "off")]
+        every: Option<u64>,
+        /// How many to keep
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..MAX_SNAPSHOTS as i64), required_unless_present = "off")]
+        keep: Option<u16>,
+        /// Take no more. Those that there are stay
+        #[arg(long, conflicts_with_all = ["every", "keep"])]
+        off: bool,
+    },
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let credential = if let Args::List { credential, .. } = &args { credential } else { "admin" };
+    session::run(dir, credential, Caller::root(), async |paths| match &args {
+        Args::Create { name } => snapshots::create(paths.client(), name).await.map(drop),
+        Args::Remove { name } => snapshots::remove(paths.client(), name).await,
+        Args::List { format, .. } => {
+            show(snapshots::ask(paths.client(), SnapshotRequest::List).await?, format)
+        }
+        Args::Schedule { every, keep, .. } => {
+            let schedule = every.zip(*keep).map(|(every_seconds, keep)| Schedule { every_seconds, keep });
+            snapshots::ask(paths.client(), SnapshotRequest::Schedule(schedule)).await.map(drop)
+        }
+    })
+    .await
+}
+
+fn seconds(interval: &str) -> Result<u64> {
+    let duration = interval.parse::<jiff::Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?;
+    u64::try_from(duration.as_secs())
+        .ok()
+        .filter(|seconds| *seconds > 0)
+        .context("it must be a second at least")
+}
+
+/// Standard output has only the snapshots, so that a script can look for a name in it.
+fn show(SnapshotList { snapshots, schedule, hindrance }: SnapshotList, format: &Format) -> Result<()> {
+    let taken = |snapshot: &Snapshot| {
+        jiff::Timestamp::from_second(snapshot.time.seconds).unwrap_or_default().to_string()
+    };
+    if format.json {
+        let snapshots: Vec<_> =
+            snapshots.iter().map(|it| json!({ "name": it.name, "taken": taken(it) })).collect();
+        return say(json!({ "snapshots": snapshots, "schedule": schedule, "hindrance": hindrance }));
+    }
+    if !snapshots.is_empty() {
+        say(table(["NAME", "TAKEN"], snapshots.iter().map(|it| [it.name.clone(), taken(it)])))?;
+    }
+    if let Some(Schedule { every_seconds, keep }) = schedule {
+        eprintln!(
+            "One is taken every {:#}, and {keep} of those are kept.",
+            SignedDuration::from_secs(every_seconds as i64)
+        );
+    }
+    hindrance.inspect(|why| eprintln!("One is due, but {why}."));
+    Ok(())
+}

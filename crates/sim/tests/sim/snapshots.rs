@@ -1,0 +1,244 @@
+//! Snapshots through crashes, the blocks that they keep, and who may read what in them. `conclude` reads each one and
+//! holds it to the history, and `end` then finds whatever its removal has left behind.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Errno, Handle, Identity, Kind, Name, Role,
+    control::{Action, Phase},
+    ops::Change,
+    snapshot::{Schedule, SnapshotRequest},
+};
+use rankfs_sim::{
+    check::wire::{Cue, CueKind},
+    cluster::{Cluster, Fault, Ways},
+    dice::{Dice, millis, seconds},
+    promise,
+    random::Snapshotter,
+    world::Verb,
+};
+
+use crate::{
+    bounds::has_retired,
+    garbage::{make_file, stored},
+    scene::*,
+};
+
+fn with_snapshotter(ranks: u16, standbys: usize) -> (Scene, Snapshotter) {
+    let mut scene = Scene::new(ranks, standbys);
+    let snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+    (scene, snapshotter)
+}
+
+fn end(mut scene: Scene, snapshotter: Snapshotter) {
+    snapshotter.conclude(&mut scene);
+    scene.end();
+}
+
+/// While files are renamed between all the ranks, `strike` comes at each step of a snapshot in turn.
+fn interrupt_a_snapshot(mut strike: impl FnMut(&mut Scene, usize)) {
+    at_every_step(30, |step| {
+        let (mut scene, mut snapshotter) = with_snapshotter(3, 1);
+        let dirs = scene.dirs.clone();
+        (0..3).for_each(|at| _ = scene.by(A).make(dirs[at], &format!("f{at}"), Kind::File));
+        let (mut renames, mut seen) = ([(0, None), (1, None), (2, None)], 0);
+        let is_step = |cue: &Cue| matches!(cue.kind, CueKind::PeerReceives | CueKind::Stored(Verb::Swap));
+        snapshotter.burst(scene.now());
+        // Renames make many steps of their own, so it takes every fifth.
+        while seen <= step * 5 && snapshotter.taken.is_empty() {
+            for (file, (place, call)) in renames.iter_mut().enumerate() {
+                if call.is_none_or(|call| scene.is_answered(call)) {
+                    let (name, from) = (format!("f{file}"), std::mem::replace(place, (*place + 1) % 3));
+                    *call = Some(scene.begin(A, rename((dirs[from], &name), (dirs[*place], &name))));
+                }
+            }
+            let limit = snapshotter.next_time.min(scene.now() + seconds(1));
+            scene.step(limit);
+            snapshotter.poll(&mut scene);
+            seen += usize::from(scene.cues().iter().any(is_step));
+        }
+        let was_reached = snapshotter.taken.is_empty();
+        strike(&mut scene, step);
+        snapshotter.take_one(&mut scene);
+        end(scene, snapshotter);
+        was_reached
+    });
+}
+
+#[test]
+pub fn a_holder_that_dies_or_pauses_at_any_step_leaves_no_half_of_a_rename() {
+    interrupt_a_snapshot(|scene, step| {
+        let holder = scene.server(step as u16 % 3);
+        scene.inflict(if step % 2 == 0 { Fault::Kill(holder) } else { Fault::Pause(holder) });
+    });
+}
+
+#[test]
+fn no_change_waits_250_ms_though_rank_0_stops_at_any_step() {
+    interrupt_a_snapshot(|scene, _| {
+        let (leader, dir) = (scene.server(0), scene.dirs[1]);
+        let stopped = scene.inflict(Fault::Pause(leader));
+        scene.run_for(millis(5));
+        scene.promptly(B, create(dir, "meanwhile"), millis(250));
+        scene.lift(stopped);
+    });
+}
+
+#[test]
+pub fn it_waits_for_an_early_reply_that_only_an_absent_client_knows_of() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let own = scene.own_dir(A, 1);
+    scene.stall_journal(1);
+    scene.early(A, create(own, "f"));
+    let away = scene.cut_off(A);
+    scene.fail_over(1);
+    let back_at = scene.now() + seconds(5);
+    snapshotter.burst(scene.now());
+    while scene.now() < back_at {
+        scene.step(snapshotter.next_time.min(back_at));
+        snapshotter.poll(&mut scene);
+    }
+    scene.lift(away);
+    snapshotter.take_one(&mut scene);
+    end(scene, snapshotter);
+}
+
+#[test]
+fn an_early_reply_that_only_a_witness_has_is_in_it() {
+    Scene::give_each_a_witness();
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let own = scene.own_dir(A, 1);
+    scene.run_for(seconds(2));
+    scene.by(A).change(create(own, "first"));
+    scene.by(A).change(create(own, "second"));
+    scene.stall_journal(1);
+    scene.early(A, create(own, "f"));
+    scene.cut_off(A);
+    scene.fail_over(1);
+    let asked = scene.now();
+    snapshotter.take_one(&mut scene);
+    assert!(scene.now() - asked < seconds(2));
+    end(scene, snapshotter);
+}
+
+#[test]
+fn each_keeps_only_the_blocks_that_it_has_and_frees_them_when_it_is_removed() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let (dir, other) = (scene.dirs[1], scene.dirs[0]);
+    let (tables_before, settle) = (scene.objects("rank.1.table.").len(), |scene: &mut Scene| {
+        scene.run_for(seconds(40));
+        stored(scene)
+    });
+    make_file(&mut scene, dir, "in both", 1);
+    make_file(&mut scene, dir, "in the first", 2);
+    make_file(&mut scene, dir, "before", 4);
+    scene.by(A).change(unlink(dir, "before"));
+    assert_eq!(settle(&mut scene), 3);
+    snapshotter.take_one(&mut scene);
+    scene.by(A).change(unlink(dir, "in the first"));
+    make_file(&mut scene, dir, "between", 8);
+    scene.by(A).change(unlink(dir, "between"));
+    make_file(&mut scene, dir, "in the second", 16);
+    assert_eq!(settle(&mut scene), 1 + 2 + 16);
+    let second = snapshotter.take_one(&mut scene);
+    scene.by(A).change(rename((dir, "in both"), (other, "moved")));
+    scene.by(A).change(unlink(other, "moved"));
+    scene.by(A).change(unlink(dir, "in the second"));
+    scene.churn(A, dir);
+    scene.fail_over(1);
+    assert_eq!(settle(&mut scene), 1 + 2 + 16);
+
+    snapshotter.taken.pop();
+    snapshotter.ask(&mut scene, SnapshotRequest::Remove(second));
+    assert_eq!(settle(&mut scene), 1 + 2);
+    let tables_kept = scene.objects("rank.1.table.");
+    snapshotter.conclude(&mut scene);
+    assert_eq!(settle(&mut scene), 0);
+    let gone = tables_kept.iter().filter(|table| scene.copy_of(table).is_none()).count();
+    assert!(gone > 0, "of {tables_kept:?}, after {tables_before} at first");
+    scene.end();
+}
+
+#[test]
+pub fn a_new_rank_that_cannot_hear_rank_0_deletes_no_block_of_it() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let dir = scene.own_dir(A, 1);
+    make_file(&mut scene, dir, "f", 1);
+    snapshotter.take_one(&mut scene);
+    let holders = [scene.server(0), scene.server(1)];
+    let standby = scene.servers.iter().copied().find(|server| !holders.contains(server)).unwrap();
+    scene.inflict(Fault::Isolate { node: holders[0], from: vec![standby], ways: Ways::Both });
+    scene.order(Action::Grow { serving: 3 });
+    scene.expect("the rank is active", seconds(20), |cluster| cluster.phase(2) == Some(Phase::Active));
+    scene.by(C).change(Change::Move { dir, to: 2, pinned: true });
+    let dir = scene.by(C).await_move(dir, 2);
+    scene.by(A).change(unlink(dir, "f"));
+    scene.run_for(seconds(40));
+    promise!(stored(&scene) == 1, "the block was deleted");
+    end(scene, snapshotter);
+}
+
+#[test]
+fn a_drain_waits_for_its_removal() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    snapshotter.take_one(&mut scene);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    assert!(!scene.run_until(seconds(30), |cluster| has_retired(cluster, 1)));
+    assert!(scene.situation().contains("every snapshot to be removed"));
+    snapshotter.conclude(&mut scene);
+    scene.expect("the rank retires", seconds(60), |cluster| has_retired(cluster, 1));
+    scene.end();
+}
+
+#[test]
+fn the_schedule_outlasts_a_takeover_and_keeps_the_newest_and_those_taken_by_hand() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let by_hand = snapshotter.take_one(&mut scene);
+    let schedule = Schedule { every_seconds: 10, keep: 2 };
+    snapshotter.ask(&mut scene, SnapshotRequest::Schedule(Some(schedule)));
+    scene.run_for(seconds(15));
+    let earlier = snapshotter.ask(&mut scene, SnapshotRequest::List).snapshots;
+    scene.fail_over(0);
+    scene.run_for(seconds(30));
+    let later = snapshotter.ask(&mut scene, SnapshotRequest::Schedule(None)).snapshots;
+    assert_eq!((earlier.len(), later.len(), later[0].id), (3, 3, by_hand));
+    assert!(
+        later[1].id > earlier[2].id && (10..=11).contains(&(later[2].time.seconds - later[1].time.seconds))
+    );
+    end(scene, snapshotter);
+}
+
+#[test]
+fn a_confined_credential_sees_its_path_as_it_was_and_its_tokens_do_not_cross_over() {
+    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
+    let (inside, outside) = (scene.dirs[0], scene.dirs[1]);
+    let [left, came] = [inside, outside].map(|dir| scene.by(A).make(dir, "f", Kind::File));
+    let snapshot = snapshotter.take_one(&mut scene);
+    scene.by(A).change(rename((inside, "f"), (outside, "left")));
+    scene.by(A).change(rename((outside, "f"), (inside, "came")));
+
+    let identity = Identity { path: Some("/d0".into()), ..Identity::unrestricted(Role::Client, "tenant") };
+    let [past, present] = [Some(snapshot), None].map(|it| scene.add_client_seeing(it, identity.clone(), 0));
+    assert_eq!(scene.by(past).lookup(inside, "f").map(|attr| attr.handle), Some(left));
+    assert!(scene.exists(present, inside, "came"));
+    let lend = |cluster: &mut Cluster, file: Handle, from: usize, to: usize| {
+        let machine = |client: usize| cluster.clients[client];
+        let (from, to) = (machine(from), machine(to));
+        type Machine = rankfs_client::machine::ClientMachine;
+        let token = cluster.world.machine::<Machine>(from).unwrap().token(file.ino).expect("it was shown");
+        cluster.world.machine_mut::<Machine>(to).unwrap().learn_token(token);
+    };
+    lend(&mut scene, left, past, present);
+    lend(&mut scene, came, present, past);
+    let extents = |file| Read::Extents { file, first_chunk: 0 };
+    assert!(matches!(scene.by(past).read(extents(left)), Ok(Value::Extents(_))));
+    let listing = Read::List { dir: outside, after: Name::default(), limit: 10, attrs: false };
+    for (client, read) in [(present, extents(left)), (past, extents(came)), (past, listing)] {
+        assert_eq!(scene.by(client).read(read), Err(Errno::Denied.into()));
+    }
+    let write = scene.begin(past, create(inside, "new"));
+    assert_eq!(scene.answer(write), Err(Errno::ReadOnly.into()));
+
+    snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshot));
+    scene.run_for(seconds(1));
+    assert_eq!(scene.by(past).read(extents(left)), Err(Errno::Stale.into()));
+}
