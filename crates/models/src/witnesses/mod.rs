@@ -28,6 +28,7 @@ enum Flaw {
     RestsOnAnothersChange,
     RestsOnItsOwnSafeChange,
     OverwritesWhatAnotherRead,
+    OverwritesWhatAReplayRead,
     RestsOnAnEviction,
     // When an early reply leaves.
     OneWitnessOfTwoIsEnough,

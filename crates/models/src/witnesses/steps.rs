@@ -229,7 +229,10 @@ impl Witnesses {
         holder.log[holder.durable..].iter().any(|&record| match record {
             Record::Change { request: earlier, result, early } => {
                 let rests_on_it = self.change(earlier).writes(result) & reads != 0;
-                let undermines_it = early && self.change(earlier).reads() & writes != 0;
+                // A replay may have to run once more, although its session's locks are lifted by now.
+                let is_replay = !early && owed >> author(earlier) & 1 == 1;
+                let was_answered = early || is_replay && !self.has(Flaw::OverwritesWhatAReplayRead);
+                let undermines_it = was_answered && self.change(earlier).reads() & writes != 0;
                 if author(earlier) == author(request) {
                     rests_on_it && !early && !self.has(Flaw::RestsOnItsOwnSafeChange)
                 } else if rests_on_it {

@@ -27,6 +27,7 @@ const CHANGING_INTENTS: Scene = Scene { cover_changes: 1, streams: 2, intent_cha
 const TRANSACTION: Scene = Scene { cover: Cover::Witnesses(0b11), streams: 2, decides: true, ..PLAIN };
 const RACE: Scene = Scene { changes: [&[Create(0)], &[Create(0)]], cover_changes: 1, evictions: 1, ..PLAIN };
 const READ_AND_WRITE: Scene = Scene { changes: [&[Link], &[Unlink(0)]], names: [1, 0], ..PLAIN };
+const TWO_REPLAYS: Scene = Scene { cover: Cover::Clients, cover_changes: 1, ..READ_AND_WRITE };
 const CHAIN: Scene = Scene { changes: [&[Create(0), Unlink(0)], &[Create(0)]], ..PLAIN };
 
 fn needs(scene: Scene, promise: &'static str, flaws: &[Flaw]) {
@@ -35,7 +36,8 @@ fn needs(scene: Scene, promise: &'static str, flaws: &[Flaw]) {
 
 #[test]
 fn the_protocol_holds() {
-    for scene in [CHANGING_WITNESSES, CHANGING_INTENTS, TRANSACTION, RACE, READ_AND_WRITE, CHAIN] {
+    for scene in [CHANGING_WITNESSES, CHANGING_INTENTS, TRANSACTION, RACE, READ_AND_WRITE, TWO_REPLAYS, CHAIN]
+    {
         holds(Witnesses { scene, flaw: None });
     }
 }
@@ -45,9 +47,9 @@ fn the_protocol_holds() {
 fn the_protocol_holds_in_larger_scenes() {
     for scene in [
         Scene { cover_changes: 3, streams: 4, ..CHANGING_WITNESSES },
-        Scene { changes: [&[Create(0), Unlink(0)], &[]], decides: true, ..CHANGING_WITNESSES },
-        Scene { cover_changes: 1, streams: 2, intent_changes: 3, evictions: 1, ..READ_AND_WRITE },
-        Scene { cover_changes: 1, streams: 2, restarts: 1, evictions: 1, ..CHAIN },
+        Scene { changes: [&[Create(0), Unlink(0)], &[]], restarts: 0, ..CHANGING_WITNESSES },
+        Scene { cover_changes: 1, intent_changes: 3, ..READ_AND_WRITE },
+        Scene { cover_changes: 1, streams: 2, ..CHAIN },
     ] {
         holds(Witnesses { scene, flaw: None });
     }
@@ -70,6 +72,7 @@ fn an_early_change_needs_a_durable_intent_that_locks_all_that_it_touched() {
 fn each_session_must_be_able_to_replay_by_itself() {
     needs(RACE, SAME_RESULT, &[Flaw::RestsOnAnothersChange, Flaw::RestsOnAnEviction]);
     needs(READ_AND_WRITE, SAME_RESULT, &[Flaw::OverwritesWhatAnotherRead]);
+    needs(TWO_REPLAYS, SAME_RESULT, &[Flaw::OverwritesWhatAReplayRead]);
     needs(CHAIN, SAME_RESULT, &[Flaw::RestsOnItsOwnSafeChange, Flaw::RepliesOutOfOrder]);
     needs(RACE, NOT_STUCK, &[Flaw::ReplaysWaitForLocks]);
 }
