@@ -32,13 +32,18 @@ beyond that forgets the quietest, which is always safe. A successor waits a seco
 
 ## The model
 `crates/models/src/witnesses`, with stateright: three holders, two sessions, two names, and changes that read what they do not write. A deposed holder streams and answers for
-ever, so no rule rests on a lease. Six scenes, of 3,000 to 1.3 million states, take about 20 s of processor time. **Each of 26 rules can be taken out, and a test
+ever, so no rule rests on a lease. Seven scenes, of 3,000 to 1.3 million states, take about 20 s of processor time. **Each of 27 rules can be taken out, and a test
 demands the counter-example.**
 
 Its first version had 22 million states. Two observations cut that to 2.5 million. Whatever a deposed holder writes, it could have written just before the seal. And a
 witness's restart matters only when it is asked.
 
-It found no fault in the smaller design. It did show why three rules that look like caution are needed:
+**A larger scene found one fault, which the code had too.** The conflict rule kept an early change from writing what another's undurable *early* change had read. A replay is
+answered safely, so its reads were not counted. But its session's locks go as soon as it has run, and it may have to run again. If the second holder is lost in the next few
+milliseconds with its witness, another session's early change can be replayed ahead of it, and it gets another result than it was given. That takes 27 steps and two abandoned
+tails, and the six first scenes never changed the cover of a change that reads what it does not write. A reader of the code found it in the same hour. The seventh scene is that case.
+
+The model also shows why three rules that look like caution are needed:
 - With two changes of witnesses in flight, the one *between* counts too. A successor may adopt a tail that holds both, store only the first, and die.
 - A change that follows the eviction of an absent session cannot be early until that eviction is durable. The next holder would take the session back, and replay both.
 - An adopted tail must not forgive replays that were owed since an earlier, abandoned one.
