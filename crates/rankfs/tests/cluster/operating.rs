@@ -60,6 +60,11 @@ async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harne
     let dir = within("a fresh intent", earn_a_fresh_intent(&mut dead)).await;
     let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();
     let id = sessions.iter().find(|at| at["label"] == "raw").unwrap()["client"].as_str().unwrap().to_owned();
+    // Any other server may be its witness, and with one of those left nobody would wait for the client.
+    cluster.pause(&holder);
+    for other in cluster.servers().iter().filter(|other| **other != holder) {
+        cluster.restart(other).await.unwrap();
+    }
     cluster.kill(&holder).await;
 
     let fs = cluster.client().await;
