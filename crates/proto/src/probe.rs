@@ -89,6 +89,10 @@ pub enum Breach {
     ShallowIntents,
     /// A successor takes a roaming session's read grants to be complete.
     UnheededRoaming,
+    /// An early change may write what another session's undurable replay has read.
+    ReplaysReadNothing,
+    /// An intent reaches through a directory that a prepared transaction may move away.
+    IntentsIgnorePreparedMoves,
     /// Others see a change before it is durable.
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.

@@ -132,7 +132,8 @@ impl Coherence {
             // that a prepared transaction gives it.
             let core = Resource::core(top);
             let may_move = self.undurable.hidden_until(core, Some(session)) > durable
-                || locks.holders(core).count(Mode::Exclusive) > 0;
+                || (locks.holders(core).count(Mode::Exclusive) > 0
+                    && !Breach::IntentsIgnorePreparedMoves.planted());
             may_move.then_some(None)
         });
         found.map(Option::flatten)

@@ -101,7 +101,7 @@ impl Rank {
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
-        if early || replay.is_some() {
+        if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }
         if matches!(&request.change, Change::Write { write, .. } if write.is_awaited) {

@@ -21,6 +21,8 @@ pub enum Kind {
     Rmdir,
     Rename,
     MoveDirectory,
+    /// The one way in which another rank's transaction takes a directory from a parent on this one.
+    SwapDirectories,
     Link,
     ChmodDirectory,
     SetAttr,
@@ -62,6 +64,18 @@ impl Kind {
         (Kind::Open, 4),
         (Kind::Sync, 1),
     ];
+
+    /// Besides those.
+    pub const UNDER_INTENTS: &[(Kind, u32)] = &[
+        (Kind::Link, 20),
+        (Kind::Rename, 20),
+        (Kind::MoveDirectory, 10),
+        (Kind::SwapDirectories, 20),
+        (Kind::Mkdir, 10),
+        (Kind::Rmdir, 10),
+        (Kind::ChmodDirectory, 10),
+        (Kind::SetAttr, 10),
+    ];
 }
 
 impl Choices<'_> {
@@ -77,6 +91,10 @@ impl Choices<'_> {
                 Change::Rmdir { dir, name }
             }
             Kind::Rename | Kind::MoveDirectory => self.rename(kind == Kind::MoveDirectory),
+            Kind::SwapDirectories => {
+                let [(from_dir, from_name), (to_dir, to_name)] = [true; 2].map(|it| self.taken_name(it));
+                Change::Rename { from_dir, from_name, to_dir, to_name, mode: RenameMode::Exchange }
+            }
             Kind::Link => Change::Link { file: self.file(), dir: self.dir(), name: self.name() },
             Kind::ChmodDirectory => {
                 let mode = Some(self.dice.one_of(&[0o777, 0o777, 0o1777, 0o775, 0o733, 0o700]));

@@ -70,6 +70,10 @@ impl Known {
         self.lasting += 1;
     }
 
+    pub fn name_directory(&mut self, dir: Handle, name: &str, dice: &mut Dice) {
+        self.name(Named { dir, name: Name::new(name), directory: true }, dice);
+    }
+
     pub fn learn(&mut self, record: &Record, dice: &mut Dice) {
         match (&record.call, record.result()) {
             (Call::Change { change, .. }, _) => {

@@ -1,5 +1,6 @@
 //! One seed's run: a drawn cluster under a drawn workload and drawn faults, then the audit.
 
+mod branches;
 mod bystander;
 mod calls;
 mod hostile;

@@ -9,7 +9,7 @@ use rankfs_rank::Limits;
 
 use super::{
     calls::Kind,
-    storm::{Blow, ToStore},
+    storm::{Blow, ToClient, ToStore},
 };
 use crate::{
     cluster::Shape,
@@ -47,6 +47,8 @@ pub enum Jobs {
     Witnesses,
     /// Any call, while snapshots are taken and removed
     Snapshots,
+    /// Many workers change the same few names in small trees, while holders lose their tails and clients replay in any order
+    Intents,
 }
 
 #[derive(Clone, Debug)]
@@ -99,6 +101,7 @@ impl Plan {
             Jobs::Leases => plan.leases(dice),
             Jobs::Snapshots => plan.snapshots(dice),
             Jobs::Witnesses => plan.witnesses(dice),
+            Jobs::Intents => plan.intents(dice),
         }
     }
 
@@ -123,6 +126,36 @@ impl Plan {
             &[(Kind::Write, 30), (Kind::Rename, 30), (Kind::Unlink, 10), (Kind::MoveDirectory, 5)],
         ));
         Plan { jobs: Jobs::Snapshots, burst: 50, think: dice.one_of(&[millis(2), millis(30)]), ..self }
+    }
+
+    /// Once a journal has jammed, a worker stops at its first call that races. So it takes many to leave a tail in which
+    /// early changes could conflict.
+    fn intents(mut self, dice: &mut Dice) -> Plan {
+        self.blows.push(Blow::FOR_INTENTS);
+        self.shape.ranks = dice.one_of(&[1, 1, 2]);
+        if self.shape.ranks > 1 {
+            self.blows.push((Blow::Client(ToClient::ReplaysAmidATransaction), dice.one_of(&[200, 2000])));
+        }
+        self.shape.standbys = dice.one_of(&[1, 2, 3]);
+        self.shape.witnesses = dice.one_of(&[0, 0, 0, 1]);
+        self.clients.truncate(4);
+        self.clients.iter_mut().for_each(|(_, workers)| *workers = dice.within(1..=3) as usize);
+        self.calls.extend([(Kind::Create, 100), (Kind::Unlink, 100)]);
+        self.calls.extend(swarm(dice, Kind::UNDER_INTENTS));
+        Plan {
+            jobs: Jobs::Intents,
+            spared: None,
+            import: None,
+            most_blows_at_once: dice.one_of(&[1, 1, 2]),
+            burst: 50,
+            think: dice.one_of(&[millis(2), millis(30)]),
+            names: dice.one_of(&[2, 3, 4]),
+            focus: 10,
+            private: 0.0,
+            read_back: dice.one_of(&[0.0, 0.0, 0.2]),
+            initials: false,
+            ..self
+        }
     }
 
     fn zombies(mut self) -> Plan {

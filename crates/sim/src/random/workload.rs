@@ -113,6 +113,9 @@ impl Workload {
         if plan.jobs == Jobs::Large {
             super::large::set_up(cluster, &mut workload.shared, &mut workload.dice);
         }
+        if plan.jobs == Jobs::Intents {
+            super::branches::set_up(cluster, &mut workload.shared, &mut workload.dice);
+        }
         if plan.jobs == Jobs::Sharing {
             let dir = workload.shared.any_dir(&mut workload.dice);
             workload.workers.iter_mut().for_each(|worker| worker.own.keep(dir, None));
@@ -150,7 +153,7 @@ impl Workload {
 
     /// Call after every step.
     pub fn poll(&mut self, cluster: &mut Cluster) {
-        if self.plan.outages > 0.0
+        if (self.plan.outages > 0.0 || self.plan.jobs == Jobs::Intents)
             && cluster.cues().iter().any(|cue| cue.kind == CueKind::Enters(Phase::Active))
         {
             self.look_at_unsafe_changes(cluster);

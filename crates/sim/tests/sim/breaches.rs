@@ -103,12 +103,20 @@ fn no_intent_locks() {
 
 #[test]
 fn no_read_conflicts() {
-    is_noticed_by_script(Breach::NoReadConflicts, shared_directories::remove_a_name_behind_an_early_refusal);
+    is_noticed_among(
+        Jobs::Intents,
+        Breach::NoReadConflicts,
+        shared_directories::remove_a_name_behind_an_early_refusal,
+    );
 }
 
 #[test]
 fn undurable_intents() {
-    is_noticed_by_script(Breach::UndurableIntents, shared_directories::crash_before_an_intent_is_durable);
+    is_noticed_among(
+        Jobs::Intents,
+        Breach::UndurableIntents,
+        shared_directories::crash_before_an_intent_is_durable,
+    );
 }
 
 #[test]
@@ -118,7 +126,24 @@ fn unheeded_roaming() {
 
 #[test]
 fn shallow_intents() {
-    is_noticed_by_script(Breach::ShallowIntents, shared_directories::lose_a_change_deep_in_a_subtree);
+    is_noticed_among(
+        Jobs::Intents,
+        Breach::ShallowIntents,
+        shared_directories::lose_a_change_deep_in_a_subtree,
+    );
+}
+
+/// Chance takes too many seeds for this suite.
+#[test]
+fn rarer_breaches_of_the_rules_for_intents() {
+    is_noticed_by_script(
+        Breach::ReplaysReadNothing,
+        shared_directories::remove_a_name_behind_a_replayed_refusal,
+    );
+    is_noticed_by_script(
+        Breach::IntentsIgnorePreparedMoves,
+        shared_directories::lose_a_change_below_a_prepared_move,
+    );
 }
 
 #[test]

@@ -38,6 +38,12 @@ fn sixty_seeds_of_jobs_that_share_a_directory_pass() {
 }
 
 #[test]
+fn thirty_seeds_in_which_clients_replay_in_any_order_pass() {
+    let total = all_pass(0..30, Jobs::Intents);
+    assert!(total.takeovers > 40 && total.early_replies > 2000, "too tame: {total:?}");
+}
+
+#[test]
 fn thirty_seeds_of_long_outages_pass() {
     // Any change to the protocol deals these seeds anew, and they average little more evictions than it asks for.
     // So if they fall short, thirty more must pass too.

@@ -130,8 +130,7 @@ fn a_change_is_not_early_while_anothers_early_change_rests_on_what_it_writes() {
 }
 
 /// A's replay is undurable when B is let into the directory, so a second crash has both replayed in any order.
-#[test]
-fn a_change_is_not_early_while_anothers_replay_rests_on_what_it_writes() {
+pub fn remove_a_name_behind_a_replayed_refusal() {
     let (mut scene, dir, _) = share();
     scene.add_server();
     scene.stall_journal(0);
@@ -156,6 +155,11 @@ fn a_change_is_not_early_while_anothers_replay_rests_on_what_it_writes() {
     scene.lift(away);
     scene.finish(refusal);
     scene.end();
+}
+
+#[test]
+fn a_change_is_not_early_while_anothers_replay_rests_on_what_it_writes() {
+    remove_a_name_behind_a_replayed_refusal();
 }
 
 /// The third change follows the one that earned the intent at once, so a crash can lose both.
@@ -209,8 +213,7 @@ fn an_intent_for_a_subtree_covers_links_and_anothers_files_and_locks_all_below_i
 }
 
 /// A successor learns the outcome before it serves anybody, and then finds the directory outside the intent.
-#[test]
-fn an_intent_does_not_reach_through_a_directory_that_a_prepared_transaction_moves() {
+pub fn lose_a_change_below_a_prepared_move() {
     let mut scene = Scene::new(2, 1);
     let (top, far) = (scene.own_dir(C, 0), scene.dirs[1]);
     let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
@@ -238,6 +241,11 @@ fn an_intent_does_not_reach_through_a_directory_that_a_prepared_transaction_move
     scene.lift(away);
     scene.finish(look);
     scene.end();
+}
+
+#[test]
+fn an_intent_does_not_reach_through_a_directory_that_a_prepared_transaction_moves() {
+    lose_a_change_below_a_prepared_move();
 }
 
 /// To the rank, the directories that have had the path in turn look like branches of the one above it.

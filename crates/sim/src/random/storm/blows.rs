@@ -100,6 +100,10 @@ pub enum ToClient {
     MissesRevokes,
     /// Every absent one is back in a moment.
     Returns,
+    /// A holder loses its tail and its witnesses, and clients come back one by one. Often its successor fares the same.
+    ReplaysInAnyOrder,
+    /// The same, for a holder that has prepared a transaction and not heard the outcome.
+    ReplaysAmidATransaction,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,6 +182,9 @@ impl Blow {
     pub const FOR_ZOMBIES: (Blow, u32) = (Blow::Network(ToNetwork::StrandAlone), 1000);
 
     /// Besides the first.
+    pub const FOR_INTENTS: (Blow, u32) = (Blow::Client(ToClient::ReplaysInAnyOrder), 1000);
+
+    /// Besides the first.
     pub const FOR_LEASES: (Blow, u32) = (Blow::Client(ToClient::MissesRevokes), 400);
 
     /// Besides the first.
@@ -216,7 +223,7 @@ impl Blow {
 pub(super) struct Target {
     pub server: NodeId,
     pub client: NodeId,
-    monitor: NodeId,
+    pub monitor: NodeId,
     pub ways: Ways,
     pub lasts: Duration,
 }
@@ -425,6 +432,8 @@ impl Storm {
                 self.agenda.add(time, Due::Strike(Blow::Server(blow), [target.server; 2]));
                 return self.inflict(cluster, cut_off, lasts);
             }
+            ToClient::ReplaysInAnyOrder => return self.lose_a_tail(cluster, target),
+            ToClient::ReplaysAmidATransaction => return self.lose_a_tail_in_doubt(cluster, target),
             ToClient::Returns => {
                 let time = cluster.now() + self.dice.any_scale(millis(1), seconds(2));
                 let faults = cluster.faults_of(&cluster.clients);

@@ -1,11 +1,12 @@
 //! Aims faults. Each lies in wait for some step of a protocol, and hits a node that has just taken part in it.
 
 mod blows;
+mod replays;
 mod witnesses;
 
 use std::time::Duration;
 
-pub use blows::{Blow, ToStore};
+pub use blows::{Blow, ToClient, ToStore};
 use rankfs_proto::{
     Instant, RankId,
     control::{Action, Phase},
