@@ -11,6 +11,11 @@ use super::jobs::JobKind;
 pub const SLOTS: usize = 4;
 const SHARED_CELLS: u8 = 24;
 const PRIVATE_CELLS: u8 = 6;
+/// Few enough for clients to meet, and enough for most of their changes to be early.
+const DEEP_CELLS: u8 = 24;
+const BRANCHES: u8 = 6;
+/// So many that a client's intent for one has been dropped by the time that it comes round again.
+const ISLANDS: u8 = 32;
 const JOB_DIRECTORIES: u64 = 4;
 
 /// One of a cell's names.
@@ -28,6 +33,10 @@ pub enum Cell {
     Probe(RankId),
     /// One file in each of the shared directories. The library resizes them, and mounts read them.
     Resized,
+    /// In a directory of its own, deep in one tree. Everyone changes it, under an intent for that whole tree.
+    Deep(u8),
+    /// In a directory of its own, to which one client comes now and then, and has to earn an intent anew.
+    Island(Seat, u8),
 }
 
 /// What a cell's names are used for, and so what their values are.
@@ -49,7 +58,7 @@ impl Cell {
     pub fn usage(self) -> Use {
         let index = match self {
             Cell::Shared(index) | Cell::Private(_, index) => index,
-            Cell::Probe(_) => return Use::Files,
+            Cell::Probe(_) | Cell::Deep(_) | Cell::Island(..) => return Use::Files,
             Cell::Resized => return Use::Lengths,
         };
         match index % 6 {
@@ -64,7 +73,7 @@ impl Cell {
         match self {
             Cell::Shared(index) => format!("n{index}"),
             Cell::Private(seat, index) => format!("c{seat}.n{index}.{slot}"),
-            Cell::Probe(_) => format!("n.{slot}"),
+            Cell::Probe(_) | Cell::Deep(_) | Cell::Island(..) => format!("n.{slot}"),
             Cell::Resized => "resized".into(),
         }
     }
@@ -83,6 +92,8 @@ impl fmt::Display for Cell {
             Cell::Private(seat, index) => write!(f, "private*/c{seat}.n{index}.*"),
             Cell::Probe(rank) => write!(f, "probe{rank}/n.*"),
             Cell::Resized => write!(f, "shared*/resized"),
+            Cell::Deep(index) => write!(f, "tree/branch*/leaf{index}/n.*"),
+            Cell::Island(seat, index) => write!(f, "islands/c{seat}.{index}/n.*"),
         }
     }
 }
@@ -97,6 +108,8 @@ pub struct Layout {
     pub mounts: Seat,
     /// All the private cells are in one directory, where all have intents at once.
     pub together: bool,
+    /// There are deep cells and islands too, which the library's clients work on.
+    pub wandering: bool,
     /// The kinds of job that write and read contents.
     pub jobs: Vec<JobKind>,
     /// The size of the large jobs, in percent.
@@ -112,10 +125,26 @@ impl Layout {
         (0..PRIVATE_CELLS).map(|index| Cell::Private(seat, index)).collect()
     }
 
+    pub fn deep_cells() -> Vec<Cell> {
+        (0..DEEP_CELLS).map(Cell::Deep).collect()
+    }
+
+    /// None for a seat that has a mount.
+    pub fn islands(&self, seat: Seat) -> Vec<Cell> {
+        let count = if self.wandering && seat >= self.mounts { ISLANDS } else { 0 };
+        (0..count).map(|index| Cell::Island(seat, index)).collect()
+    }
+
+    /// Those that have a directory each.
+    pub fn outlying_cells(&self) -> Vec<Cell> {
+        let islands = (0..self.seats).flat_map(|seat| self.islands(seat));
+        Layout::deep_cells().into_iter().filter(|_| self.wandering).chain(islands).collect()
+    }
+
     pub fn cells(&self) -> Vec<Cell> {
         let private = (0..self.seats).flat_map(Layout::private_cells);
         let others = (0..self.ranks).map(Cell::Probe).chain([Cell::Resized]);
-        Layout::shared_cells().into_iter().chain(private).chain(others).collect()
+        Layout::shared_cells().into_iter().chain(private).chain(others).chain(self.outlying_cells()).collect()
     }
 
     pub fn directory(&self, cell: Cell, slot: Slot) -> String {
@@ -124,6 +153,8 @@ impl Layout {
             Cell::Private(..) if self.together => format!("{}/private", self.root),
             Cell::Private(seat, _) => format!("{}/private{seat}", self.root),
             Cell::Probe(rank) => format!("{}/probe{rank}", self.root),
+            Cell::Deep(index) => format!("{}/tree/branch{}/leaf{index}", self.root, index % BRANCHES),
+            Cell::Island(seat, index) => format!("{}/islands/c{seat}.{index}", self.root),
         }
     }
 

@@ -40,6 +40,9 @@ pub struct LoadArgs {
     /// Put every client's own names in one directory, rather than in one each
     #[arg(long)]
     together: bool,
+    /// Also have the library's clients wander over many directories, so that they keep earning intents, and race under them
+    #[arg(long)]
+    wandering: bool,
     /// Run only these jobs on file contents and sealed trees, on each mount and in two clients of the C library [default: all]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     jobs: Vec<JobKind>,
@@ -200,6 +203,7 @@ impl Load {
             seats: args.clients + mounts,
             mounts,
             together: args.together,
+            wandering: args.wandering,
             jobs: jobs.to_vec(),
             job_scale: args.job_scale,
         };

@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::Result;
 use rankfs_admin::{Admin, check, subtree};
 use rankfs_client::Paths;
-use rankfs_proto::control::Action;
+use rankfs_proto::{control::Action, ops::SetAttr};
 use tokio::time::timeout;
 
 use super::{
@@ -47,6 +47,13 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
             paths.mkdir(format!("{directory}/ballast{number}"), 0o755).await?;
         }
     }
+    for cell in layout.outlying_cells() {
+        make_with_parents(&paths, &layout.directory(cell, 0)).await?;
+        if let Cell::Island(..) = cell {
+            // An intent never grows past a change of owner.
+            paths.setattr(layout.directory(cell, 0), SetAttr { uid: Some(1), ..SetAttr::default() }).await?;
+        }
+    }
     for slot in 0..SLOTS {
         paths.create(layout.lock_file(slot), 0o644).await?;
         for cell in layout.cells().into_iter().filter(|cell| cell.usage().is_lasting()) {
@@ -54,6 +61,15 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
         }
     }
     Ok(paths.client().close().await?)
+}
+
+async fn make_with_parents(paths: &Paths, directory: &str) -> Result<()> {
+    for end in directory.match_indices('/').map(|(at, _)| at).chain([directory.len()]) {
+        if paths.lstat(&directory[..end]).await.is_err() {
+            paths.mkdir(&directory[..end], 0o755).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Reads every name from a new session, as the last calls of the history, and runs `rankfs check`.

@@ -62,6 +62,10 @@ enum Job {
     /// Writes, unlinks and locks those files on the same mount.
     Disturb(Seat),
     Probe(Cell),
+    /// Changes the deep cells, and reads nothing, since a read would wait for a jammed journal.
+    Wander,
+    /// Makes all of an island's names at once, so that some follow the change that earns the intent.
+    Visit(Seat),
 }
 
 impl Job {
@@ -70,6 +74,8 @@ impl Job {
         Duration::from_millis(match self {
             Job::WorkAlone(_) | Job::Chown(_) => 2,
             Job::Contend => 6,
+            Job::Wander => 40,
+            Job::Visit(_) => 200,
             Job::Count(_) | Job::Inspect(_) | Job::Measure | Job::Disturb(_) => 10,
             Job::Recount => 20,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
@@ -92,6 +98,11 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
             &[Job::Recount, Job::Chown(seat)],
             &(0..layout.seats).filter(|&other| other != seat).map(Job::Inspect).collect::<Vec<_>>(),
             &if mount.is_some() { [Job::Measure, Job::Disturb(seat)].repeat(2) } else { vec![Job::Resize] },
+            &if layout.islands(seat).is_empty() {
+                vec![]
+            } else {
+                vec![Job::Wander, Job::Wander, Job::Wander, Job::Visit(seat)]
+            },
         ]
         .concat(),
         None => (0..layout.ranks).map(|rank| Job::Probe(Cell::Probe(rank))).collect(),
@@ -103,9 +114,9 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
     let session = Session::new(interface, layout, recorder);
     let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
     let mut seeds = StdRng::seed_from_u64(seed);
-    let workers = jobs
-        .into_iter()
-        .map(|job| (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds), map_version: 0 }));
+    let workers = jobs.into_iter().map(|job| {
+        (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds), map_version: 0, visits: 0 })
+    });
     join_all(workers.map(async |(job, mut worker)| {
         while !input.is_finished() {
             worker.take_turn(job).await;
@@ -133,6 +144,7 @@ struct Worker<'a> {
     random: StdRng,
     /// That of the last inspection.
     map_version: u64,
+    visits: usize,
 }
 
 impl Worker<'_> {
@@ -176,6 +188,15 @@ impl Worker<'_> {
                 self.session
                     .hold_lock(slot, self.random.random_range(Duration::ZERO..Duration::from_secs(1)))
                     .await
+            }
+            Job::Wander => self.work(&Layout::deep_cells(), 1.0).await,
+            Job::Visit(seat) => {
+                let islands = self.session.layout.islands(seat);
+                self.visits += 1;
+                let island = islands[self.visits % islands.len()];
+                for op in [Op::Make, Op::Remove] {
+                    join_all((0..SLOTS).map(|slot| self.session.call(island, op(slot)))).await;
+                }
             }
             Job::Probe(cell) => {
                 for op in [Op::Make(slot), Op::Read(slot), Op::Remove(slot)] {
@@ -224,7 +245,7 @@ impl Worker<'_> {
         }
         // A wait for contents would hold up this client's other jobs.
         let cells = Layout::private_cells(seat).into_iter().filter(|cell| cell.usage() != Use::Contents);
-        join_all(cells.map(async |cell| {
+        join_all(cells.chain(self.session.layout.islands(seat)).map(async |cell| {
             for slot in 0..SLOTS {
                 self.session.call(cell, Op::Read(slot)).await;
             }

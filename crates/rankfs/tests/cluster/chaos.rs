@@ -82,6 +82,14 @@ fn nobody_has_seen_the_changes_that_are_lost() {
     });
 }
 
+/// The run that must notice a breach of the rules for intents, with the safeguards in place.
+#[test]
+#[ignore = "slow"]
+fn wanderers_replay_what_they_were_told() {
+    let words = "--no-jobs --seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
+    chaos("", words, |kept, report| kept && report["faults"].as_u64() > Some(0));
+}
+
 /// Makes a test of each planted breach, which must get this verdict from a run with these options.
 macro_rules! is_noticed {
     ($($(#[$attribute:meta])* $test:ident: $breach:ident => $promise:ident, $words:literal;)+) => {$(
@@ -112,6 +120,9 @@ is_noticed! {
     #[ignore = "slow"] one_witness_of_two_is_noticed: OneWitnessOfTwo => Linearizable, "--seconds 60 --store rados --overlap 1 --faults kill-past-witness --witnesses 2";
     #[ignore = "slow"] a_witness_with_no_memory_is_noticed: RestartedWitnessAnswers => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
     #[ignore = "slow"] a_forgotten_debt_is_noticed: NothingOwed => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
+    #[ignore = "slow"] a_change_behind_an_early_refusal_is_noticed: NoReadConflicts => Linearizable, "--seconds 60 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
+    #[ignore = "slow"] an_undurable_intent_is_noticed: UndurableIntents => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
+    #[ignore = "slow"] a_shallow_intent_is_noticed: ShallowIntents => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
     #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
