@@ -12,6 +12,7 @@
 
 mod database;
 mod failure;
+mod fences;
 mod follower;
 mod format;
 pub mod fuzz;

@@ -37,6 +37,8 @@ pub enum Object {
     Manifest,
     /// Exists once the rank has been formatted, so that a lost manifest is not taken for a new rank.
     Formatted,
+    /// Empty. Only its epoch matters.
+    Fence(u8),
     Segment(Id),
     /// Empty. An administrator has consented to the loss of exactly these bytes.
     Abandoned(Tail),
@@ -64,6 +66,7 @@ impl Objects {
         match object {
             Object::Manifest => format!("{prefix}manifest"),
             Object::Formatted => format!("{prefix}formatted"),
+            Object::Fence(number) => format!("{prefix}fence.{number}"),
             Object::Segment(id) => format!("{prefix}journal.{:08}.{:08}", id.epoch, id.number),
             Object::Abandoned(Tail { segment: id, offset, end }) => {
                 format!("{prefix}abandoned.{:08}.{:08}.{offset}-{end}", id.epoch, id.number)

@@ -61,6 +61,8 @@ pub enum Breach {
     IgnoredFence,
     /// A holder answers without its lease, and a successor does not outwait it.
     NoLease,
+    /// A successor leaves one of the rank's fences unsealed.
+    UnsealedFence,
     /// A retry runs again.
     NoResults,
     /// A change is called safe before it is durable.

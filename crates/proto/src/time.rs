@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub const DRIFT_PERCENT: u32 = 5;
 
-/// A holder may say what it knew up to this long after it sent its last successful append.
+/// A holder may say what it knew up to this long after it sent its last successful append, or a read
+/// that found one of its fences unsealed.
 pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
 /// A client may use what a rank has leased to it for this long after it sent the last query that the rank has
 /// answered. So this is also how long a dead client can hold up a change.
@@ -57,6 +58,11 @@ pub struct Instant(pub u64);
 
 impl Instant {
     pub const NEVER: Instant = Instant(u64::MAX);
+
+    /// Never earlier than the clock's beginning.
+    pub fn minus(self, duration: Duration) -> Instant {
+        Instant(self.0.saturating_sub(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Instant {

@@ -139,8 +139,7 @@ impl Session {
     /// Answers renew the lease, unless they are slow. Then each cache hit would become one more request for a rank
     /// that is behind already. So a session whose queries wait asks for renewals, which skip the rank's queue.
     fn renewal_wanted_at(&self) -> Option<Instant> {
-        let half_spent =
-            Instant(self.cache.lease_end().0.saturating_sub((CACHE_LEASE / 2).as_nanos() as u64));
+        let half_spent = self.cache.lease_end().minus(CACHE_LEASE / 2);
         (!self.asked.is_empty()).then(|| half_spent.max(self.busy_since + OVERDUE))
     }
 

@@ -96,7 +96,11 @@ impl<L: Ledger> Database<L> {
                 || self.compactions.is_writing(id)
         };
         let in_use = match object {
-            Object::Manifest | Object::Formatted | Object::Abandoned(_) | Object::Pack(_) => true,
+            Object::Manifest
+            | Object::Formatted
+            | Object::Fence(_)
+            | Object::Abandoned(_)
+            | Object::Pack(_) => true,
             Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),
             Object::Table(id, part) => is_unfinished(id) || self.rows.tables.use_object(id, part),

@@ -13,6 +13,7 @@ use super::{Database, Packs, checkpoint::Written, scrub::Purpose, throttle::SLOW
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
+    fences::Reading,
     journal::frame::Handover,
     memory::Merged,
     objects::{Id, Object},
@@ -66,6 +67,7 @@ impl Lane {
 
 pub enum Finished {
     Append(Fallible<()>),
+    Fence(Reading),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
     FetchedForSnapshot(SnapshotId, Fetched),
@@ -104,6 +106,11 @@ impl<L: Ledger> Database<L> {
             jobs.run(self.journal.send(), Finished::Append);
             if framed && upkeep && is_open(Lane::Checkpoint) {
                 self.begin_checkpoint(jobs);
+            }
+        }
+        if upkeep && self.fences.next_read_at(&self.journal) <= now {
+            for job in self.fences.read(now, &self.objects, self.last_id.epoch) {
+                jobs.run(job, Finished::Fence);
             }
         }
         let had_warmed = self.has_warmed();
@@ -148,9 +155,10 @@ impl<L: Ledger> Database<L> {
         let newly_warmed = (self.has_warmed() && !had_warmed).then_some(now);
         let append = is_open(Lane::Append).then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
+        let fences = upkeep.then(|| self.fences.next_read_at(&self.journal));
         pauses
             .into_iter()
-            .chain([newly_warmed, append, spare])
+            .chain([newly_warmed, append, spare, fences])
             .flatten()
             .fold(now + SLOW_APPEND, Instant::min)
     }
@@ -162,6 +170,7 @@ impl<L: Ledger> Database<L> {
         }
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
+            Finished::Fence(reading) => return self.fences.was_read(reading),
             Finished::Space(result) => return self.space_measured(result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {

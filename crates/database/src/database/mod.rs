@@ -26,7 +26,10 @@ use jobs::Lane;
 pub use packs::ContentsRoom;
 use packs::Packs;
 use publish::Publisher;
-use rankfs_proto::Instant;
+use rankfs_proto::{
+    Instant,
+    time::{HOLDER_LEASE, Latency},
+};
 use rankfs_store::Guard;
 pub use read::Wanted;
 use scrub::Scrub;
@@ -37,6 +40,7 @@ use space::SpaceWatch;
 use crate::{
     Cold, Halt, Key, Ledger, Packing, Seq, Tuning, Value,
     failure::Backoff,
+    fences::Fences,
     format::{filter::Hashed, row::Row},
     journal::{Chain, Position, Writer, frame::Handover},
     manifest::Checkpoint,
@@ -62,6 +66,7 @@ pub struct Database<L: Ledger> {
     rows: Rows,
     packs: Packs,
     journal: Writer,
+    fences: Fences,
     checkpoints: Checkpoints,
     compactions: Compactions,
     space: SpaceWatch,
@@ -113,6 +118,8 @@ pub struct Inheritance<L: Ledger> {
     /// The manifest's, as is the guard.
     pub reached: Position,
     pub guard: Guard,
+    /// Every fence was sealed by then.
+    pub fenced_at: Instant,
     /// The last name of a segment that the takeover may have tried to create.
     pub claim: Id,
 }
@@ -133,6 +140,7 @@ impl<L: Ledger> Database<L> {
             checkpoint,
             reached,
             guard,
+            fenced_at,
             claim,
         } = inherited;
         let (at, end) = (chain.at, chain.end.expect("the journal's end was sealed"));
@@ -157,6 +165,7 @@ impl<L: Ledger> Database<L> {
             packs: Packs::new(packing, &objects, catalog, &snapshots, &tuning),
             snapshots: SnapshotKeeper::new(snapshots),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
+            fences: Fences::default(),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),
@@ -165,7 +174,7 @@ impl<L: Ledger> Database<L> {
             publisher: Publisher::new(guard, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             last_id: Id { epoch: guard.epoch, number: 0 },
-            sealed_at: (!no_lease).then_some(end.sealed_at),
+            sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
             handing_over: false,
             largest_record: 0,
             backoffs: Default::default(),
@@ -250,7 +259,16 @@ impl<L: Ledger> Database<L> {
 
     /// It lies in the past until the first append is back, and from the moment of a handover or a halt.
     pub fn lease_end(&self) -> Instant {
-        if self.handing_over || self.halt.is_some() { Instant(0) } else { self.journal.lease_end }
+        if self.handing_over || self.halt.is_some() {
+            Instant(0)
+        } else {
+            self.journal.lease_end.max(self.fences.lease_end())
+        }
+    }
+
+    /// When the last append that has succeeded was sent, and how long appends have been taking.
+    pub fn appends(&self) -> (Instant, Latency) {
+        (self.journal.lease_end.minus(HOLDER_LEASE), self.journal.latency)
     }
 
     /// Any predecessor's lease began before this. `None` if the rank is new, or was handed over.

@@ -1,10 +1,11 @@
 //! A standby's view of a rank: it tails the journal, verifies it, and can take over.
 //!
-//! Taking over is tailing with a seal before each read. It is complete when the manifest was read after
-//! its seal, and a segment that was read after its seal names no next.
+//! Taking over is tailing with a seal before each read. It is complete when the fences are sealed, the manifest was read
+//! after its seal, and a segment that was read after its seal names no next.
 
 mod replay;
 
+use futures::future::join;
 use rankfs_proto::{Epoch, Instant, RankId, machine::Job, mark};
 use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
@@ -13,6 +14,7 @@ use crate::{
     Database, Done, Halt, Ledger, Packing, Tuning,
     database::Inheritance,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
+    fences,
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
     memory::{Merged, RowCache},
@@ -47,6 +49,8 @@ struct KnownManifest {
     contents: Manifest,
     guard: Guard,
     access: Access,
+    /// If it is sealed, the fences were too by this time.
+    read_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -168,7 +172,7 @@ impl<L: Ledger> Follower<L> {
     /// Panics unless [`is_ready`](Self::is_ready).
     pub fn into_database(mut self) -> Database<L> {
         assert!(self.is_ready(), "the takeover is not complete");
-        let KnownManifest { contents, guard, .. } = self.manifest.expect("it is ready");
+        let KnownManifest { contents, guard, read_at, .. } = self.manifest.expect("it is ready");
         let (chain, ledger) = self.replay.and_then(Replay::into_parts).expect("it is ready");
         self.rows.forget_jobs();
         let (objects, tuning, rows) = (self.objects, self.tuning, self.rows);
@@ -186,6 +190,7 @@ impl<L: Ledger> Follower<L> {
             checkpoint: contents.checkpoint,
             reached: contents.reached,
             guard,
+            fenced_at: read_at,
             claim: self.claim.expect("it is ready"),
         })
     }
@@ -198,7 +203,11 @@ impl<L: Ledger> Follower<L> {
                 self.reading_manifest = Some(Access::Sealed);
                 *claim = claim.next();
                 let first_segment = *claim;
-                let job = Job::light(async move { Manifest::claim(&objects, first_segment).await.map(Some) });
+                let job = Job::light(async move {
+                    let fenced = fences::seal_all(&objects, first_segment.epoch);
+                    let (claimed, fenced) = join(Manifest::claim(&objects, first_segment), fenced).await;
+                    claimed.and_then(|claimed| fenced.map(|()| Some(claimed)))
+                });
                 jobs.run(job, |result| Finished::Manifest(Access::Sealed, result));
             }
             return;
@@ -218,7 +227,9 @@ impl<L: Ledger> Follower<L> {
             (Finished::Manifest(access, result), _) => {
                 self.reading_manifest = None;
                 match result? {
-                    Some((contents, guard)) => self.adopt(KnownManifest { contents, guard, access }),
+                    Some((contents, guard)) => {
+                        self.adopt(KnownManifest { contents, guard, access, read_at: now })
+                    }
                     None => self.rest_until = now + self.tuning.tail_every,
                 }
             }

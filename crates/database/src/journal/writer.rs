@@ -8,7 +8,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+use rankfs_proto::{
+    Epoch, Instant,
+    machine::Job,
+    mark,
+    probe::Breach,
+    time::{HOLDER_LEASE, Latency},
+};
 use rankfs_store::Guard;
 
 use super::{
@@ -45,6 +51,7 @@ pub struct Writer {
     pub framed: Position,
     pub durable: Position,
     pub lease_end: Instant,
+    pub latency: Latency,
     /// Those that the latest checkpoint needs, in order.
     segments: Vec<Id>,
     torn_from: Option<u64>,
@@ -92,6 +99,7 @@ impl Writer {
             framed,
             durable: at,
             lease_end: Instant(0),
+            latency: Latency::default(),
             segments,
             torn_from: (at.offset < end.offset).then_some(at.offset),
             append: None,
@@ -185,7 +193,10 @@ impl Writer {
         let append = self.append.as_mut().expect("an append was running");
         append.running = false;
         match result {
-            Ok(()) => self.lease_end = append.first_sent + HOLDER_LEASE,
+            Ok(()) => {
+                self.lease_end = append.first_sent + HOLDER_LEASE;
+                self.latency.record(now - append.first_sent);
+            }
             Err(Failure::Fenced) if Breach::IgnoredFence.planted() => {}
             Err(failure) => return Err(failure),
         }

@@ -8,6 +8,8 @@
 //! that the lease did cover the moment at which the message was made. A deposed holder's appends all fail, so its
 //! messages never leave. With a prompt store nothing waits.
 
+use std::time::Duration;
+
 use rankfs_proto::{
     Instant,
     probe::Breach,
@@ -18,14 +20,16 @@ use rankfs_proto::{
 pub struct Lease {
     /// As of the last look at the database.
     end: Instant,
+    /// When the last append that has succeeded was sent.
+    last_append: Instant,
     appends: Latency,
 }
 
 impl Lease {
     /// Whether the store has stopped answering, as opposed to being as slow as it has been lately.
     pub fn is_stalled(&self, now: Instant) -> bool {
-        // The lease dates from when the last append was sent, and the next is back two appends after that.
-        now >= self.end + 2 * self.appends.usual()
+        // The next append is back two appends after the last was sent.
+        now >= self.last_append + HOLDER_LEASE + 2 * self.appends.usual()
     }
 
     /// Whether appends take so long that every message waits for one.
@@ -43,12 +47,14 @@ impl Lease {
     }
 
     /// Takes the database's word for the lease's end, and returns whether that is later than it was.
-    pub fn extend(&mut self, now: Instant, end: Instant) -> bool {
-        let is_later = end > std::mem::replace(&mut self.end, end);
-        if is_later {
-            self.appends.record(now + HOLDER_LEASE - end);
-        }
-        is_later
+    pub fn extend(&mut self, end: Instant, appends: (Instant, Latency)) -> bool {
+        (self.last_append, self.appends) = appends;
+        end > std::mem::replace(&mut self.end, end)
+    }
+
+    /// For how long it has been over, as far as the holder knows.
+    pub fn lacking(&self, now: Instant) -> Duration {
+        if Breach::NoLease.planted() { Duration::ZERO } else { now - self.end }
     }
 
     pub fn covers(&self, made: Option<Instant>) -> bool {

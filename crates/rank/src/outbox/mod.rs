@@ -135,9 +135,10 @@ impl Outbox {
     }
 
     /// Sends all that the last append, or the last word from a witness, allows.
-    pub fn advance(&mut self, now: Instant, db: &Database<Ledger>) {
+    pub fn advance(&mut self, db: &Database<Ledger>) {
         self.witnesses.set_durable(db.durable());
-        let (is_renewed, covered) = (self.lease.extend(now, db.lease_end()), self.witnesses.covered());
+        let (is_renewed, covered) =
+            (self.lease.extend(db.lease_end(), db.appends()), self.witnesses.covered());
         if covered != std::mem::replace(&mut self.covered, covered) || is_renewed {
             self.lines.advance(
                 |needs| self.lease.covers(needs.made) && needs.record <= covered,

@@ -211,7 +211,7 @@ impl Rank {
     }
 
     fn notice_database(&mut self) {
-        self.cx.outbox.advance(self.cx.now.instant, &self.cx.db);
+        self.cx.outbox.advance(&self.cx.db);
         if self.durable < self.cx.db.durable() {
             self.durable = self.cx.db.durable();
             self.coherence.became_durable(self.durable);

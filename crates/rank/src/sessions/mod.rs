@@ -16,6 +16,7 @@ use rankfs_proto::{
     Identity, Instant, RankId, Role, Timestamp,
     machine::Conn,
     session::{Acked, Request, RequestId, ToClient},
+    time::outwait,
 };
 use rustc_hash::FxHashMap;
 
@@ -173,7 +174,10 @@ impl Sessions {
             if record.is_some_and(|record| record.results.keys().any(|&id| acked.covers(id))) {
                 cx.db.commit_unhurried([], [Edit::Ack { session: no, acked }]);
             }
-            cx.send(conn, ToClient::Renewed { sent, lease: Some(length) });
+            // It counts only from when the holder's own lease ended, if that has. So it need not wait for an append,
+            // and hold up the replies behind it.
+            let length = length.checked_sub(outwait(cx.outbox.lease().lacking(cx.now.instant)));
+            cx.send_without_lease(conn, ToClient::Renewed { sent, lease: length });
         }
         if !lease || !cx.has_lease() {
             cx.outbox.send_at_once(conn, ToClient::Renewed { sent, lease: None });

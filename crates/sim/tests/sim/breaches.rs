@@ -52,6 +52,12 @@ fn no_lease() {
 }
 
 #[test]
+fn unsealed_fence() {
+    let script = fencing::read_from_a_deposed_holder_whose_journal_hangs;
+    is_noticed_among(Jobs::Zombies, Breach::UnsealedFence, script);
+}
+
+#[test]
 fn no_results() {
     is_noticed(Breach::NoResults, exactly_once::retry_after_two_takeovers);
 }

@@ -4,7 +4,7 @@ use rankfs_proto::{Kind, control::Phase};
 use rankfs_sim::{
     cluster::{Fault, Ways},
     dice::{millis, seconds},
-    world::{NodeId, STORE},
+    world::{NodeId, Objects, STORE},
 };
 
 use crate::scene::*;
@@ -82,6 +82,54 @@ fn a_successor_outwaits_the_lease_of_a_holder_that_still_serves() {
         }
         scene.end();
     }
+}
+
+/// Some of the fences hang too, as if on the same disk.
+#[test]
+fn a_journal_that_hangs_stops_only_what_needs_it() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, own) = (scene.dirs[0], scene.own_dir(A, 0));
+    (0..3).for_each(|number| _ = scene.by(A).change(create(own, &format!("earns{number}"))));
+    // A new session needs the store.
+    scene.exists(C, dir, "absent");
+    let hangs =
+        ["journal", "fence.0", "fence.1"].map(|it| scene.inflict(Fault::StoreStall(Objects::Named(it))));
+    let needs_it = scene.begin(B, create(dir, "safe"));
+    for number in 0..14 {
+        scene.stays_blocked(needs_it, millis(500));
+        let began = scene.now();
+        assert!(!scene.exists(C, dir, "absent"));
+        scene.early(A, create(own, &format!("f{number}")));
+        assert!(scene.now() - began < millis(20));
+    }
+    hangs.into_iter().for_each(|hang| scene.lift(hang));
+    scene.finish(needs_it);
+    scene.end();
+}
+
+/// It learns nothing from its appends, and goes on reading the fences.
+pub fn read_from_a_deposed_holder_whose_journal_hangs() {
+    for is_slow_to_seal in [false, true] {
+        let mut scene = Scene::new(1, 1);
+        let dir = scene.dirs[0];
+        assert!(!scene.exists(C, dir, "new"));
+        let old = depose_unawares(&mut scene, C);
+        scene.inflict(Fault::StoreStall(Objects::JournalsFrom(old)));
+        let slow = is_slow_to_seal.then(|| scene.inflict(Fault::StoreStall(Objects::Named("fence.3"))));
+        scene.expect("a takeover", seconds(10), |cluster| cluster.holder(0) != Some(old));
+        scene.begin(A, create(dir, "new"));
+        for step in 0..150 {
+            slow.filter(|_| step == 60).into_iter().for_each(|slow| scene.lift(slow));
+            scene.begin_lookup(C, dir, "new");
+            scene.run_for(millis(20));
+        }
+        scene.end();
+    }
+}
+
+#[test]
+fn the_fences_give_a_deposed_holder_no_lease() {
+    read_from_a_deposed_holder_whose_journal_hangs();
 }
 
 pub fn write_through_a_deposed_holder() {

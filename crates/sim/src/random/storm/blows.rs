@@ -319,9 +319,18 @@ impl Storm {
                     lasts = PAST_CACHE_LEASE;
                 }
                 self.inflict(cluster, target.cut(client, informants), lasts);
+                // It may keep all of the store but its journal, and so be able to read the fences.
+                let keeps_fences = blow == ToNetwork::StrandAlone && self.dice.chance(0.3);
+                if keeps_fences {
+                    self.inflict(cluster, Fault::StoreStall(Objects::JournalsFrom(server)), lasts);
+                }
                 target.cut(
                     server,
-                    cluster.others(server, true).into_iter().filter(|&node| node != client).collect(),
+                    cluster
+                        .others(server, !keeps_fences)
+                        .into_iter()
+                        .filter(|&node| node != client)
+                        .collect(),
                 )
             }
             ToNetwork::Estrange => target.cut(server, self.some_of(cluster.servers.clone())),

@@ -1,0 +1,91 @@
+//! Keeping the lease while an append hangs.
+//!
+//! One silent disk holds up every write to the objects that it has a copy of, for several seconds. If only appends
+//! proved the lease, the rank would then answer nothing, though most calls need nothing from the store.
+//!
+//! So a rank has several empty *fence* objects, which the store spreads over its disks. A successor seals them all
+//! before it begins to outwait the lease. A holder that reads any one, and finds no later epoch, has therefore proved
+//! as much as by an append that was sent at the same moment. It reads them only while its appends are late.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+
+use crate::{
+    failure::{Failure, Fallible},
+    journal::Writer,
+    objects::{Object, Objects},
+};
+
+/// Even if half of all objects hang, one rank in 256 has none left.
+const FENCES: u8 = 8;
+/// They are read once this little is left of the lease.
+const MARGIN: Duration = HOLDER_LEASE.checked_div(2).unwrap();
+const READ_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
+
+pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
+    let seal = async |fence| match objects.seal(fence, epoch).await {
+        Err(Failure::Missing(_)) => {
+            objects.ensure(fence, epoch, Default::default()).await?;
+            objects.seal(fence, epoch).await
+        }
+        other => other,
+    };
+    let spared = u8::from(Breach::UnsealedFence.planted() && epoch > 1);
+    try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await.map(drop)
+}
+
+pub struct Reading {
+    number: u8,
+    sent: Instant,
+    is_ours: bool,
+}
+
+#[derive(Default)]
+pub struct Fences {
+    /// A fence that hangs has one read waiting for it, and no more.
+    is_being_read: [bool; FENCES as usize],
+    rest_until: Instant,
+    lease_end: Instant,
+}
+
+impl Fences {
+    pub fn lease_end(&self) -> Instant {
+        self.lease_end
+    }
+
+    pub fn next_read_at(&self, journal: &Writer) -> Instant {
+        // Until a holder has appended, nothing tells a successor that there is a lease to outwait.
+        let has_appended = journal.lease_end > Instant(0);
+        // Where the whole store is slow, reads would only add to its load.
+        let is_slow = journal.latency.usual() >= HOLDER_LEASE;
+        if !has_appended || is_slow || self.is_being_read.iter().all(|&is| is) {
+            return Instant::NEVER;
+        }
+        self.rest_until.max(journal.lease_end.max(self.lease_end).minus(MARGIN))
+    }
+
+    pub fn read(&mut self, now: Instant, objects: &Objects, epoch: Epoch) -> Vec<Job<Reading>> {
+        self.rest_until = now + READ_EVERY;
+        let idle = (0..FENCES).zip(&mut self.is_being_read).filter_map(|(number, is_being_read)| {
+            (!std::mem::replace(is_being_read, true)).then_some(number)
+        });
+        let read = |number| {
+            let objects = objects.clone();
+            Job::light(async move {
+                let is_ours = objects.guard(Object::Fence(number)).await.is_ok_and(|it| it.epoch == epoch);
+                Reading { number, sent: now, is_ours }
+            })
+        };
+        idle.map(read).collect()
+    }
+
+    pub fn was_read(&mut self, Reading { number, sent, is_ours }: Reading) {
+        self.is_being_read[usize::from(number)] = false;
+        if is_ours {
+            mark!("database: a fence proved the lease while an append was late");
+            self.lease_end = self.lease_end.max(sent + HOLDER_LEASE);
+        }
+    }
+}
