@@ -43,6 +43,8 @@ pub enum Kind {
     FlappingPartition,
     /// Cut a holder and some clients off from the monitors, but not from each other, and seldom from the store
     Zombie,
+    /// Cut a client off until changes have gone past its cache, and kill a holder before it is back
+    MissRevokes,
     /// Kill or pause a holder's witness, or cut it off from the holder
     UpsetWitness,
     /// Kill a holder whose last changes only its witnesses and some cut-off clients know of, and often its successor too
@@ -97,7 +99,7 @@ impl Kind {
         use Kind::*;
         match self {
             Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges | CutFromOsd
-            | UpsetWitness | KillWitnessed | KillPastWitness | KillWithWitnesses
+            | MissRevokes | UpsetWitness | KillWitnessed | KillPastWitness | KillWithWitnesses
                 if testbed.network.is_none() =>
             {
                 Some("root, iproute2, nftables and a store of the run's own")

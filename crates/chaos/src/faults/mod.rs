@@ -80,6 +80,7 @@ impl Injector<'_> {
             Kind::PauseStandby => self.pause(kind, Role::Standby).await,
             Kind::PauseMonitor => self.pause(kind, Role::Monitor).await,
             Kind::KillClient => self.kill_client().await,
+            Kind::MissRevokes => self.miss_revokes().await,
             Kind::PauseClient => self.pause_client().await,
             Kind::EvictClient => self.evict_client().await,
             Kind::EvictByHand => self.evict_by_hand().await,

@@ -105,6 +105,21 @@ impl Injector<'_> {
         if stranded { self.cut(&paths, 14.0, 16.0).await } else { self.cut(&paths, 3.0, 7.0).await }
     }
 
+    /// The client never hears those revokes, so only the successor can tell it that its cache is stale.
+    pub(super) async fn miss_revokes(&mut self) -> Result<bool> {
+        let (stage, Some(client)) = (self.stage, self.pick(&self.clients())) else { return Ok(false) };
+        let client = [client];
+        let Some(_harm) = stage.harm(Kind::MissRevokes, &client) else { return Ok(false) };
+        let network = stage.testbed.network.as_ref().expect("it was checked");
+        let paths = both_ways(&client, &stage.testbed.cluster.servers());
+        network.set_cut(&paths, true)?;
+        self.wait(1.5, 3.0).await;
+        if let Some(holder) = self.pick(&self.free(Role::Holder)) {
+            self.kill_for(Kind::KillHolder, &[holder], (0.2, 2.5)).await?;
+        }
+        network.set_cut(&paths, false).map(|()| true)
+    }
+
     /// For the length of a lease the holders serve, and store nothing. Any sight of those changes is then a breach.
     pub(super) async fn lose_changes(&mut self) -> Result<bool> {
         let (stage, holders) = (self.stage, self.free(Role::Holder));

@@ -111,6 +111,8 @@ is_noticed! {
     #[ignore = "slow"] an_eager_sync_is_noticed: EagerSync => Fsync, "--seconds 20 --faults kill-holder";
     #[ignore = "slow"] a_false_safe_reply_is_noticed: EagerSafe => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder --witnesses 0";
+    #[ignore = "slow"] a_read_without_a_lease_is_noticed: EndlessCacheLease => Linearizable, "--seconds 40 --faults miss-revokes";
+    #[ignore = "slow"] a_missed_revoke_is_noticed: UnrecordedLapse => Linearizable, "--seconds 60 --faults miss-revokes";
     #[ignore = "slow"] a_second_run_is_noticed: NoResults => Linearizable, "--seconds 40 --faults kill-holder,partition";
     #[ignore = "slow"] half_a_rename_is_noticed: NoResolve => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_late_count_is_noticed: EagerReply => Linearizable, "--seconds 60 --overlap 0 --clients 16";
