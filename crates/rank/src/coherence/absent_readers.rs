@@ -45,15 +45,15 @@ impl AbsentReaders {
         })
     }
 
-    /// One, other than `author`, that a change in this directory must wait for.
+    /// One, of those that `counts` picks, that a change in this directory must wait for.
     pub fn wait_for_one(
         &mut self,
         absent: &Absent,
         ledger: &Ledger,
         dir: Ino,
-        author: Option<SessionNo>,
+        counts: impl Fn(SessionNo) -> bool,
     ) -> Option<SessionNo> {
-        let reader = self.of(absent, ledger, dir).find(|&no| Some(no) != author)?;
+        let reader = self.of(absent, ledger, dir).find(|&no| counts(no))?;
         mark!("rank: waits for an absent session's read grant");
         self.contested.insert(dir);
         Some(reader)
