@@ -20,8 +20,6 @@ pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
 pub const CACHE_LEASE: Duration = Duration::from_secs(1);
 /// Behind a slow store every answer comes too late for that, so the rank's renewals then grant this instead.
 pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);
-/// The names and the modes of directories, which paths lead through, may be used for this long instead.
-pub const PATH_LEASE: Duration = Duration::from_secs(10);
 /// How often a session says that it lives, even if it has nothing to ask.
 pub const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// A session is evicted after this much of its own silence.

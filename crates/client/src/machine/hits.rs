@@ -89,14 +89,7 @@ impl ClientMachine {
         if let Err(errno) = self.may_enter(caller, EXECUTE, &core).and_then(|()| name.check()) {
             return Some(Err(errno));
         }
-        let now = self.env.now;
-        let entry = self.owned_or_lent(dir, |table| {
-            if table.has_lease(now) {
-                table.entry(dir.ino, name)
-            } else {
-                table.path_entry(now, dir.ino, name)
-            }
-        })?;
+        let entry = self.owned_or_lent(dir, |table| table.entry(dir.ino, name))?;
         let Some(entry) = entry else { return Some(Err(Errno::NotFound)) };
         self.tokens.covers(entry.handle.ino, entry.kind, None).then_some(Ok(entry))
     }
@@ -115,10 +108,7 @@ impl ClientMachine {
     }
 
     fn cached_core(&mut self, node: Handle) -> Option<Core> {
-        let now = self.env.now;
-        let core = self.owned_or_lent(node, |table| {
-            if table.has_lease(now) { table.core(node.ino) } else { table.path_core(now, node.ino) }
-        })?;
+        let core = self.owned_or_lent(node, |table| table.core(node.ino))?;
         self.tokens.covers(node.ino, core.kind, Some(&core)).then_some(core)
     }
 
@@ -192,8 +182,10 @@ impl ClientMachine {
 
     /// Looks in the table of the inode's own rank, and then among the shadows that others have lent.
     fn owned_or_lent<T>(&mut self, node: Handle, look: impl Fn(&mut Table) -> Option<T>) -> Option<T> {
-        let mut ranks = [self.routes.rank_of(node)].into_iter().chain(self.lenders.iter().copied());
-        ranks.find_map(|rank| look(&mut self.sessions.get_mut(&rank)?.cache))
+        if let Some(owned) = self.table_of(node).and_then(&look) {
+            return Some(owned);
+        }
+        (0..self.lenders.len()).find_map(|index| self.table(self.lenders[index]).and_then(&look))
     }
 
     pub(super) fn table_of(&mut self, node: Handle) -> Option<&mut Table> {

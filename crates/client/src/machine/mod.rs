@@ -349,7 +349,7 @@ impl ClientMachine {
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 let had_lapsed = !session.cache.has_lease(env.now);
-                session.cache.renew(sent.min(env.now), lease);
+                session.cache.renew(sent.min(env.now) + lease);
                 if had_lapsed {
                     self.answer_from_cache(rank);
                 }
@@ -375,7 +375,7 @@ impl ClientMachine {
     /// Reads that waited only for the lease are not sent, which spares a new holder their share of its arrears.
     fn on_welcome(&mut self, rank: RankId) {
         let (session, _) = self.session(rank);
-        session.cache.renew(session.link.dialed_at, CACHE_LEASE);
+        session.cache.renew(session.link.dialed_at + CACHE_LEASE);
         self.answer_from_cache(rank);
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));

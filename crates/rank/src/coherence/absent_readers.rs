@@ -45,15 +45,15 @@ impl AbsentReaders {
         })
     }
 
-    /// One, of those that `counts` picks, that a change in this directory must wait for.
+    /// One, other than `author`, that a change in this directory must wait for.
     pub fn wait_for_one(
         &mut self,
         absent: &Absent,
         ledger: &Ledger,
         dir: Ino,
-        counts: impl Fn(SessionNo) -> bool,
+        author: Option<SessionNo>,
     ) -> Option<SessionNo> {
-        let reader = self.of(absent, ledger, dir).find(|&no| counts(no))?;
+        let reader = self.of(absent, ledger, dir).find(|&no| Some(no) != author)?;
         mark!("rank: waits for an absent session's read grant");
         self.contested.insert(dir);
         Some(reader)

@@ -10,7 +10,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Instant, mark,
     probe::Breach,
-    time::{CACHE_LEASE, HOLDER_LEASE, PATH_LEASE, SLOW_STORE_CACHE_LEASE, outwait},
+    time::{CACHE_LEASE, HOLDER_LEASE, SLOW_STORE_CACHE_LEASE, outwait},
 };
 
 use super::Coherence;
@@ -35,12 +35,11 @@ impl Coherence {
     pub fn extend_lease(&mut self, now: Instant, no: SessionNo, length: Duration) {
         if let Some(session) = self.sessions.get_mut(&no) {
             session.lease_end = session.lease_end.max(now + outwait(length));
-            session.path_lease_end = session.path_lease_end.max(now + outwait(PATH_LEASE));
         }
     }
 
     pub fn has_lapsed(&self, no: SessionNo, now: Instant) -> bool {
-        self.sessions.get(&no).is_none_or(|session| session.path_lease_end <= now)
+        self.sessions.get(&no).is_none_or(|session| session.lease_end <= now)
     }
 
     pub fn fit_leases_to_the_store(&mut self, cx: &mut Context) {

@@ -1,12 +1,7 @@
 //! Each session's cache: its lease, and the connection on which it is told what to drop.
 
 use rankfs_namespace::rows::{Key, SessionNo};
-use rankfs_proto::{
-    Instant, Resource,
-    machine::Conn,
-    mark,
-    time::{HOLDER_LEASE, PATH_LEASE, outwait},
-};
+use rankfs_proto::{Instant, Resource, machine::Conn, mark};
 
 use super::{
     Coherence, cache_lease::inherited_lease_end, capabilities::CacheId, lessor::Roaming, revokes::Revokes,
@@ -18,8 +13,6 @@ pub struct SessionCache {
     pub conn: Option<Conn>,
     /// By now its cache lease has surely ended.
     pub lease_end: Instant,
-    /// The same for its lease on paths.
-    pub path_lease_end: Instant,
     pub revokes: Revokes,
     pub account: Account,
     pub roaming: Roaming,
@@ -34,7 +27,6 @@ impl Coherence {
                 cache,
                 conn: None,
                 lease_end,
-                path_lease_end: lease_end,
                 revokes: Revokes::default(),
                 account,
                 roaming: Roaming::default(),
@@ -46,8 +38,6 @@ impl Coherence {
     pub fn inherit_cache(&mut self, cx: &mut Context, no: SessionNo, account: Account) {
         let Some(record) = cx.db.ledger().sessions.get(&no) else { return };
         self.open_cache(no, account, inherited_lease_end(cx, record.absence.total));
-        let left = outwait(HOLDER_LEASE + PATH_LEASE).saturating_sub(record.absence.total);
-        self.sessions.entry(no).and_modify(|session| session.path_lease_end = cx.now.instant + left);
         if record.is_behind {
             mark!("rank: inherits a session that has missed a revoke");
             self.sessions.entry(no).and_modify(|session| session.revokes = Revokes::behind());

@@ -7,14 +7,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use itertools::Itertools;
 use rankfs_database::Seq;
 use rankfs_namespace::{
     Plan,
-    rows::{self, Key, SessionNo},
+    rows::{Key, SessionNo},
 };
 use rankfs_proto::{
-    Entry, Instant, Kind, Resource, mark,
+    Instant, Resource, mark,
     probe::Breach,
     session::{MAX_RESOURCES, ToClient},
 };
@@ -37,14 +36,11 @@ const MAX_LAPSED: usize = 256;
 #[derive(Default)]
 pub struct Revokes {
     queued: Vec<Resource>,
-    queued_paths: Vec<Resource>,
     /// Unanswered, and no longer waited for. They are older than any that is awaited.
     lapsed: VecDeque<Revoke>,
     awaited: VecDeque<Revoke>,
     serial: u64,
     emptying: bool,
-    /// It is absent and its short lease has ended, so only changes of paths wait for it to empty its cache.
-    is_passed: bool,
     /// The record which says that the session is behind.
     behind: Option<Seq>,
 }
@@ -78,22 +74,21 @@ impl Revokes {
     /// What a new connection must begin with.
     pub fn messages(&self) -> impl Iterator<Item = ToClient> {
         (self.lapsed.iter().chain(&self.awaited))
-            .sorted_by_key(|revoke| revoke.serial)
             .map(|revoke| ToClient::Revoke { serial: revoke.serial, resources: revoke.resources.clone() })
     }
 
     fn is_overdue(&self, now: Instant) -> bool {
-        self.awaited.iter().any(|revoke| revoke.lapses <= now)
+        self.awaited.front().is_some_and(|revoke| revoke.lapses <= now)
     }
 
     /// Stops waiting for the oldest revoke if it is overdue, and returns its resources.
     fn lapse_next(&mut self, now: Instant) -> Option<Vec<Resource>> {
-        let revoke = self.awaited.remove(self.awaited.iter().position(|revoke| revoke.lapses <= now)?)?;
+        let revoke = self.is_overdue(now).then(|| self.awaited.pop_front())??;
         let resources = revoke.resources.clone();
         if resources.is_empty() {
-            self.lapsed.retain(|later| later.serial > revoke.serial);
+            self.lapsed.clear();
         }
-        self.lapsed.insert(self.lapsed.partition_point(|it| it.serial <= revoke.serial), revoke);
+        self.lapsed.push_back(revoke);
         Some(resources)
     }
 
@@ -107,10 +102,7 @@ impl Revokes {
         let answered = |revokes: &VecDeque<Revoke>| revokes.partition_point(|it| it.serial <= through);
         let (lapsed, awaited) = (answered(&self.lapsed), answered(&self.awaited));
         self.lapsed.drain(..lapsed);
-        let caught_up = lapsed + awaited > 0
-            && self.awaited.iter().skip(awaited).all(|it| !it.resources.is_empty())
-            && self.lapsed.is_empty()
-            && self.behind.take().is_some();
+        let caught_up = lapsed + awaited > 0 && self.lapsed.is_empty() && self.behind.take().is_some();
         (self.awaited.drain(..awaited).map(|revoke| revoke.resources).collect(), caught_up)
     }
 }
@@ -132,28 +124,17 @@ impl Coherence {
         }
         let changed = || plan.claims.iter().filter(|claim| claim.revokes);
         let mut wait = None;
-        let paths = names_of_directories(cx, plan);
         for claim in changed() {
-            let is_path =
-                claim.scope.map(Resource::core) == Some(claim.resource) || paths.contains(&claim.resource);
             for holder in self.capabilities.take(claim.resource) {
-                self.revoke(cx, holder, (claim.resource, is_path), replay && Some(holder) == author);
+                self.revoke(cx, holder, claim.resource, replay && Some(holder) == author);
             }
             if self.capabilities.is_revoking(claim.resource) {
                 wait = Some(Wait::Revoked(claim.resource));
             }
             if let Some(scope) = claim.scope.filter(|_| wait.is_none() && !replay) {
-                let is_passed = |no| {
-                    let revokes = self.sessions.get(&no).map(|session| &session.revokes);
-                    !is_path
-                        && revokes.is_some_and(|it| {
-                            it.is_passed && it.emptying && it.behind.is_some_and(|seq| seq <= cx.db.durable())
-                        })
-                };
-                let counts = |no| Some(no) != author && !is_passed(no);
                 wait = self
                     .absent_readers
-                    .wait_for_one(&self.absent, cx.db.ledger(), scope, counts)
+                    .wait_for_one(&self.absent, cx.db.ledger(), scope, author)
                     .map(Wait::Session);
             }
         }
@@ -161,7 +142,7 @@ impl Coherence {
             let Key::Entry(dir, _) = *key else { continue };
             let resource = Resource::own_names(dir);
             for maker in self.capabilities.take(resource) {
-                self.revoke(cx, maker, (resource, false), Some(maker) == author);
+                self.revoke(cx, maker, resource, Some(maker) == author);
             }
             wait = wait.or(self.capabilities.is_revoking(resource).then_some(Wait::Revoked(resource)));
         }
@@ -170,19 +151,12 @@ impl Coherence {
         Err(wait.into())
     }
 
-    fn revoke(
-        &mut self,
-        cx: &mut Context,
-        no: SessionNo,
-        (resource, is_path): (Resource, bool),
-        spare: bool,
-    ) {
+    fn revoke(&mut self, cx: &mut Context, no: SessionNo, resource: Resource, spare: bool) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         if spare {
             self.capabilities.add(session.cache, &[resource]);
         } else {
-            if is_path { &mut session.revokes.queued_paths } else { &mut session.revokes.queued }
-                .push(resource);
+            session.revokes.queued.push(resource);
             self.capabilities.revoke_sent(resource);
             self.revokes_queued.insert(no);
             cx.counters.revokes_total += 1;
@@ -193,7 +167,7 @@ impl Coherence {
     pub fn empty_cache(&mut self, cx: &mut Context, no: SessionNo) {
         if let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) {
             session.revokes.emptying = true;
-            self.send_revoke(cx, no, Vec::new(), true);
+            self.send_revoke(cx, no, Vec::new());
         }
     }
 
@@ -201,7 +175,7 @@ impl Coherence {
         if let Some(session) = self.sessions.get_mut(&no) {
             self.capabilities.close_cache(session.cache);
             session.cache = self.capabilities.open_cache(no);
-            (session.revokes.emptying, session.revokes.is_passed) = (false, false);
+            session.revokes.emptying = false;
             cx.edit_ledger(Edit::ClearReadGrants { session: no });
         }
         cx.tasks.wake(Wait::Session(no));
@@ -210,22 +184,17 @@ impl Coherence {
     pub fn flush_revokes(&mut self, cx: &mut Context) {
         while let Some(no) = self.revokes_queued.pop_first() {
             let Some(session) = self.sessions.get_mut(&no) else { continue };
-            let Revokes { queued, queued_paths, .. } = &mut session.revokes;
-            for (queue, are_paths) in [(std::mem::take(queued), false), (std::mem::take(queued_paths), true)]
-            {
-                for resources in queue.chunks(MAX_RESOURCES) {
-                    self.send_revoke(cx, no, resources.to_vec(), are_paths);
-                }
+            for resources in std::mem::take(&mut session.revokes.queued).chunks(MAX_RESOURCES) {
+                self.send_revoke(cx, no, resources.to_vec());
             }
             self.lapse_revokes_of(cx, no);
         }
     }
 
-    fn send_revoke(&mut self, cx: &mut Context, no: SessionNo, resources: Vec<Resource>, are_paths: bool) {
+    fn send_revoke(&mut self, cx: &mut Context, no: SessionNo, resources: Vec<Resource>) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         let may_answer = session.conn.is_some() && session.revokes.behind.is_none();
-        let lease_end = if are_paths { session.path_lease_end } else { session.lease_end };
-        let lapses = lease_end.max(cx.now.instant + if may_answer { GRACE } else { Duration::ZERO });
+        let lapses = session.lease_end.max(cx.now.instant + if may_answer { GRACE } else { Duration::ZERO });
         session.revokes.serial += 1;
         let serial = session.revokes.serial;
         session.revokes.awaited.push_back(Revoke { serial, resources: resources.clone(), lapses });
@@ -255,17 +224,6 @@ impl Coherence {
             if self.sessions.get(&no).is_some_and(|session| session.lease_end <= cx.now.instant) {
                 mark!("rank: an absent session forfeits its cache");
                 self.empty_cache(cx, no);
-                let Some(Revokes { behind, is_passed, .. }) =
-                    self.sessions.get_mut(&no).map(|it| &mut it.revokes)
-                else {
-                    continue;
-                };
-                *is_passed = true;
-                if behind.is_none() {
-                    let seq = cx.edit_ledger(Edit::Behind { session: no, is_behind: true });
-                    cx.hold(*behind.insert(seq), Held::Behind(no));
-                }
-                cx.tasks.wake(Wait::Session(no));
             }
         }
         self.revokes_unanswered.clone().into_iter().for_each(|no| self.lapse_revokes_of(cx, no));
@@ -273,9 +231,6 @@ impl Coherence {
 
     pub fn lapse_revokes_of(&mut self, cx: &mut Context, no: SessionNo) {
         let now = cx.now.instant;
-        if self.absent.contains(no) {
-            cx.tasks.wake(Wait::Session(no));
-        }
         let Some(session) = self.sessions.get_mut(&no).filter(|it| it.revokes.is_overdue(now)) else {
             return;
         };
@@ -313,7 +268,6 @@ impl Coherence {
     pub(super) fn drop_revokes(&mut self, cx: &mut Context, no: SessionNo, revokes: Revokes) {
         self.revokes_unanswered.remove(&no);
         self.stop_waiting_for(cx, &revokes.queued);
-        self.stop_waiting_for(cx, &revokes.queued_paths);
         revokes.awaited.iter().for_each(|revoke| self.stop_waiting_for(cx, &revoke.resources));
     }
 
@@ -324,17 +278,6 @@ impl Coherence {
             }
         }
     }
-}
-
-/// The names that lead to directories, among those that the plan changes. One that is cold counts too.
-fn names_of_directories(cx: &mut Context, plan: &Plan) -> Vec<Resource> {
-    let leads_to_directory = |key: &&Key| match key {
-        Key::Entry(..) => cx.db.get(&key.encode()).map_or(true, |old| {
-            old.and_then(rows::decode::<Entry>).is_some_and(|entry| entry.kind == Kind::Directory)
-        }),
-        key => matches!(key, Key::ShadowName(..)),
-    };
-    plan.local.writes.keys().filter(leads_to_directory).map(Key::resource).collect()
 }
 
 #[test]

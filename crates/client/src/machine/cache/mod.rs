@@ -9,12 +9,8 @@ mod own_names;
 mod touched;
 mod values;
 
-use std::time::Duration;
-
 use indexmap::IndexMap;
-use rankfs_proto::{
-    Attr, Core, Entry, Handle, Ino, Instant, Kind, RankId, Resource, probe::Breach, time::PATH_LEASE,
-};
+use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, probe::Breach};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
@@ -53,7 +49,6 @@ pub(super) struct Table {
     /// Where eviction goes on, by the clock algorithm.
     hand: usize,
     lease_end: Instant,
-    renewed_from: Instant,
     invalidations: Invalidations,
     directories: Directories,
     /// By directory, lately.
@@ -69,7 +64,6 @@ impl Table {
             weight: 0,
             hand: 0,
             lease_end: Instant(0),
-            renewed_from: Instant(0),
             invalidations: Invalidations::default(),
             directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
@@ -99,33 +93,8 @@ impl Table {
         now < self.lease_end || Breach::EndlessCacheLease.planted()
     }
 
-    fn has_path_lease(&self, now: Instant) -> bool {
-        now < self.renewed_from + PATH_LEASE && self.renewed_from > Instant(0)
-    }
-
-    /// A directory's name, under the long lease.
-    pub fn path_entry(&mut self, now: Instant, dir: Ino, name: &[u8]) -> Option<Option<Entry>> {
-        let has_lease = self.has_path_lease(now);
-        match self.get(Resource::name(dir, name))? {
-            Cached::Name { dir: of, name: known, entry: Some(entry) }
-                if has_lease && *of == dir && **known == *name && entry.kind == Kind::Directory =>
-            {
-                Some(Some(*entry))
-            }
-            _ => None,
-        }
-    }
-
-    pub fn path_core(&mut self, now: Instant, ino: Ino) -> Option<Core> {
-        let has_lease = self.has_path_lease(now);
-        self.core_and_extras(ino)
-            .map(|(core, _)| core)
-            .filter(|core| has_lease && core.kind == Kind::Directory)
-    }
-
-    pub fn renew(&mut self, from: Instant, length: Duration) {
-        self.renewed_from = self.renewed_from.max(from);
-        self.lease_end = self.lease_end.max(from + length);
+    pub fn renew(&mut self, until: Instant) {
+        self.lease_end = self.lease_end.max(until);
     }
 
     /// Called every few seconds, so that only revokes which come close together look like a clearance.
