@@ -190,3 +190,5 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | Not checked yet |
 | `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Not checked yet |
 | `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Not checked yet |
+| A warm takeover may make eight more operations on the store than its five, if they are the seals of the fences ([124](124-a-lease-without-appends.md)) | They are new, and run side by side with the manifest's | Not checked yet |
+| In the simulator, three in ten stranded holders now lose only their journals, and not the whole store. In chaos, `lose-changes` rests for 4 s after each fault and not 13 | The first reaches the fences. The second was always a cache lease and 3 s | Not checked yet |
