@@ -250,6 +250,7 @@ impl Session {
             caller,
             change,
             released: Default::default(),
+            kept: Default::default(),
             is_abandoned: false,
         };
         self.changes

@@ -95,6 +95,9 @@ pub struct Request {
     /// Saves the rank revoking these from the sender, which has dropped them and caches none of them
     /// again until this change is answered.
     pub released: SmallVec<[Resource; 6]>,
+    /// Listings and whole directories from which the sender has struck out all that this change can touch. So the rank
+    /// need not revoke them from it either.
+    pub kept: SmallVec<[Resource; 2]>,
     /// Its caller has gone, and the job may have been run again. It is sent only to learn what became of an earlier
     /// sending, so a rank that has none refuses it.
     pub is_abandoned: bool,

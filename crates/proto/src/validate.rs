@@ -70,7 +70,8 @@ impl Request {
         Ok(self.caller.check()?
             + self.change.check()?
             + self.acked.check()?
-            + at_most(&self.released, MAX_RELEASED, Errno::TooBig)?)
+            + at_most(&self.released, MAX_RELEASED, Errno::TooBig)?
+            + at_most(&self.kept, MAX_RELEASED, Errno::TooBig)?)
     }
 }
 

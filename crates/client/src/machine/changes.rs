@@ -88,10 +88,10 @@ impl ClientMachine {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
         if sent.early.is_none() {
-            let (now, change, released) = (self.env.now, &sent.order.change, mem::take(&mut sent.released));
+            let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
             session.served_at = now;
             session.deferrals.note_progress();
-            session.cache.learn_reply(sent.stamp, change, &released, cacheable.then_some(outcome));
+            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome));
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);

@@ -128,13 +128,13 @@ impl ClientMachine {
     ) -> Option<Page> {
         let core = self.cached_core(dir)?;
         self.may_enter(caller, if attrs { READ | EXECUTE } else { READ }, &core).ok()?;
-        let listing = self.table_of(dir)?.listing(dir.ino)?;
+        let listing = self.table_of(dir)?.listing(dir.ino, true)?;
         let (listed, next) = listing.page(after, limit.min(MAX_PAGE_ENTRIES) as usize)?;
         let mut entries: Vec<_> = listed
             .iter()
             .map(|(name, entry)| PageEntry { name: name.clone(), entry: *entry, attr: None })
             .collect();
-        let is_whole = self.table_of(dir)?.whole(dir.ino).is_some();
+        let is_whole = self.table_of(dir)?.whole(dir.ino).is_some_and(|whole| whole.listing.is_intact());
         for listed in entries.iter_mut().filter(|_| attrs) {
             let Entry { handle, kind } = listed.entry;
             listed.attr = self.cached_attr(handle);

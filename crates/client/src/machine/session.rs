@@ -237,8 +237,8 @@ impl Session {
 
     pub fn send_changes(&mut self, env: &mut Env) {
         let mut prepare = |order: Order| {
-            let released = self.cache.release_for(&order.change);
-            Sent { order, released, stamp: self.cache.stamp(), early: None }
+            let touched = self.cache.release_for(&order.change);
+            Sent { order, touched, stamp: self.cache.stamp(), early: None }
         };
         while self.link.is_welcomed()
             && let Some(request) = self.window.open_next(&mut prepare)

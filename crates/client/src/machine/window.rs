@@ -11,7 +11,7 @@ use rankfs_proto::{
 
 use super::{
     SessionId, Ticket,
-    cache::{Released, Stamp},
+    cache::{Stamp, Touched},
     shares::{Placed, Shares},
 };
 
@@ -60,7 +60,7 @@ impl Order {
 pub(super) struct Sent {
     pub order: Order,
     /// Empty once the change has been answered.
-    pub released: Released,
+    pub touched: Touched,
     /// Of its latest sending.
     pub stamp: Stamp,
     pub early: Option<Early>,
@@ -89,7 +89,8 @@ impl Sent {
             acked,
             caller: caller.clone(),
             change: change.clone(),
-            released: self.released.clone(),
+            released: self.touched.released.clone(),
+            kept: self.touched.kept.clone(),
             is_abandoned,
         }
     }

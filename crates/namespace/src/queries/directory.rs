@@ -4,7 +4,7 @@
 //! name instead, so this never waits for a lock or an absent client: it declines.
 
 use rankfs_proto::{
-    Caller, Counts, Entry, Ino, Kind, Name, Resource,
+    Caller, Counts, Entry, Ino, Kind, Name, Resource, Timestamp,
     access::{EXECUTE, READ},
     mark,
     ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
@@ -44,7 +44,7 @@ fn read(view: &mut View, caller: &Caller, dir: Ino, limit: usize) -> Step<Option
     let is_worthwhile = !removed
         && caller.may(READ | EXECUTE, dir.core()).is_ok()
         && counts.entries <= limit as u64
-        && is_quiet(view, &counts);
+        && is_quiet(view, counts.ctime);
     if !(is_worthwhile && view.host.would_lease(Resource::directory(dir.ino), dir.ino)) {
         return Ok(None);
     }
@@ -53,7 +53,8 @@ fn read(view: &mut View, caller: &Caller, dir: Ino, limit: usize) -> Step<Option
     Ok(Some(WholeDirectory { core: *dir.core(), counts, parent: dir.parent(), entries, files }))
 }
 
-/// The attributes of those files whose changes revoke this directory's capability. None if one has changed lately.
+/// The attributes of those files whose changes revoke this directory's capability. None if one has been written
+/// lately. A link that has come or gone says nothing of what will happen next.
 fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<Vec<WholeFile>>> {
     let is_local_file = |entry: &Entry| entry.kind != Kind::Directory && entry.handle.rank == dir.rank;
     let inos = || entries.iter().filter(|(_, entry)| is_local_file(entry)).map(|(_, entry)| entry.handle.ino);
@@ -66,7 +67,7 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
         let is_steady =
             stored.are_steady(false) && !view.host.lock_holders(Resource::counts(ino)).may_change_it();
         let counts = is_steady.then(|| Counts::from(stored));
-        if counts.is_some_and(|counts| !is_quiet(view, &counts)) {
+        if counts.is_some_and(|counts| !is_quiet(view, counts.mtime)) {
             return Ok(None);
         }
         files.push(WholeFile { ino, core: *file.core(), counts });
@@ -75,6 +76,6 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
 }
 
 /// Whatever has just changed is likely to change again. A clock that jumps costs only some requests.
-fn is_quiet(view: &View, counts: &Counts) -> bool {
-    view.time.seconds.abs_diff(counts.ctime.seconds) >= view.budget.limits().quiet_seconds
+fn is_quiet(view: &View, changed: Timestamp) -> bool {
+    view.time.seconds.abs_diff(changed.seconds) >= view.budget.limits().quiet_seconds
 }

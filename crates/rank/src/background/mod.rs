@@ -321,7 +321,7 @@ impl Background {
         {
             return Ok(None);
         }
-        coherence.clear_caches(cx, &plan, None, false)?;
+        coherence.clear_caches(cx, &plan, None, false, &[])?;
         Ok(Some(Proposal { plan, edits: Edits::new(), tombstones, outcome: Outcome::Done }))
     }
 }

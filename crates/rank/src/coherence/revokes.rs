@@ -111,13 +111,14 @@ impl Coherence {
     /// Waits until no cache holds anything that the plan changes.
     ///
     /// A replay was cleared by the predecessor: it waits for no absent reader, and its author's
-    /// capabilities describe the state after it.
+    /// capabilities describe the state after it. Nor does the author lose what it has `kept`.
     pub fn clear_caches(
         &mut self,
         cx: &mut Context,
         plan: &Plan,
         author: Option<SessionNo>,
         replay: bool,
+        kept: &[Resource],
     ) -> Progress<()> {
         if Breach::NoRevoke.planted() {
             return Ok(());
@@ -126,7 +127,8 @@ impl Coherence {
         let mut wait = None;
         for claim in changed() {
             for holder in self.capabilities.take(claim.resource) {
-                self.revoke(cx, holder, claim.resource, replay && Some(holder) == author);
+                let is_spared = Some(holder) == author && (replay || kept.contains(&claim.resource));
+                self.revoke(cx, holder, claim.resource, is_spared);
             }
             if self.capabilities.is_revoking(claim.resource) {
                 wait = Some(Wait::Revoked(claim.resource));

@@ -105,7 +105,9 @@ impl Rank {
             task.replay = None;
             return Err(Stop::Retry.into());
         }
-        self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some())?;
+        // A change that meets a seal, or is out of the ordinary in another way, may touch more than its author foresaw.
+        let kept = if plan.safe_only || !plan.remote.is_empty() { &[][..] } else { &task.request.kept };
+        self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept)?;
         if !plan.blocks_used.is_empty() {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }

@@ -10,6 +10,7 @@ use rankfs_proto::{
 use super::{BackgroundTask, Batch, Work};
 use crate::accounts::Charge;
 
+#[expect(clippy::large_enum_variant, reason = "changes are the common case, and boxing each would cost more")]
 pub enum Goal {
     Query(QueryTask),
     Change(ChangeTask),

@@ -122,7 +122,7 @@ impl Transactions {
             return Err(Wait::Unlock(resource).into());
         }
         self.give_way(cx, &plan, Some(incoming.born))?;
-        coherence.clear_caches(cx, &plan, None, false)?;
+        coherence.clear_caches(cx, &plan, None, false, &[])?;
         for key in part.reads.keys() {
             if self.priorities.won(key.resource(), incoming.born) {
                 cx.tasks.wake(Wait::Unlock(key.resource()));

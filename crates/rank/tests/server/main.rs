@@ -198,6 +198,7 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only
             rig.say(
                 honest,
                 ToRank::Change(Request {
+                    kept: <_>::default(),
                     id,
                     acked,
                     caller: Caller::root(),
@@ -242,6 +243,7 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
             caller,
             change,
             released: <_>::default(),
+            kept: <_>::default(),
             is_abandoned: false,
         };
         rig.say(conn, ToRank::Change(request));

@@ -104,3 +104,23 @@ fn a_link_to_a_popular_file_takes_back_no_lease() {
     assert!(scene.peek(A, &Caller::root(), &Read::Parent { dir }).is_some());
     scene.end();
 }
+
+#[test]
+fn a_client_keeps_the_rest_of_a_directory_through_its_own_changes() {
+    let mut scene = Scene::new(2, 0);
+    let Shelf { dir, files, .. } = shelf(&mut scene);
+    let list = Read::List { dir, after: Name::default(), limit: 100, attrs: false };
+    let [first, second] = files.map(|node| Read::GetAttr { node });
+    scene.by(A).change(unlink(dir, "f"));
+    for read in [lookup(dir, "g"), lookup(dir, "never asked for"), second.clone()] {
+        assert!(scene.peek(A, &Caller::root(), &read).is_some(), "{read:?} is not cached");
+    }
+    // The judge checks whatever the cache says of these.
+    scene.by(A).change(link(files[1], dir, "h"));
+    for read in [list, Read::GetAttr { node: dir }, first, second, lookup(dir, "f"), lookup(dir, "h")] {
+        scene.peek(A, &Caller::root(), &read);
+    }
+    scene.by(B).change(unlink(dir, "g"));
+    assert!(!scene.exists(A, dir, "g"));
+    scene.end();
+}

@@ -2,6 +2,9 @@
 //!
 //! Each name that we have cached costs its remover a round trip to us. So once several have gone that we
 //! had not used since fetching them, we give back the others there that we have not used either.
+//!
+//! The same goes for somebody who links or removes a tree that we have just made. Files that were made together have
+//! neighbouring numbers, so once several of one run have been revoked, we give back the rest of that run.
 
 use rankfs_proto::{Ino, Kind, Resource, mark};
 
@@ -11,7 +14,21 @@ const REVOKES_BEFORE_LEAVING: usize = 8;
 /// Looking through this many slots takes about as long as one revoke.
 const SLOTS_PER_REVOKE: usize = 4096;
 
+/// Inode numbers that differ only in this many low bits are one run: a few hundred files.
+const RUN_BITS: u32 = 10;
+
 impl Slot {
+    /// The run of the inode whose name or attributes it holds, unless that is known to be a directory.
+    fn run(&self) -> Option<u64> {
+        let ino = match &self.value {
+            Cached::Name { entry: Some(entry), .. } if entry.kind != Kind::Directory => entry.handle.ino,
+            Cached::Core { ino, core, .. } if core.kind != Kind::Directory => *ino,
+            Cached::Counts { ino, listing: None, .. } => *ino,
+            _ => return None,
+        };
+        Some(ino.0 >> RUN_BITS)
+    }
+
     /// The directory and inode of a file's name that has served no hit lately.
     pub(super) fn idle_name(&self) -> Option<(Ino, Ino)> {
         match self.value {
@@ -26,12 +43,45 @@ impl Slot {
 impl Table {
     /// Counts a resource that is about to be revoked, and returns any others that it has dropped as well.
     pub(super) fn make_way(&mut self, resource: Resource) -> Vec<Resource> {
+        let mut dropped = self.leave_directory(resource);
+        dropped.append(&mut self.leave_run(resource));
+        dropped.retain(|&other| other != resource && self.remove(other));
+        if !dropped.is_empty() {
+            self.invalidations.invalidate_all();
+        }
+        dropped
+    }
+
+    /// A tiny cache has little to lose, and a large one takes long to look through.
+    fn revokes_before_leaving(&self) -> usize {
+        REVOKES_BEFORE_LEAVING.min(self.capacity / REVOKES_BEFORE_LEAVING)
+            + self.slots.len() / SLOTS_PER_REVOKE
+    }
+
+    fn leave_run(&mut self, resource: Resource) -> Vec<Resource> {
+        let Some(slot) = self.slots.get(&resource) else { return Vec::new() };
+        let (&Cached::Counts { ino, .. }, Some(run)) = (&slot.value, slot.run()) else { return Vec::new() };
+        // A file that is being written loses its core as well, and may do so over and over.
+        if self.slots.get(&Resource::core(ino)).and_then(Slot::run).is_none() {
+            return Vec::new();
+        }
+        let enough = self.revokes_before_leaving();
+        let revokes = self.files_revoked.entry(run).or_default();
+        *revokes += 1;
+        if *revokes < enough {
+            return Vec::new();
+        }
+        mark!("client: left a run of files that another is working through");
+        self.files_revoked.remove(&run);
+        self.slots.iter().filter(|(_, slot)| slot.run() == Some(run)).map(|(&other, _)| other).collect()
+    }
+
+    fn leave_directory(&mut self, resource: Resource) -> Vec<Resource> {
+        let enough = self.revokes_before_leaving();
         let Some((dir, _)) = self.slots.get(&resource).and_then(Slot::idle_name) else { return Vec::new() };
         let revokes = self.idle_names_revoked.entry(dir).or_default();
         *revokes += 1;
-        // A tiny cache has little to lose.
-        let usual = REVOKES_BEFORE_LEAVING.min(self.capacity / REVOKES_BEFORE_LEAVING);
-        if *revokes < usual + self.slots.len() / SLOTS_PER_REVOKE {
+        if *revokes < enough {
             return Vec::new();
         }
         mark!("client: left a directory that is being cleared");
@@ -40,9 +90,6 @@ impl Table {
             let (_, file) = slot.idle_name().filter(|(of, _)| *of == dir)?;
             Some([name, Resource::core(file), Resource::counts(file)])
         });
-        let mut dropped: Vec<_> = files.flatten().collect();
-        dropped.retain(|&resource| self.remove(resource));
-        self.invalidations.invalidate_all();
-        dropped
+        files.flatten().collect()
     }
 }

@@ -21,7 +21,8 @@ const SHARE: usize = 8;
 pub(in crate::machine) struct Whole {
     pub ino: Ino,
     pub core: Core,
-    pub counts: Counts,
+    /// None once we have changed a name.
+    pub counts: Option<Counts>,
     pub parent: Handle,
     pub listing: Listing,
     /// By inode number.
@@ -29,10 +30,16 @@ pub(in crate::machine) struct Whole {
 }
 
 impl Whole {
+    pub(super) fn forget_file(&mut self, ino: Ino) {
+        if let Ok(at) = self.files.binary_search_by_key(&ino, |file| file.ino) {
+            self.files.remove(at);
+        }
+    }
+
     pub(super) fn new(ino: Ino, directory: &WholeDirectory) -> Whole {
         let WholeDirectory { core, counts, parent, entries, mut files } = directory.clone();
         files.sort_unstable_by_key(|file| file.ino);
-        Whole { ino, core, counts, parent, listing: Listing { entries, next: None }, files }
+        Whole { ino, core, counts: Some(counts), parent, listing: Listing::new(entries, None), files }
     }
 }
 
@@ -126,7 +133,7 @@ impl Table {
     /// What a whole directory's lease says of the directory itself, or of one of its files.
     pub(super) fn covered(&mut self, ino: Ino) -> Option<(Core, Option<Counts>)> {
         let Some(home) = self.home_of(ino) else {
-            return self.whole(ino).map(|whole| (whole.core, Some(whole.counts)));
+            return self.whole(ino).map(|whole| (whole.core, whole.counts));
         };
         let files = &self.whole(home)?.files;
         let file = files[files.binary_search_by_key(&ino, |file| file.ino).ok()?];

@@ -6,7 +6,7 @@ use rankfs_proto::{
     ops::{Answer, Change, Leased, Listed, Node, Outcome, Query, WholeDirectory},
 };
 
-use super::{Cached, Extras, Listing, Slot, Stamp, Table, directories::Whole};
+use super::{Cached, Extras, Listing, Slot, Stamp, Table, Touched, directories::Whole};
 
 /// One listing may fill this fraction of the cache.
 const LISTING_SHARE: usize = 4;
@@ -65,14 +65,8 @@ impl Table {
     }
 
     /// For a change's first reply. `leased` is its outcome, if that is cacheable.
-    pub fn learn_reply(
-        &mut self,
-        stamp: Stamp,
-        change: &Change,
-        released: &[Resource],
-        leased: Option<Outcome>,
-    ) {
-        released.iter().for_each(|&resource| self.invalidations.change_answered(resource));
+    pub fn learn_reply(&mut self, stamp: Stamp, change: &Change, touched: &Touched, leased: Option<Outcome>) {
+        touched.all().for_each(|resource| self.invalidations.change_answered(resource));
         if let Some(Outcome::Node(attr)) = leased {
             let mut intake = self.intake(stamp);
             intake.core(attr.handle.ino, attr.core);
@@ -87,7 +81,7 @@ impl Table {
                 _ => {}
             }
         }
-        released.iter().for_each(|&resource| self.invalidations.invalidate(resource));
+        touched.all().for_each(|resource| self.invalidations.invalidate(resource));
     }
 
     fn intake(&mut self, stamp: Stamp) -> Intake<'_> {
@@ -191,7 +185,8 @@ impl Intake<'_> {
         }
         let most = self.table.capacity / LISTING_SHARE;
         self.counts_slot(dir, |_, listing| {
-            let nothing_yet = || Box::new(Listing { entries: Vec::new(), next: Some(Name::default()) });
+            listing.take_if(|listing| after.is_empty() && !listing.is_intact());
+            let nothing_yet = || Box::new(Listing::new(Vec::new(), Some(Name::default())));
             let listing = listing.get_or_insert_with(nothing_yet);
             if listing.next.as_ref() == Some(after) && listing.entries.len() + page.value.len() <= most {
                 listing.entries.extend(page.value.iter().map(|listed| (listed.name.clone(), listed.entry)));

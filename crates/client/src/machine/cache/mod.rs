@@ -26,8 +26,18 @@ pub(super) const BATCHES: usize = 16;
 /// With no cache, the capabilities that ranks give anyway are still given back in batches.
 const BOUND_WITHOUT_CACHE: usize = 4096;
 
-/// Resources that a change gives back.
-pub(super) type Released = SmallVec<[Resource; 6]>;
+/// The capabilities that a change touches. None of them is cached afresh until it is answered.
+#[derive(Default)]
+pub(super) struct Touched {
+    pub released: SmallVec<[Resource; 6]>,
+    pub kept: SmallVec<[Resource; 2]>,
+}
+
+impl Touched {
+    fn all(&self) -> impl Iterator<Item = Resource> {
+        self.released.iter().chain(&self.kept).copied()
+    }
+}
 
 /// The most that all tables together may weigh.
 pub(super) fn bound(cache_entries: usize) -> usize {
@@ -53,6 +63,8 @@ pub(super) struct Table {
     directories: Directories,
     /// By directory, lately.
     idle_names_revoked: FxHashMap<Ino, usize>,
+    /// The same for files, by the run of inode numbers that they are in.
+    files_revoked: FxHashMap<u64, usize>,
 }
 
 impl Table {
@@ -67,6 +79,7 @@ impl Table {
             invalidations: Invalidations::default(),
             directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
+            files_revoked: FxHashMap::default(),
         }
     }
 
@@ -100,6 +113,7 @@ impl Table {
     /// Called every few seconds, so that only revokes which come close together look like a clearance.
     pub fn forget_revokes(&mut self) {
         self.idle_names_revoked.clear();
+        self.files_revoked.clear();
     }
 
     /// No resources means all. With `answers_due`, one that was worked out before the revoke may yet come.
@@ -165,7 +179,7 @@ impl Table {
             Some(Cached::Name { dir: of, name: known, entry }) if *of == dir && **known == *name => {
                 Some(*entry)
             }
-            _ => self.never_made(dir, name).then_some(None).or_else(|| self.listing(dir)?.find(name)),
+            _ => self.never_made(dir, name).then_some(None).or_else(|| self.listing(dir, false)?.find(name)),
         }
     }
 
@@ -188,12 +202,14 @@ impl Table {
         Some(Attr { handle: Handle { ino, rank: self.rank }, core: self.core(ino)?, counts })
     }
 
-    pub fn listing(&mut self, dir: Ino) -> Option<&Listing> {
-        if self.whole(dir).is_some() {
+    /// For a look-up, any listing will do. To list the directory, it must be `intact`.
+    pub fn listing(&mut self, dir: Ino, intact: bool) -> Option<&Listing> {
+        let will_do = |listing: &Listing| !intact || listing.is_intact();
+        if self.whole(dir).is_some_and(|whole| will_do(&whole.listing)) {
             return self.whole(dir).map(|whole| &whole.listing);
         }
         match self.get(Resource::counts(dir))? {
-            Cached::Counts { ino, listing, .. } if *ino == dir => listing.as_deref(),
+            Cached::Counts { ino, listing, .. } if *ino == dir => listing.as_deref().filter(|it| will_do(it)),
             _ => None,
         }
     }

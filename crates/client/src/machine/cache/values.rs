@@ -1,8 +1,10 @@
 //! What a capability holds. Resources are hashes, so each value has its real key beside it.
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use rankfs_proto::{Core, Counts, Entry, Ino, Name};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::directories::Whole;
 
@@ -73,15 +75,37 @@ pub struct Listing {
     pub entries: Vec<Named>,
     /// Names after this are not known. None: the listing is complete.
     pub next: Option<Name>,
+    /// Hashes of the names that we have changed since, of which it says nothing.
+    changed: FxHashSet<u64>,
 }
 
 impl Listing {
+    pub fn new(entries: Vec<Named>, next: Option<Name>) -> Listing {
+        Listing { entries, next, changed: FxHashSet::default() }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.changed.is_empty()
+    }
+
+    /// Returns whether it is still worth keeping.
+    pub fn strike_out(&mut self, name: &[u8]) -> bool {
+        self.changed.insert(FxBuildHasher.hash_one(name));
+        self.changed.len() <= self.entries.len()
+    }
+
     /// `Some(None)`: the name is known to be absent.
     pub fn find(&self, name: &[u8]) -> Option<Option<Entry>> {
-        match self.entries.binary_search_by(|(listed, _)| (**listed).cmp(name)) {
-            Ok(index) => Some(Some(self.entries[index].1)),
-            Err(_) => self.next.as_ref().is_none_or(|next| name <= &**next).then_some(None),
+        if !self.is_intact() && self.changed.contains(&FxBuildHasher.hash_one(name)) {
+            return None;
         }
+        let entry = self.as_listed(name);
+        (entry.is_some() || self.next.as_ref().is_none_or(|next| name <= &**next)).then_some(entry)
+    }
+
+    /// What the name was before we changed anything.
+    pub fn as_listed(&self, name: &[u8]) -> Option<Entry> {
+        self.entries.binary_search_by(|(listed, _)| (**listed).cmp(name)).ok().map(|at| self.entries[at].1)
     }
 
     /// Up to `limit` entries after `after`, and the `after` of the following page.

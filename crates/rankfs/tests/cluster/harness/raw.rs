@@ -82,6 +82,7 @@ impl Raw {
             caller: self.caller.clone(),
             change,
             released: Default::default(),
+            kept: Default::default(),
             is_abandoned: false,
         }
     }
