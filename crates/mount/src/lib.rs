@@ -80,6 +80,7 @@ impl Mount {
             // In the background, since a mount must not wait for the ranks above its root.
             None => drop(tokio::spawn(shared.clone().hold_way_to(root))),
         }
+        shared.client.connect_to_data_pool();
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;

@@ -75,24 +75,29 @@ struct Cluster {
 
 impl Cluster {
     async fn data_store(&self) -> Result<SharedStore> {
-        let open = || async {
-            loop {
-                let pools = self.pools.clone();
-                match tokio::task::spawn_blocking(move || pools.open_data())
-                    .await
-                    .map_err(|_| Error::Closed)?
-                {
-                    // Reads and writes wait through an outage, and so does the first.
-                    Err(SetupError::Silent(_)) => {}
-                    opened => return opened.map_err(|error| Error::Store(error.to_string())),
-                }
+        if let Some(store) = self.data.get() {
+            return Ok(store.clone());
+        }
+        let _connecting = self.data_watch.note_open(None);
+        loop {
+            match self.try_to_open_data().await {
+                // Reads and writes wait through an outage, and so does the first.
+                Err(Some(SetupError::Silent(_))) => {}
+                Err(Some(error)) => return Err(Error::Store(error.to_string())),
+                Err(None) => return Err(Error::Closed),
+                Ok(store) => return Ok(store.clone()),
             }
+        }
+    }
+
+    /// It fails with no error if the runtime is stopping.
+    async fn try_to_open_data(&self) -> Result<&SharedStore, Option<SetupError>> {
+        let open = || async {
+            let pools = self.pools.clone();
+            let store = tokio::task::spawn_blocking(move || pools.open_data()).await.map_err(|_| None)??;
+            Ok(self.data_watch.over(store))
         };
-        let watched = || async {
-            let _connecting = self.data_watch.note_open(None);
-            open().await.map(|store| self.data_watch.over(store))
-        };
-        self.data.get_or_try_init(watched).await.cloned()
+        self.data.get_or_try_init(open).await
     }
 }
 
@@ -267,6 +272,13 @@ impl Client {
     /// The pool of file contents. It is opened on first use, once for each [`Connector`].
     pub async fn data_store(&self) -> Result<SharedStore> {
         self.0.cluster.data_store().await
+    }
+
+    /// Begins to connect to the data pool, which takes tens of milliseconds, so that the first job need not wait for that.
+    /// If it fails, whoever needs the pool tries again.
+    pub fn connect_to_data_pool(&self) {
+        let cluster = self.0.cluster.clone();
+        tokio::spawn(async move { _ = cluster.try_to_open_data().await });
     }
 
     async fn call(&self, call: Call) -> Result<Finished> {
