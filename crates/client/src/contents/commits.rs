@@ -148,7 +148,7 @@ impl Contents {
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
-            file.compactor.note_load(chunk, load, settings.is_small(attr.core.size), &settings);
+            file.compactor.note_load(chunk, load, attr.core, &settings);
         }
         let (share, mut writers) = (file.share, Writers::new());
         for piece in pieces {

@@ -78,11 +78,18 @@ impl Compactor {
         self.failure
     }
 
-    /// A small file's inline bytes are where they belong.
-    pub fn note_load(&mut self, chunk: u64, load: Load, is_small_file: bool, settings: &Settings) {
+    /// For a commit that has made the file `core`.
+    pub fn note_load(&mut self, chunk: u64, load: Load, core: Core, settings: &Settings) {
+        let (step, written) = (u64::from(settings.room.inline_bytes) / 2, load.inline_bytes as u64);
+        let stays_inline = settings.is_small(core.size)
+            && (core.version <= settings.small_file_commits || 2 * written >= core.size);
+        // A log that is opened for each line leaves nothing in `added`, so its size must tell.
+        let has_grown_a_step = settings.is_small(core.size) && core.size % step < written;
+        let load = if stays_inline { Load { inline_bytes: 0, ..load } } else { load };
         let added = self.added.remove(&chunk).unwrap_or_default().plus(load);
         if added.extents >= settings.runs_in_a_commit()
-            || (!is_small_file && added.inline_bytes >= settings.room.inline_bytes as usize / 2)
+            || added.inline_bytes as u64 >= step
+            || (has_grown_a_step && !stays_inline)
         {
             mark!("contents: a chunk is compacted before it is full");
             self.advised.insert(chunk);

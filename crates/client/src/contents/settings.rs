@@ -30,6 +30,9 @@ pub struct Settings {
     pub inline_bytes: usize,
     /// So do all the bytes of a file that is no longer than this. No more than a block.
     pub small_file_bytes: u32,
+    /// Each commit journals all of a small file's inline bytes again. So once it has had this many, and goes on changing
+    /// a little at a time, as a log does, it is compacted like a large one.
+    pub small_file_commits: u64,
     /// How many buffers and uncommitted blocks one file may have.
     pub file_pieces: usize,
     /// How many block ids a session holds, used or not, until their commits.
@@ -64,6 +67,7 @@ impl Default for Settings {
             block_bytes: CHUNK_BYTES as usize,
             inline_bytes: 4096,
             small_file_bytes: SMALL_FILE_BYTES,
+            small_file_commits: 32,
             file_pieces: 1024,
             reserved_blocks: MAX_RESERVED_BLOCKS,
             commit_chunks: MAX_CHUNKS_WRITTEN,
@@ -91,6 +95,7 @@ impl Settings {
             block_bytes: 64,
             inline_bytes: 8,
             small_file_bytes: 48,
+            small_file_commits: 4,
             file_pieces: 8,
             reserved_blocks: 6,
             commit_chunks: 3,

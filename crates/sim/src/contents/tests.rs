@@ -1,9 +1,9 @@
 //! Scripts for the machine for contents, each of which stages one defect.
 
-use rankfs_client::contents::Settings;
+use rankfs_client::{Read, Value, contents::Settings};
 use rankfs_proto::{
     Caller, Handle, Kind,
-    content::{CHUNK_BYTES, SMALL_FILE_BYTES},
+    content::{CHUNK_BYTES, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
 };
 use rankfs_rank::Limits;
@@ -160,4 +160,23 @@ fn closing_a_small_file_waits_for_no_store_and_its_bytes_survive_the_holder() {
     script.cluster.inflict(Fault::Kill(holder));
     let written: Vec<_> = (0..2 * half).map(|at| record::byte(1, at)).collect();
     assert!(script.perform(reader, Action::Read(0..3 * half)) == written);
+}
+
+#[test]
+fn a_small_file_that_grows_line_by_line_does_not_keep_all_its_bytes_in_its_row() {
+    let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 0) };
+    let mut script = Script::new(shape, Settings::default());
+    let (client, mut most) = (script.ids[0], 0);
+    let file = script.own_file(client);
+    for stamp in 1..=250 {
+        let opening = script.open(client, file);
+        script.perform(opening, Action::Write { stamp, offset: None, length: 250, appends: true });
+        script.perform(opening, Action::Flush);
+        script.clients.close(&mut script.cluster, opening);
+        script.clients.expect(&mut script.cluster, "its compaction ends", |clients, _| clients.are_idle());
+        let found = script.cluster.by(client).read(Read::Extents { file, first_chunk: 0 });
+        let Ok(Value::Extents(found)) = found else { panic!("{found:?}") };
+        most = inline_bytes(&found.extents).max(most);
+    }
+    assert!(most < 17 << 10, "{most} bytes were inline");
 }
