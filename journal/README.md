@@ -115,3 +115,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
 - 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
+- 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
+- 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
