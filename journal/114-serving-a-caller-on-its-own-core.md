@@ -53,7 +53,7 @@ Our first rule charged for every eviction. But most come while the caller is sim
 | Seconds, in turn | Followers | None |
 |---|---|---|
 | 24 starts at once | 7.0, 7.4, 7.5 | 7.4, 7.4, 7.7 |
-| 4 starts beside 8 busy loops | 9.7, 9.2, 9.7 | 10.3, 10.3 |
+| 4 starts beside 8 busy loops | 9.7, 9.2, 9.7 | 10.3, 10.3, 9.4 |
 
 **Two traps.** A thread inherits its maker's class and core, so a follower that started the helper, or connected to Ceph, would leave those in the idle class for good. Such threads are now started early, or after `stop_following`, and a
 lint forbids the usual `spawn_blocking`. And the file in `/proc` that gives a caller's core blocks while it is in `execve`, which may be waiting for a flush in that very follower's mailbox. The supervisor sends what an evicted follower has left there.
