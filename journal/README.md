@@ -117,3 +117,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
 - 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
 - 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
+- 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)

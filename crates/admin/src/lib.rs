@@ -1,5 +1,6 @@
 //! What an administrator does, through the monitors or the ranks. The commands only parse and print.
 
+pub mod backup;
 pub mod ceph_key;
 pub mod check;
 pub mod import;

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rankfs_client::Client;
 use rankfs_proto::{
     ops::{Answer, Query},
-    snapshot::{MAX_NAME_BYTES, SCHEDULED_PREFIX, Snapshot, SnapshotList, SnapshotRequest, is_valid_name},
+    snapshot::{
+        MAX_NAME_BYTES, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Snapshot, SnapshotList, SnapshotRequest,
+        is_valid_name,
+    },
 };
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
@@ -45,6 +48,10 @@ pub async fn create(client: &Client, name: &str) -> Result<Snapshot> {
             );
             return Ok(snapshot.clone());
         }
+        ensure!(
+            list.snapshots.len() < MAX_SNAPSHOTS,
+            "there are {MAX_SNAPSHOTS} snapshots already: remove one first"
+        );
         if let Some(why) = list.hindrance.filter(|_| began.elapsed() >= EXPLAIN_AFTER) {
             ensure!(began.elapsed() < PATIENCE, "gave up on the snapshot, because {why}");
             if explained.replace(why.clone()).as_ref() != Some(&why) {

@@ -36,6 +36,7 @@ pub use database::{
 };
 pub use failure::{Failure, Halt};
 pub use follower::Follower;
+pub use format::envelope::VERSION as FORMAT_VERSION;
 pub use ledger::Ledger;
 pub use pack::Packing;
 pub use tuning::Tuning;

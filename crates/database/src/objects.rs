@@ -11,6 +11,9 @@ use crate::{
     pack::PackId,
 };
 
+/// Begins the name of every rank's objects.
+pub const PREFIX: &str = "rank.";
+
 /// Tries within one job, so that a long compaction survives a hiccup.
 const ATTEMPTS: u32 = 4;
 
@@ -50,20 +53,10 @@ pub enum Object {
     Marker(PackId),
 }
 
-#[derive(Clone)]
-pub struct Objects {
-    pub store: SharedStore,
-    pub rank: RankId,
-}
-
-impl Objects {
-    fn prefix(&self) -> String {
-        format!("rank.{}.", self.rank)
-    }
-
-    pub fn name(&self, object: Object) -> String {
-        let prefix = self.prefix();
-        match object {
+impl Object {
+    pub fn name(self, rank: RankId) -> String {
+        let prefix = prefix(rank);
+        match self {
             Object::Manifest => format!("{prefix}manifest"),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Fence(number) => format!("{prefix}fence.{number}"),
@@ -81,10 +74,26 @@ impl Objects {
             }
         }
     }
+}
+
+fn prefix(rank: RankId) -> String {
+    format!("{PREFIX}{rank}.")
+}
+
+#[derive(Clone)]
+pub struct Objects {
+    pub store: SharedStore,
+    pub rank: RankId,
+}
+
+impl Objects {
+    pub fn name(&self, object: Object) -> String {
+        object.name(self.rank)
+    }
 
     /// The inverse of `name`, for the objects of the metadata pool that can become garbage.
     fn parse(&self, name: &str) -> Option<Object> {
-        let fields: Vec<&str> = name.strip_prefix(&self.prefix())?.split('.').collect();
+        let fields: Vec<&str> = name.strip_prefix(&prefix(self.rank))?.split('.').collect();
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {
             ("journal", []) => Some(Object::Segment(id)),
@@ -97,7 +106,7 @@ impl Objects {
 
     /// The objects that can become garbage. It may take as long as the whole pool is large.
     pub async fn list(&self) -> Fallible<Vec<Object>> {
-        let names = self.store.list(&self.prefix()).await.map_err(Failure::Store)?;
+        let names = self.store.list(&prefix(self.rank)).await.map_err(Failure::Store)?;
         Ok(names.iter().filter_map(|name| self.parse(name)).collect())
     }
 

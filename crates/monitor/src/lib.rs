@@ -8,6 +8,7 @@
 //! None of this needs to be right for the file system to be safe: the swap keeps two leaders from
 //! issuing one epoch twice, and the store fences a deposed holder. A mistake here costs a takeover.
 
+pub mod backup;
 mod connections;
 mod map_store;
 mod plan;

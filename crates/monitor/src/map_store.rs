@@ -19,7 +19,7 @@ use rankfs_store::{Guard, SharedStore, StoreError};
 
 use crate::{Out, record::Record};
 
-const FIRST_EPOCH: u64 = 1;
+pub const FIRST_EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// An operation that takes this much longer than usual is reported, and the lead goes to another monitor.
 const SLOW: Duration = Duration::from_secs(1);
@@ -232,7 +232,7 @@ async fn read(
     }
 }
 
-async fn load(store: &SharedStore) -> Result<Record, String> {
+pub async fn load(store: &SharedStore) -> Result<Record, String> {
     let (bytes, Guard { epoch, position }) = store.load(MAP_OBJECT).await.map_err(unreadable)?;
     Ok(Record { guard: (epoch, position), ..Record::decode(&bytes)? })
 }

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rankfs_proto::{
     RankId,
     control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
-    ids::MAX_RANKS,
+    ids::{Generation, MAX_RANKS},
     token::ClusterKey,
 };
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,8 @@ impl Record {
 
     pub fn add_ranks(&mut self, count: usize) {
         let total = self.notes.len() + count;
-        let vacant = RankSlot { epoch: 0, holder: None, service: Service::Serving };
+        let generation = Generation::of(self.map.ranks.first().map_or(0, |slot| slot.epoch));
+        let vacant = RankSlot { epoch: generation.first_epoch(), holder: None, service: Service::Serving };
         Arc::make_mut(&mut self.map).ranks.resize(total, vacant);
         self.notes.resize(total, RankDetails::default());
     }

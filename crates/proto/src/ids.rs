@@ -13,6 +13,40 @@ pub const MAX_RANKS: RankId = 1024;
 /// Counts a rank's holders. Only the store can say whether an epoch is still the current one.
 pub type Epoch = u64;
 
+/// Counts the restores from a backup. Nobody knows how far the cluster's counters had come by then, so each of them
+/// goes on with the generation in its high bits. Servers learn it from their epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u8);
+
+impl Generation {
+    pub const BITS: u32 = 6;
+    pub const LAST: Generation = Generation((1 << Self::BITS) - 1);
+    const EPOCH_SHIFT: u32 = 32 - Self::BITS;
+
+    pub fn of(epoch: Epoch) -> Generation {
+        Generation((epoch >> Self::EPOCH_SHIFT) as u8)
+    }
+
+    /// Whether it is the epoch of a rank that has had no holder in its generation.
+    pub fn begins_with(epoch: Epoch) -> bool {
+        epoch == Generation::of(epoch).first_epoch()
+    }
+
+    pub fn first_epoch(self) -> Epoch {
+        self.first_of(32)
+    }
+
+    /// Of the rank map, and of the catalog of snapshots.
+    pub fn first_version(self) -> u64 {
+        self.first_of(48)
+    }
+
+    /// Where a counter of this many bits starts.
+    pub fn first_of(self, bits: u32) -> u64 {
+        u64::from(self.0) << (bits - Self::BITS)
+    }
+}
+
 /// An inode number. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ino(pub u64);

@@ -58,6 +58,28 @@ impl Pools {
         Ok(Arc::new(Layered(Arc::new(check), store)))
     }
 
+    /// The metadata pool, which may have lost its label, and the data pool.
+    pub fn open_to_restore(&self) -> Result<(SharedStore, SharedStore), SetupError> {
+        let ([metadata_label, data_label], metadata) = (self.labels(), self.store.open_metadata()?);
+        if block_on(metadata.guard(LABEL)) != Err(StoreError::Missing) {
+            block_on(metadata_label.check(&metadata)).map_err(wrong)?;
+        }
+        let data = self.store.open_data()?;
+        if data_label.text != metadata_label.text {
+            block_on(data_label.check(&data)).map_err(wrong)?;
+        }
+        Ok((metadata, data))
+    }
+
+    /// Takes the label off, so that no daemon starts on half of a restore.
+    pub fn close_metadata(&self, metadata: &SharedStore) -> Result<(), SetupError> {
+        block_on(persist(metadata, || metadata.delete(LABEL))).map_err(wrong)
+    }
+
+    pub fn reopen_metadata(&self, metadata: &SharedStore) -> Result<(), SetupError> {
+        block_on(self.labels()[0].write(metadata)).map_err(wrong)
+    }
+
     fn labels(&self) -> [Label; 2] {
         let pools = match &self.store {
             StoreConfig::Local { dir } => {
@@ -93,7 +115,7 @@ impl Label {
             ))),
             Err(StoreError::Missing) => Err(StoreError::Foreign(format!(
                 "{pool} has no object `{LABEL}`, so it is not the one that holds {text}: \
-                 correct [store] in rankfs.toml"
+                 correct [store] in rankfs.toml, or `rankfs restore` a metadata pool that was lost"
             ))),
             Err(error) => Err(self.unusable(error)),
         }

@@ -9,10 +9,16 @@ impl LocalCluster {
     /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
     /// the nodes.
     pub async fn start_missing(&self) -> Result<()> {
+        self.start_store().await?;
+        self.nodes().iter().try_for_each(|name| self.start_node(name))
+    }
+
+    /// Does nothing unless the store is the cluster's own Ceph.
+    pub async fn start_store(&self) -> Result<()> {
         if let Some(ceph) = self.ceph() {
             start_ceph(ceph, Default::default()).await?;
         }
-        self.nodes().iter().try_for_each(|name| self.start_node(name))
+        Ok(())
     }
 
     /// Does nothing if the node is running.

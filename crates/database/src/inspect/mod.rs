@@ -2,10 +2,12 @@
 //!
 //! It can run beside a holder, but then finds an object missing if a checkpoint overtakes it.
 
+mod backup;
 mod packs;
 
 use std::collections::BTreeMap;
 
+pub use backup::{RankImage, erase_ranks};
 pub use packs::{LostTail, PackReport};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;
@@ -22,7 +24,7 @@ use crate::{
     },
     manifest::Manifest,
     objects::{Object, Objects},
-    pack::Pointer,
+    pack::{PackId, Pointer},
     table::{
         StoredTable, Table,
         read::{Input, Reader, Version},
@@ -92,7 +94,24 @@ impl Inspector {
 
     /// Verifies every block of every layer, and that each pack has as many live bytes as the manifest says. Visits
     /// the checkpoint's live rows in order, without their packed tails.
-    pub async fn tables(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
+    pub async fn tables(&self, visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
+        let pointed = self.count_pointers(visit).await?;
+        let counted: BTreeMap<_, _> = self.manifest.packs.all().filter(|(_, live)| *live > 0).collect();
+        let miscounted =
+            pointed.keys().chain(counted.keys()).find(|pack| pointed.get(pack) != counted.get(pack));
+        miscounted.map_or(Ok(()), |pack| {
+            let name = self.objects.name(Object::Pack(*pack));
+            Err(Failure::Damaged(format!(
+                "the manifest and the tables differ on how much of {name} is in use"
+            )))
+        })
+    }
+
+    /// Returns how many bytes of each pack the tables point to.
+    async fn count_pointers(
+        &self,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<BTreeMap<PackId, u32>, Failure> {
         let (mut reader, mut pointed) = (self.reader(&Key::new()), BTreeMap::new());
         let mut visit_live = |row: Row, version| {
             let packed = row.value.filter(|_| row.is_packed).and_then(Pointer::split);
@@ -105,15 +124,7 @@ impl Inspector {
             true
         };
         while reader.visit_batch(None, &mut visit_live).await? {}
-        let counted: BTreeMap<_, _> = self.manifest.packs.all().filter(|(_, live)| *live > 0).collect();
-        let miscounted =
-            pointed.keys().chain(counted.keys()).find(|pack| pointed.get(pack) != counted.get(pack));
-        miscounted.map_or(Ok(()), |pack| {
-            let name = self.objects.name(Object::Pack(*pack));
-            Err(Failure::Damaged(format!(
-                "the manifest and the tables differ on how much of {name} is in use"
-            )))
-        })
+        Ok(pointed)
     }
 
     fn reader(&self, from: &Key) -> Reader {

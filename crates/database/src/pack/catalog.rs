@@ -82,6 +82,15 @@ impl Catalog {
         emptied
     }
 
+    /// Keeps only these packs, with these live bytes. Fails with one that it lacks.
+    pub fn recount(&mut self, live: &BTreeMap<PackId, u32>) -> Result<(), PackId> {
+        let usage = |(&pack, &live)| Ok((pack, Usage { live, ..*self.packs.get(&pack).ok_or(pack)? }));
+        self.packs = live.iter().map(usage).collect::<Result<_, PackId>>()?;
+        self.stored_bytes = self.packs.values().map(|usage| u64::from(usage.stored)).sum();
+        self.live_bytes = self.packs.values().map(|usage| u64::from(usage.live)).sum();
+        Ok(())
+    }
+
     pub fn forget(&mut self, deleted: PackId) {
         let usage = self.packs.remove(&deleted).unwrap_or_default();
         assert_eq!(usage.live, 0, "a pack that is in use was deleted");

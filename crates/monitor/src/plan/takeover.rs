@@ -3,6 +3,7 @@
 use rankfs_proto::{
     RankId,
     control::{Beacon, Cause, Duty, Release, ServerId, Takeover},
+    ids::Generation,
     mark,
     probe::Breach,
 };
@@ -17,7 +18,9 @@ impl<'a> Draft<'a> {
         let mut failed: Vec<_> =
             self.wanted_ranks().into_iter().filter_map(|rank| Some((rank, self.failure(rank)?))).collect();
         // A new rank takes no standby from a failed one, nor a rank without a follower another's.
-        failed.sort_by_key(|(rank, _)| (self.slot(*rank).epoch == 0, self.followers(*rank).next().is_none()));
+        failed.sort_by_key(|(rank, _)| {
+            (Generation::begins_with(self.slot(*rank).epoch), self.followers(*rank).next().is_none())
+        });
         for (rank, cause) in failed {
             match cause {
                 Cause::Damaged(damage) if self.note(rank).suspect => self.set_aside(rank, damage),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
-    BlockId, Ino, TxnId,
+    BlockId, Ino, Timestamp, TxnId,
+    ids::Generation,
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
@@ -127,6 +128,8 @@ pub enum Edit {
     Snapshots(Arc<Catalog>),
     /// Another rank has this version of the catalog.
     NewerSnapshots(u64),
+    /// The first record of a rank that was restored, or added after a restore. It ends every session.
+    Generation(Generation, Timestamp),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -174,6 +177,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.newest_snapshots = self.newest_snapshots.max(catalog.version);
                 self.snapshots = catalog;
             }
+            Edit::Generation(generation, time) => self.begin_generation(generation, time),
             Edit::NewerSnapshots(version) => self.newest_snapshots = version,
             Edit::Cover(cover) => self.cover = cover,
             Edit::TailAdopted => {

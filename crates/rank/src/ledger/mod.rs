@@ -13,7 +13,8 @@ use std::{
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    BlockId, Errno, Ino, RankId, TxnId,
+    BlockId, Errno, Ino, RankId, Timestamp, TxnId,
+    ids::Generation,
     ops::{MAX_RESERVED_BLOCKS, Outcome},
     probe::Breach,
     session::SessionToken,
@@ -62,6 +63,7 @@ pub struct Ledger {
     /// The newest version of that which any coordinator of a transaction has had. A rank that is new, and has yet to
     /// hear from rank 0, learns in this way that the files which it is given may be in a snapshot.
     pub(crate) newest_snapshots: u64,
+    pub(crate) generation: Generation,
 }
 
 /// The first inode number, or block id, that a rank can issue.
@@ -126,6 +128,24 @@ impl Ledger {
             self.sessions.insert(self.last_range, record);
             self.end(self.last_range, true);
         }
+    }
+
+    /// This ledger is new, or from a backup. The blocks that its sessions had reserved are not collected, since a later
+    /// backup may have them.
+    fn begin_generation(&mut self, generation: Generation, time: Timestamp) {
+        let first_block = generation.first_of(RANK_SHIFT);
+        let snapshots = self.snapshots.restored(generation, time);
+        *self = Ledger {
+            decisions: std::mem::take(&mut self.decisions),
+            inodes: self.inodes,
+            last_range: self.last_range.max(generation.first_of(RANK_SHIFT - RANGE_BITS)),
+            blocks_issued: self.blocks_issued.max(first_block),
+            uptime_seconds: self.uptime_seconds,
+            newest_snapshots: snapshots.version,
+            snapshots: Arc::new(snapshots),
+            generation,
+            ..Ledger::default()
+        };
     }
 
     fn abandon_tail(&mut self) {

@@ -1,12 +1,16 @@
 //! The list of snapshots. Rank 0's ledger has the original, and every other rank's has a copy, which may lag.
 
 use rankfs_proto::{
-    BlockId,
+    BlockId, Timestamp,
+    ids::{Generation, MAX_RANKS},
     snapshot::{Schedule, Snapshot, SnapshotId},
 };
 use serde::{Deserialize, Serialize};
 
-use super::RANK_SHIFT;
+use super::{RANK_SHIFT, number_base};
+
+/// After a restore, the name of the snapshot that the backup is a copy of.
+const RESTORED: &str = "restored";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -29,6 +33,23 @@ pub struct Taken {
 impl Catalog {
     pub fn is_empty(&self) -> bool {
         self.taken.is_empty() && self.attempt.is_none()
+    }
+
+    /// For the catalog in a backup, whose attempt is the backup's own snapshot. That one is kept, or deleting a file
+    /// would spoil the backup. The tables of the others are lost.
+    pub fn restored(&self, generation: Generation, time: Timestamp) -> Catalog {
+        let Some(id) = self.attempt else { return Catalog::default() };
+        let next_block = |rank| BlockId(number_base(rank) | generation.first_of(RANK_SHIFT));
+        let taken = Taken {
+            snapshot: Snapshot { id, name: RESTORED.into(), nonce: 0, time },
+            next_blocks: (0..MAX_RANKS).map(next_block).collect(),
+        };
+        Catalog {
+            version: generation.first_version(),
+            taken: vec![taken],
+            attempt: None,
+            schedule: self.schedule,
+        }
     }
 
     /// Whether the snapshot has been removed or given up. That is for good, so any durable copy can tell.

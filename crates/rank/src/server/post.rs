@@ -234,7 +234,7 @@ impl Post {
                 return reread;
             }
             State::Replaying { follower, .. } if follower.is_ready() => {
-                self.start_adoption(now.instant, witness, out);
+                self.start_adoption(now, witness, out);
                 return true;
             }
             State::Adopting { adoption, .. } if adoption.is_complete() => {
@@ -255,13 +255,13 @@ impl Post {
         true
     }
 
-    fn start_adoption(&mut self, now: Instant, witness: &mut Witness, out: &mut Out) {
+    fn start_adoption(&mut self, now: Now, witness: &mut Witness, out: &mut Out) {
         let State::Replaying { seat, follower, since } = mem::replace(&mut self.state, State::Idle) else {
             unreachable!("only a replay ends in a database");
         };
         self.term += 1;
         let first_dial = self.term * DIALS_PER_TERM + 2 * DIALS_PER_PART;
-        let adoption = Adoption::start(now, follower.into_database(), witness, first_dial, out);
+        let adoption = Adoption::start(now, seat, follower.into_database(), witness, first_dial, out);
         self.state = State::Adopting { seat, adoption: Box::new(adoption), since };
     }
 

@@ -28,6 +28,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 const WISH_LASTS: Duration = Duration::from_secs(2);
 /// After a failure. It doubles with each in a row, so that a cluster which cannot take one is seldom paused.
 const FIRST_REST: Duration = Duration::from_millis(250);
+/// After a hindrance that was seen before any rank was asked.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const MAX_DOUBLINGS: u32 = 5;
 const LONGEST_CHECKPOINT: Duration = Duration::from_secs(60);
 const STUCK_AFTER: Duration = Duration::from_secs(120);
@@ -260,7 +262,7 @@ impl Leader {
 
     fn hinder(&mut self, cx: &Context, why: String) {
         let since = self.hindrance.take().map_or(cx.now.instant, |(_, since)| since);
-        self.hindrance = Some((why, since));
+        (self.hindrance, self.rest_until) = (Some((why, since)), cx.now.instant + LOOK_AGAIN_AFTER);
     }
 }
 

@@ -62,6 +62,7 @@ impl Member {
                 cx.is_paused = !Breach::UnpausedSnapshot.planted();
             }
             (Order::Resume, Some(part @ Part { stage: Stage::Cut, .. })) => {
+                tracing::info!("paused {:?} for a snapshot", now + LONGEST_PAUSE - part.gives_up_at);
                 (part.stage, part.gives_up_at) = (Stage::Storing, Instant::NEVER);
                 resume(cx);
             }

@@ -5,8 +5,10 @@
 //! decision to commit, which a participant would be told had never been made.
 
 use rankfs_database::{Database, Halt};
+use rankfs_namespace::rows::Key;
 use rankfs_proto::{
-    Instant, Message,
+    Epoch, Instant, Message, Now, RankId,
+    ids::Generation,
     machine::{Effect, Event},
     mark,
     probe::Breach,
@@ -27,12 +29,21 @@ pub struct Adoption {
 impl Adoption {
     /// The database is sealed and replayed, and has committed nothing.
     pub fn start<T>(
-        now: Instant,
-        db: Database<Ledger>,
+        Now { instant: now, wall }: Now,
+        (rank, epoch): (RankId, Epoch),
+        mut db: Database<Ledger>,
         local: &mut Witness,
         first_dial: u64,
         out: &mut Vec<Effect<T>>,
     ) -> Adoption {
+        if Generation::of(epoch) > db.ledger().generation {
+            tracing::info!(
+                "the cluster has been restored from a backup, so the rank starts with no sessions"
+            );
+            let sessions: Vec<_> =
+                db.ledger().sessions.keys().map(|&no| (Key::Session(rank, no).encode(), None)).collect();
+            db.commit(sessions, [Edit::Generation(Generation::of(epoch), wall)]);
+        }
         let cover = &db.ledger().cover;
         let recovery =
             (*cover != Cover::Nothing).then(|| Recovery::start(now, cover.sources(), local, first_dial, out));

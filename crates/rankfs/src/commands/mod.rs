@@ -1,6 +1,7 @@
 //! The command line: one module for each command, each with its `Args` and its `run`.
 //! They share `daemon` (a long-lived process), `session` (a client for one command) and `survey` (asking every rank).
 
+mod backup;
 mod balancer;
 mod blocked;
 mod check;
@@ -17,6 +18,7 @@ mod mon;
 mod mount;
 mod pin;
 mod rank;
+mod restore;
 mod seal;
 mod server;
 mod session;
@@ -77,6 +79,10 @@ enum Command {
     /// Take, list, schedule or remove snapshots of the whole file system
     #[command(subcommand)]
     Snapshot(snapshot::Args),
+    /// Copy the metadata to a folder, while the cluster serves
+    Backup(backup::Args),
+    /// Put a backup of the metadata into a stopped cluster
+    Restore(restore::Args),
     /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
     Import(import::Args),
     /// Verify the whole namespace; the exit status is not 0 on any damage
@@ -134,6 +140,8 @@ impl Cli {
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Seal(args) => block_on(seal::run(dir, args)),
             Command::Snapshot(args) => block_on(snapshot::run(dir, args)),
+            Command::Backup(args) => block_on(backup::run(dir, args)),
+            Command::Restore(args) => block_on(restore::run(dir, args)),
             Command::Import(args) => block_on(import::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),

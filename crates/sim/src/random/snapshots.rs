@@ -21,7 +21,7 @@ use crate::{
         audit,
         history::{CallId, ClientId},
     },
-    cluster::Cluster,
+    cluster::{Cluster, Fault},
     dice::{Dice, millis, seconds},
     promise,
     reference::Span,
@@ -124,6 +124,12 @@ impl Snapshotter {
             let reader = cluster.add_snapshot_reader(id, self.dice.one_of(&[0, 1000]));
             cluster.history.snapshot_readers.insert(reader, span);
             audit::read_everything(cluster, reader, Handle::ROOT, 0);
+            if self.dice.chance(0.3) {
+                let rank = self.dice.one_of(&cluster.live_ranks());
+                cluster.holder(rank).into_iter().for_each(|holder| _ = cluster.inflict(Fault::Kill(holder)));
+                cluster.heal();
+                audit::read_everything(cluster, reader, Handle::ROOT, 0);
+            }
             check_blocks(cluster, reader);
             self.ask(cluster, SnapshotRequest::Remove(id));
             cluster.run_for(if self.taken.is_empty() { millis(0) } else { COLLECTION });

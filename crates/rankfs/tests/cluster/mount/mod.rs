@@ -1,5 +1,6 @@
 //! Unmodified programs on real mounts.
 
+mod backups;
 pub mod c_interface;
 mod coherence;
 mod confined;

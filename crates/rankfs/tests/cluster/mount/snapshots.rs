@@ -38,6 +38,12 @@ fn a_snapshot_outlasts_rm_and_takeovers_and_its_removal_frees_its_blocks() {
         $RANKFS mount past -o snapshot=after
         trap 'fusermount3 -uz past' EXIT
         test "$(cat past/one/work/large)" = changed
+        fusermount3 -u past
+        $RANKFS credential issue lab --path /one/work --root-squash --out kit
+        if $RANKFS --cluster kit mount past -o snapshot=after,root=/; then ls past && exit 1; fusermount3 -u past; fi
+        $RANKFS --cluster kit mount past --snapshot after
+        test "$(echo past/*)" = past/large
+        if [ "$(id -u)" = 0 ] && cat past/large; then exit 1; fi
     "#);
 }
 
