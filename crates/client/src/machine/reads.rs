@@ -8,9 +8,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value,
-    cache::AskWhole,
-    routes, sealed,
+    ClientMachine, Extents, Page, PageEntry, Read, Step, Ticket, Value, routes, sealed,
     session::{Asked, Purpose},
     shadows::Hedge,
 };
@@ -33,8 +31,8 @@ pub(super) struct OpenRead {
     pub hedge: Hedge,
     /// A note of an earlier move has sent it elsewhere than its handle says.
     diverted: bool,
-    /// It is asking for this directory whole, in the hope of answering from the cache.
-    whole: Option<(Handle, AskWhole)>,
+    /// It is asking for more of this directory than it needs, in the hope of answering from the cache.
+    ahead: Option<(Handle, Query)>,
     /// It is asking for these names of a sealed directory.
     sealed: Option<(Handle, Span)>,
 }
@@ -45,8 +43,8 @@ impl OpenRead {
         if let Some((dir, span)) = self.sealed.clone() {
             return (dir, Query::Sealed { dir: dir.ino, span });
         }
-        if let Some((dir, AskWhole { limit, or_page })) = self.whole {
-            return (dir, Query::Directory { dir: dir.ino, limit, or_page });
+        if let Some(ahead) = self.ahead.clone() {
+            return ahead;
         }
         let counts = matches!(self.read, Read::Lookup { .. } | Read::GetAttr { .. });
         if let Some(Entry { handle, .. }) = self.found {
@@ -89,7 +87,7 @@ impl ClientMachine {
             return self.env.finish(ticket, hit.map_err(Into::into));
         }
         let sealed = self.sealed_span(&caller, &read);
-        let (found, whole) = match &read {
+        let (found, ahead) = match &read {
             _ if sealed.is_some() => (None, None),
             Read::Usage => return self.start_tally(ticket, caller),
             // At the directory's own rank, one look-up gets both the name and the inode.
@@ -113,13 +111,13 @@ impl ClientMachine {
                 resume_at: None,
                 hedge,
                 diverted: false,
-                whole,
+                ahead,
                 sealed,
             },
         );
     }
 
-    fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, AskWhole)> {
+    fn note_miss(&mut self, dir: Handle, name: &[u8]) -> Option<(Handle, Query)> {
         // With no lease it may be no miss at all.
         let ask = self.table_of(dir)?.note_miss(dir.ino, name)?;
         Some((dir, ask))
@@ -192,7 +190,7 @@ impl ClientMachine {
         if let Some(value) = self.cached_node(&open.read, entry) {
             return self.env.finish(ticket, Ok(value));
         }
-        (open.found, open.whole, open.sealed) = (Some(entry), None, None);
+        (open.found, open.ahead, open.sealed) = (Some(entry), None, None);
         self.ask(ticket, open);
     }
 
@@ -217,7 +215,7 @@ impl ClientMachine {
         {
             return self.advance_sealed(ticket, open, (dir, span), answer);
         }
-        if open.whole.take().is_some() {
+        if open.ahead.take().is_some() {
             return match self.cached(self.env.now, &open.caller, &open.read) {
                 Some(hit) => self.env.finish(ticket, hit.map_err(Into::into)),
                 None => self.ask(ticket, open),

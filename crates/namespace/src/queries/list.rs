@@ -1,7 +1,7 @@
 //! readdir, a page at a time.
 
 use rankfs_proto::{
-    Caller, Counts, Entry, Errno, Ino, Name, Resource,
+    Caller, Counts, Entry, Errno, Ino, Kind, Name, Resource,
     access::{EXECUTE, READ},
     mark,
     name::MAX_NAME,
@@ -73,8 +73,9 @@ fn page(view: &mut View, caller: &Caller, dir: Ino, after: &Name, limit: u32, at
     let stats: Vec<_> = stats.collect::<Step<_>>()?;
 
     let listed = entries.into_iter().zip(stats).map(|((name, entry), stat)| {
-        // Each subdirectory would want a read grant of its own, which a listing does not justify.
-        let node = stat.map(|stat| stat.lease(view, false));
+        // Each subdirectory would want a read grant of its own, which a listing does not justify. Hard links to files
+        // that were made elsewhere mostly need the same one.
+        let node = stat.map(|stat| stat.lease(view, entry.kind != Kind::Directory));
         Listed { name, entry, node }
     });
     let listed = listed.collect();

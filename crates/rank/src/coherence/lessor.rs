@@ -23,7 +23,7 @@ const MAX_READ_GRANTS: usize = 4096;
 
 /// A session roams once it has had enough new grants within this time, and until it has had none for as long.
 const ROAMING: Duration = Duration::from_secs(1);
-/// No answer needs more grants than this.
+/// No answer gets more grants than this.
 const GRANTS_PER_ANSWER: usize = 4;
 
 #[derive(Default)]
@@ -82,7 +82,11 @@ impl Coherence {
             return true;
         }
         if !ledger.sessions.get(&lessor.session).is_some_and(|record| record.read_grants.contains(&dir)) {
-            if wants_one && !lessor.lacking.contains(&dir) && !self.vacating.includes(dir) {
+            if wants_one
+                && lessor.lacking.len() < GRANTS_PER_ANSWER
+                && !lessor.lacking.contains(&dir)
+                && !self.vacating.includes(dir)
+            {
                 lessor.lacking.push(dir);
             }
             return lessor.roams && lessor.lacking.contains(&dir);

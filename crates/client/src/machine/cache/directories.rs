@@ -5,8 +5,8 @@
 //! A path that merely passes through does neither.
 
 use rankfs_proto::{
-    Core, Counts, Handle, Ino, Resource,
-    ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
+    Core, Counts, Handle, Ino, Kind, Name, Resource,
+    ops::{MAX_PAGE_ENTRIES, Query, WholeDirectory, WholeFile},
 };
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,9 @@ use super::{Cached, Listing, Table};
 
 /// We ask at this many misses. After each refusal it takes as many again as there have been in all.
 const MISSES_BEFORE_ASKING: u32 = 4;
+/// How many files' attributes are worth asking for ahead of need, at least and at most.
+const FEWEST_AHEAD: usize = 3;
+const MOST_AHEAD: usize = 128;
 const MAX_DIRECTORIES_COUNTED: usize = 4096;
 /// One directory's names may fill this fraction of the cache, and its files as much again.
 const SHARE: usize = 8;
@@ -50,13 +53,6 @@ pub(super) struct Directories {
     misses: FxHashMap<Ino, Misses>,
 }
 
-/// How to ask for a whole directory.
-#[derive(Clone, Copy)]
-pub(in crate::machine) struct AskWhole {
-    pub limit: u32,
-    pub or_page: bool,
-}
-
 struct Misses {
     count: u32,
     ask_at: u32,
@@ -64,6 +60,8 @@ struct Misses {
     last_name: Option<Resource>,
     /// We have listed it, and have not changed it since.
     is_listed: bool,
+    /// A place in its listing.
+    ask_ahead_from: usize,
 }
 
 impl Directories {
@@ -98,13 +96,17 @@ impl Directories {
             ask_at: MISSES_BEFORE_ASKING,
             last_name: None,
             is_listed: false,
+            ask_ahead_from: 0,
         })
     }
 }
 
 impl Table {
-    /// Counts a miss of a name. If it is time to ask for the whole, says how.
-    pub fn note_miss(&mut self, dir: Ino, name: &[u8]) -> Option<AskWhole> {
+    /// Counts a miss of a name. If it is time to ask for more than that name, says how.
+    pub fn note_miss(&mut self, dir: Ino, name: &[u8]) -> Option<Query> {
+        if let Some(query) = self.ask_ahead_of_removal(dir, name) {
+            return Some(query);
+        }
         let limit = self.most_in_a_whole() as u32;
         if limit == 0 || self.whole(dir).is_some() {
             return None;
@@ -116,7 +118,21 @@ impl Table {
         if is_due {
             misses.ask_at = misses.count.saturating_mul(2);
         }
-        is_due.then_some(AskWhole { limit, or_page: misses.is_listed })
+        is_due.then_some(Query::Directory { dir, limit, or_page: misses.is_listed })
+    }
+
+    /// Somebody who is emptying a directory that we have listed comes to each file in turn. If we lack one's attributes,
+    /// as we do in a large directory or in a tree of hard links, we will lack the next ones' too.
+    fn ask_ahead_of_removal(&mut self, dir: Ino, name: &[u8]) -> Option<Query> {
+        let listing = self.listing(dir, false).filter(|listing| !listing.is_intact())?;
+        let place = listing.place_of(name).filter(|&place| place + FEWEST_AHEAD < listing.entries.len())?;
+        listing.find(name).flatten().filter(|entry| entry.kind != Kind::Directory)?;
+        let misses = self.directories.misses_in(dir);
+        (place >= misses.ask_ahead_from).then(|| {
+            // An answer that cannot be cached is not asked for again at once.
+            misses.ask_ahead_from = place + MOST_AHEAD / 4;
+            Query::List { dir, after: Name::new(name), limit: MOST_AHEAD as u32, attrs: true }
+        })
     }
 
     pub(super) fn most_in_a_whole(&self) -> usize {

@@ -14,7 +14,6 @@ use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, pr
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
-pub(super) use self::directories::AskWhole;
 use self::{directories::Directories, invalidations::Invalidations, values::Cached};
 pub(super) use self::{
     invalidations::Stamp,

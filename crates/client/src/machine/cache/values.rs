@@ -105,7 +105,11 @@ impl Listing {
 
     /// What the name was before we changed anything.
     pub fn as_listed(&self, name: &[u8]) -> Option<Entry> {
-        self.entries.binary_search_by(|(listed, _)| (**listed).cmp(name)).ok().map(|at| self.entries[at].1)
+        self.place_of(name).map(|place| self.entries[place].1)
+    }
+
+    pub fn place_of(&self, name: &[u8]) -> Option<usize> {
+        self.entries.binary_search_by(|(listed, _)| (**listed).cmp(name)).ok()
     }
 
     /// Up to `limit` entries after `after`, and the `after` of the following page.
