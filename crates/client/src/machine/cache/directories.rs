@@ -42,6 +42,8 @@ impl Whole {
     pub(super) fn new(ino: Ino, directory: &WholeDirectory) -> Whole {
         let WholeDirectory { core, counts, parent, entries, mut files } = directory.clone();
         files.sort_unstable_by_key(|file| file.ino);
+        // A file comes once for each of its names, and `forget_file` must leave no copy.
+        files.dedup_by_key(|file| file.ino);
         Whole { ino, core, counts: Some(counts), parent, listing: Listing::new(entries, None), files }
     }
 }
@@ -168,4 +170,15 @@ impl Table {
             self.directories.homes.retain(|_, dir| is_held(*dir));
         }
     }
+}
+
+#[test]
+fn a_file_with_several_names_in_a_directory_is_forgotten_wholly() {
+    use rankfs_proto::Kind;
+    let (core, counts) = (Core::new(Kind::File, 0), Counts::default());
+    let files = [7, 8, 7].map(|ino| WholeFile { ino: Ino(ino), core, counts: None }).into();
+    let directory = WholeDirectory { core, counts, parent: Handle::ROOT, entries: Vec::new(), files };
+    let mut whole = Whole::new(Ino(2), &directory);
+    whole.forget_file(Ino(7));
+    assert_eq!(whole.files.iter().map(|file| file.ino).collect::<Vec<_>>(), [Ino(8)]);
 }
