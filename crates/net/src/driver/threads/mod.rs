@@ -43,11 +43,7 @@ impl Threads {
     /// Starts threads that last as long as the process. Each is a runtime of its own, which spares the
     /// wake-ups by which one runtime's threads share work.
     pub fn start(count: usize) -> Threads {
-        Threads::named("clients", count)
-    }
-
-    fn named(name: &str, count: usize) -> Threads {
-        let threads = (0..count.max(1)).map(|_| start_thread(name, 0)).collect();
+        let threads = (0..count.max(1)).map(|_| start_thread("clients", 0)).collect();
         Threads { runtimes: Runtimes::Own(threads), turn: AtomicUsize::new(0) }
     }
 
@@ -102,14 +98,15 @@ pub fn urgent() -> &'static Handle {
 }
 
 /// A storm of new clients is seconds of cryptography, which those who are connected must not queue behind.
+/// These threads watch no sockets themselves, so they start even in a process that has no descriptor left.
 pub fn for_handshake() -> &'static Handle {
-    static THREADS: PerProcess<Threads> = PerProcess::new(|| {
-        Threads::named(
-            "handshakes",
-            available_parallelism().map_or(1, usize::from).min(MAX_HANDSHAKE_THREADS),
-        )
+    static RUNTIME: PerProcess<Runtime> = PerProcess::new(|| {
+        let threads = available_parallelism().map_or(1, usize::from).min(MAX_HANDSHAKE_THREADS);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(threads).thread_name("handshakes").on_thread_start(|| set_niceness(0));
+        builder.enable_time().build().expect("a runtime can be started")
     });
-    THREADS.get().next()
+    RUNTIME.get().handle()
 }
 
 pub fn heavy() -> &'static Handle {
