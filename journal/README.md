@@ -113,8 +113,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 104 [Walls inside the rank](104-walls-inside-the-rank.md)
 - 139 [Damage to a table stays small](139-damage-stays-small.md)
 - 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
+- 131 [The hostile hour: memory, and a rename that takes ten turns](131-the-hostile-hour.md)
+- 132 [Twelve thousand cold clients, and why the monitors were busy](132-twelve-thousand-cold-clients.md)
 - 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
 - 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
 - 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
+- 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
