@@ -29,7 +29,7 @@ pub struct Tuning {
     pub bytes_per_sample: usize,
     /// A shorter tail stays in its table, where it costs little more than a pointer would.
     pub min_packed_bytes: usize,
-    /// A pack ends with the entry that takes it past this.
+    /// A pack ends with the entry that takes it past this, or past a few times as much in a large rank.
     pub pack_bytes: usize,
     /// Repacking may rewrite every table, so it waits until that costs no more than this for each byte that it frees.
     pub table_bytes_per_freed_byte: u64,
@@ -74,7 +74,7 @@ impl Default for Tuning {
             tables_per_rank: 256,
             bytes_per_sample: MIB,
             min_packed_bytes: 256,
-            pack_bytes: 8 * MIB,
+            pack_bytes: 2 * MIB,
             table_bytes_per_freed_byte: 8,
             pack_cache_bytes: 256 * MIB,
             page_bytes: 32 * KIB,

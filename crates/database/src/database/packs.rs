@@ -194,8 +194,9 @@ impl<L: Ledger> Database<L> {
 
     /// For the job with this id.
     pub(super) fn packer(&self, id: Id) -> Option<Packer> {
-        let Packs { store, head_length, .. } = &self.packs;
-        let new = || Packer::new(store.clone(), self.objects.clone(), id, *head_length, self.tuning.clone());
+        let Packs { store, head_length, catalog, .. } = &self.packs;
+        let tuning = Tuning { pack_bytes: catalog.pack_bytes(&self.tuning), ..self.tuning.clone() };
+        let new = || Packer::new(store.clone(), self.objects.clone(), id, *head_length, tuning);
         self.packs.may_write().then(new)
     }
 

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A step of a compaction ends once it has copied this many packs' worth. That bounds its memory, and what a crash loses.
-const PACKS_PER_STEP: usize = 4;
+const PACKS_PER_STEP: usize = 8;
 
 /// What a job has done to a rank's packs. It takes effect together with the job's tables.
 #[derive(Default)]

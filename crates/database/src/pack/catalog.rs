@@ -14,6 +14,8 @@ const TOLERATED_EIGHTHS: u64 = 3;
 const VICTIM_ONE_IN: u32 = 3;
 /// It also empties those that are this many times smaller than usual. Checkpoints with few contents leave such packs.
 const SMALL_ONE_IN: usize = 8;
+const PACKS_BEFORE_GROWTH: u64 = 8192;
+const MAX_GROWTH: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -48,6 +50,13 @@ impl Catalog {
 
     pub fn dead_bytes(&self) -> u64 {
         self.stored_bytes - self.live_bytes
+    }
+
+    /// How large a new pack should be. A long write holds up the journal's appends where they share disks, and many
+    /// packs make a long manifest. So packs grow with the rank.
+    pub fn pack_bytes(&self, tuning: &Tuning) -> usize {
+        ((self.live_bytes / PACKS_BEFORE_GROWTH) as usize)
+            .clamp(tuning.pack_bytes, tuning.pack_bytes * MAX_GROWTH)
     }
 
     pub fn has(&self, pack: PackId) -> bool {
@@ -105,7 +114,7 @@ impl Catalog {
         may_empty: impl Fn(PackId) -> bool,
     ) -> BTreeSet<PackId> {
         let candidates = || self.packs.iter().filter(|(pack, usage)| usage.live > 0 && may_empty(**pack));
-        let is_small = |usage: &Usage| (usage.stored as usize) < tuning.pack_bytes / SMALL_ONE_IN;
+        let is_small = |usage: &Usage| (usage.stored as usize) < self.pack_bytes(tuning) / SMALL_ONE_IN;
         let dead: u64 = candidates().map(|(_, usage)| u64::from(usage.dead())).sum();
         let is_wasteful = dead >= worthwhile && dead * 8 >= (dead + self.live_bytes) * TOLERATED_EIGHTHS;
         // Each step of a compaction can leave a small pack, and there is about a step for each table.
