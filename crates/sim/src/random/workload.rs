@@ -9,7 +9,7 @@ use rankfs_proto::{
     Caller, Handle, Instant, Kind as NodeKind,
     block::BlockName,
     control::Phase,
-    ops::{Change, Outcome, SetAttr},
+    ops::{Change, Outcome, RenameMode, SetAttr},
 };
 use rankfs_store::Store;
 
@@ -233,7 +233,11 @@ impl Workload {
         if purpose == Purpose::Shared || self.dice.chance(0.1) {
             self.shared.learn(record, &mut self.dice);
         }
-        if matches!(record.outcome(), Some(Outcome::Done | Outcome::Node(_))) && self.dice.chance(0.3) {
+        let succeeded = matches!(record.outcome(), Some(Outcome::Done | Outcome::Node(_)));
+        if succeeded && self.plan.jobs == Jobs::Intents {
+            look_at_an_exchange(cluster, id);
+        }
+        if succeeded && self.dice.chance(0.3) {
             self.read_back(cluster, id);
             self.read_caches(cluster);
         }
@@ -290,6 +294,18 @@ impl Workload {
                 _ = cluster.by(id).read(Read::Extents { file, first_chunk: 0 });
                 cluster.close(id, file.ino);
             }
+        }
+    }
+}
+
+/// Its reply says nothing of what it swapped. If nobody looked, the search for an order would have to carry every order
+/// of overlapping exchanges along, until some late call told them apart.
+fn look_at_an_exchange(cluster: &mut Cluster, call: CallId) {
+    let record = &cluster.history.records[call];
+    let (client, Call::Change { change, .. }) = (record.client, record.call.clone()) else { return };
+    if let Change::Rename { from_dir, from_name, to_dir, to_name, mode: RenameMode::Exchange } = change {
+        for (dir, name) in [(from_dir, from_name), (to_dir, to_name)] {
+            cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::Step { dir, name } });
         }
     }
 }
