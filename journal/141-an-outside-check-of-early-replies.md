@@ -37,10 +37,31 @@ None of 2,000 mixed seeds noticed `NoReadConflicts` or `ShallowIntents`, so pass
 witness, and once a journal jams each worker soon stops at a read. `--jobs intents` has up to twelve workers change a few names in small trees, and hardly read. Its main fault
 jams a journal, kills the holder with its witnesses, and lets the clients back one by one, often into the successor's own jam.
 
-SEEDS
+| Breach | Seeds that noticed it |
+|---|---|
+| `ShallowIntents` | 31 of 342 |
+| `UndurableIntents` | 30 of 1,283 |
+| `NoReadConflicts` | 30 of 1,437 |
+| `ReplaysReadNothing`, the first defect above | 8 of 3,000 |
+| `IntentsIgnorePreparedMoves`, the second | **None** of 3,000, although exchanges of directories and a fault were added for it. Only its script notices it |
+
+The suite now demands that chance notices the first three.
+
+**The judge gave up on some seeds,** which counts as a failure: first on one of 3,000, with no breach planted. It had dozens of overlapping exchanges of directories,
+whose replies do not say what they swapped, so a wrong order showed only much later. The order in which replies were sent was no help as a hint. A separate search, of the names alone
+and with each transaction fixed at its last vote, found an order that goes past the call at which the judge had stuck. So a client now looks both names up after each exchange,
+which only adds to what is checked.
 
 ## Chaos
 Chaos had the fault, `kill-with-witnesses`, and lacked the load. Its clients keep to a few directories, so they earn their intents once. With `--wandering` the library's clients also
 change the names of 24 directories in one tree, and each goes round 32 directories of its own too slowly to keep their intents.
 
-CHAOS
+| Breach | `Linearizable` findings with `--together`, on three ranks | With `--wandering`, on one |
+|---|---|---|
+| `NoReadConflicts` | 0, in 23 faults | 5, in 11 |
+| `UndurableIntents` | 0, in 22 | 22, in 10 |
+| `ShallowIntents` | 0, in 20 | 90, in 11 |
+
+Each is one run of 40 s on RADOS. With no breach, two runs like the last column's kept every promise through 50 faults. So did three on three ranks with mounts, through
+245 deaths of holders and witnesses and other faults, and 1.4 million calls. Those three shared their machine with the simulator, and ran with `--starved`.
+Chaos has no test of the two new breaches, and its clients are not confined.
