@@ -12,9 +12,8 @@ use std::{
 };
 
 const MAX_CREDIT: i32 = 16;
-/// If two polls are this far apart, another thread has had the core in between. That halves the credit. Interrupts
-/// and the thread's own timers make shorter gaps, and a long spin meets many of those.
-const LOST_CORE: Duration = Duration::from_micros(100);
+/// If two polls are this far apart, another thread has had the core in between. That halves the credit.
+const LOST_CORE: Duration = Duration::from_micros(15);
 /// Once the credit has run out, this many waits sleep at once, and then one spin is tried to see if it pays again.
 const MIN_SKIPPED: i32 = 32;
 const MAX_SKIPPED: i32 = 10_000;

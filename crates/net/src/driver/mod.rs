@@ -23,7 +23,7 @@ use rankfs_proto::{
 };
 
 use self::shared::Shared;
-pub use self::threads::{Threads, set_longest_spin, spin_before_sleeping};
+pub use self::threads::{Threads, spin_before_sleeping};
 use crate::{Credential, Refusal, clock};
 
 /// Dropping it stops the machine.

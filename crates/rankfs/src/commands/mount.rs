@@ -7,7 +7,6 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -23,8 +22,6 @@ use super::daemon::DaemonArgs;
 const MOUNTED: &str = "mounted";
 /// A caller may need a thread that waits in the kernel for its own file. They must not run out for the others.
 const MAX_WAITING_THREADS: usize = 1 << 16;
-/// Long enough for an early reply from a nearby rank, which asks its witness first.
-const LONGEST_SPIN: Duration = Duration::from_micros(300);
 const CREDENTIAL: &str = "credential=";
 
 #[derive(clap::Args)]
@@ -179,7 +176,6 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
     args.daemon.prepare_process();
-    rankfs_net::set_longest_spin(LONGEST_SPIN);
     let runtime =
         Builder::new_current_thread().max_blocking_threads(MAX_WAITING_THREADS).enable_all().build()?;
     let served = runtime.block_on(async {

@@ -14,9 +14,6 @@ use super::daemon::{self, DaemonArgs};
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// Each further one slows every early reply, and helps only if the holder and a witness are lost at the same moment.
 const USUAL_WITNESSES: usize = 1;
-/// A change wakes a holder, its witness and the holder again, which costs more than all their work. A program that makes
-/// one change after another is back within this time, so they stay awake for it.
-const LONGEST_SPIN: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +36,6 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let ClusterConfig { monitors, tuning, .. } = config;
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
-    rankfs_net::set_longest_spin(LONGEST_SPIN);
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let listener = daemon::listen(&args.listen)?;
     let bound = listener.local_addr()?;

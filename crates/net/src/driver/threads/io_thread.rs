@@ -7,7 +7,7 @@ use std::{
     cell::RefCell,
     mem, ptr,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{
             AtomicBool, AtomicU32, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -28,8 +28,7 @@ use crate::{
     spin::{Spin, Spinner},
 };
 
-const USUAL_SPIN: Duration = Duration::from_micros(60);
-static LONGEST_SPIN: OnceLock<Duration> = OnceLock::new();
+const LONGEST_SPIN: Duration = Duration::from_micros(60);
 
 pub struct IoThread {
     pub runtime: Handle,
@@ -84,11 +83,6 @@ pub struct MoveOffer {
     pub thread: &'static IoThread,
     /// The thread serves other connections too.
     pub is_shared: bool,
-}
-
-/// For a process whose threads should spin for longer than the usual 60 µs. Call it once, before any has started.
-pub fn set_longest_spin(longest: Duration) {
-    LONGEST_SPIN.set(longest).expect("it is set once");
 }
 
 /// Has the caller's runtime, which must be of one thread, spin briefly for replies before it sleeps.
@@ -160,7 +154,7 @@ impl IoThread {
         OWN.set(Some(Local {
             thread: self,
             idle_since: None,
-            spinner: Spinner::new(*LONGEST_SPIN.get().unwrap_or(&USUAL_SPIN)),
+            spinner: Spinner::new(LONGEST_SPIN),
             spin: None,
             meter,
             last_served: None,

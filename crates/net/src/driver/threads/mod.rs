@@ -16,7 +16,7 @@ use rustix::{
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::io_thread::{FlushBatch, IoThread, note_work, set_longest_spin, spin_before_sleeping};
+pub use self::io_thread::{FlushBatch, IoThread, note_work, spin_before_sleeping};
 use crate::PerProcess;
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
