@@ -82,7 +82,8 @@ fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'sta
     let full = || is_full(timeline, call.sent, call.answered);
     let lost = match call.fate {
         Some(Fate::Discarded) => true,
-        Some(Fate::Unknown) => call.settled != NEVER && !full(),
+        // Through a mount, it is settled by a later `fsync`, which a full store can fail.
+        Some(Fate::Unknown) => call.settled != NEVER && !is_full(timeline, call.sent, call.settled),
         _ => false,
     };
     match call.answer? {

@@ -66,11 +66,17 @@ enum Selection {
 
 impl File {
     /// Takes, changes or drops a lock, or fails with `Again`. Writes made under a lock are seen by whoever takes
-    /// it next. An `flock` belongs to the opening, whatever owner it names.
+    /// it next, or else the unlock fails.
+    /// An `flock` belongs to the opening, whatever owner it names.
     pub async fn try_lock(&self, lock: FileLock) -> Result<()> {
         let lock = self.with_true_owner(lock);
         if lock.mode == LockMode::Unlock {
-            return self.unlock(Selection::Range(lock)).await;
+            if !self.inode.locks.table.lock().may_hold(Selection::Range(lock)) {
+                return Ok(());
+            }
+            // The lock goes whatever became of the writes, but its holder must not think that it has passed them on.
+            self.unlock(Selection::Range(lock)).await?;
+            return self.flush().await;
         }
         let turn = self.inode.locks.turn.clone().lock_owned().await;
         self.inode.commit().await;
@@ -112,7 +118,10 @@ impl File {
             }
             if lock.family == LockFamily::Flock {
                 // As on Linux, or two holders of a shared lock that both upgrade would wait for ever.
-                self.try_lock(FileLock { mode: LockMode::Unlock, ..lock }).await?;
+                self.unlock(Selection::Range(
+                    self.with_true_owner(FileLock { mode: LockMode::Unlock, ..lock }),
+                ))
+                .await?;
             }
             // Asking whether it is free costs the rank no journal record.
             loop {
@@ -138,7 +147,8 @@ impl File {
     /// Drops this owner's `fcntl` locks, as each `close` must. It is free if there are none.
     pub async fn unlock_owner(&self, owner: u64) -> Result<()> {
         let (family, mode) = (LockFamily::Fcntl, LockMode::Unlock);
-        self.try_lock(FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX }).await
+        self.unlock(Selection::Range(FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX }))
+            .await
     }
 
     /// Drops every lock that was taken through this opening, which can take no more.

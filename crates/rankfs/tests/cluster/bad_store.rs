@@ -8,6 +8,7 @@ use rankfs_testbed::{
     Plan, StoreChoice,
     ceph::{DATA_POOL, METADATA_POOL},
 };
+use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Harness, Load, eventually, fails, small_plan};
@@ -209,6 +210,13 @@ async fn a_mount_does_not_show_a_write_that_failed_at_close() {
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
     drop(file);
     assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
+
+    // An unlock is how a job passes its writes on. It must say that it could not, and still let go.
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    flock(&file, FlockOperation::LockExclusive).unwrap();
+    let written = file.write_all_at(&[4; 100_000], 0);
+    assert_eq!(flock(&file, FlockOperation::Unlock), Err(rustix::io::Errno::NOSPC), "{written:?}");
+    flock(fs::File::open(&path).unwrap(), FlockOperation::NonBlockingLockExclusive).unwrap();
 }
 
 struct SmallDisk(PathBuf);

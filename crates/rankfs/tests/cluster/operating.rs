@@ -15,11 +15,10 @@ use serde_json::Value;
 
 use crate::{
     bad_store::overwrite,
-    harness::{Harness, Load, Raw, eventually, within},
+    harness::{Harness, Load, Raw, eventually, small_plan, within},
 };
 
 on_the_local_store!(
-    a_dead_client_is_found_from_the_warning_and_evicted,
     a_live_client_is_evicted_once,
     warnings_and_metrics_outlive_each_monitor,
     a_journal_is_read_and_its_damage_found_offline,
@@ -54,17 +53,17 @@ async fn earn_a_fresh_intent(session: &mut Raw) -> String {
     }
 }
 
-async fn a_dead_client_is_found_from_the_warning_and_evicted(cluster: &mut Harness) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_client_is_found_from_the_warning_and_evicted() {
+    // With a witness, nobody would wait for the client.
+    let mut plan = small_plan();
+    plan.tuning.witnesses = Some(0);
+    let cluster = &Harness::start(plan).await;
     let holder = cluster.holder(0).await.unwrap();
     let mut dead = Raw::join(cluster, 0xdead, 0).await;
-    let dir = within("a fresh intent", earn_a_fresh_intent(&mut dead)).await;
     let sessions = json(cluster, "client list")["found"].as_array().unwrap().clone();
     let id = sessions.iter().find(|at| at["label"] == "raw").unwrap()["client"].as_str().unwrap().to_owned();
-    // Any other server may be its witness, and with one of those left nobody would wait for the client.
-    cluster.pause(&holder);
-    for other in cluster.servers().iter().filter(|other| **other != holder) {
-        cluster.restart(other).await.unwrap();
-    }
+    let dir = within("a fresh intent", earn_a_fresh_intent(&mut dead)).await;
     cluster.kill(&holder).await;
 
     let fs = cluster.client().await;
