@@ -103,8 +103,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
 - 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
 - 112 [Checking the fixes for contents, bounds and shared nodes](112-checking-steps-1-to-3.md)
-- 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
 - 117 [A version that was taken back, and a commit that was too much work](117-a-version-that-was-taken-back.md)
+- 118 [Small files go through the rank, and are not packed by their client](118-small-files-through-the-rank.md)
+- 119 [Messages and trips for a small file](119-messages-and-trips-for-a-small-file.md)
+- 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
 - 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
 - 137 [Packs: file contents out of the tables](137-packs.md)
 - 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
