@@ -52,6 +52,13 @@ whose replies do not say what they swapped, so a wrong order showed only much la
 and with each transaction fixed at its last vote, found an order that goes past the call at which the judge had stuck. So a client now looks both names up after each exchange,
 which only adds to what is checked.
 
+| With no breach | Seeds | Wrong answers | The judge gave up |
+|---|---|---|---|
+| Before those look-ups | 35,000 | 0 | 6. Only the first was searched apart, so five have no verdict: 16117, 17626, 28389, 29788 and 30782, on the code of 5f02231 |
+| With them | 25,000 | 0 | 0 |
+
+The 20,000 of those that ran together had 80,000 takeovers and 4.4 million early replies. The table of breaches is from before the look-ups.
+
 ## Chaos
 Chaos had the fault, `kill-with-witnesses`, and lacked the load. Its clients keep to a few directories, so they earn their intents once. With `--wandering` the library's clients also
 change the names of 24 directories in one tree, and each goes round 32 directories of its own too slowly to keep their intents.

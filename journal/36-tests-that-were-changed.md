@@ -192,6 +192,6 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Not checked yet |
 | A warm takeover may make eight more operations on the store than its five, if they are the seals of the fences ([124](124-a-lease-without-appends.md)) | They are new, and run side by side with the manifest's | Not checked yet |
 | In the simulator, three in ten stranded holders now lose only their journals, and not the whole store. In chaos, `lose-changes` rests for 4 s after each fault and not 13 | The first reaches the fences. The second was always a cache lease and 3 s | Not checked yet |
-| Under `--jobs intents`, a client looks up both names after each exchange | The search for an order gave up on about one seed in 10,000 ([141](141-an-outside-check-of-early-replies.md)). The calls, the faults and the judge are the same, and the new reads are judged too | Not checked yet |
+| Under `--jobs intents`, a client looks up both names after each exchange | The search for an order gave up on 6 seeds of 35,000 ([141](141-an-outside-check-of-early-replies.md)). The calls, the faults and the judge are the same, and the new reads are judged too | Not checked yet |
 | `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Not checked yet |
 | Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | Not checked yet |
