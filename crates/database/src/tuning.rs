@@ -79,7 +79,7 @@ impl Default for Tuning {
             pack_cache_bytes: 256 * MIB,
             page_bytes: 32 * KIB,
             read_ahead_bytes: MIB,
-            unsent_contents_bytes: 128 * KIB,
+            unsent_contents_bytes: 64 * KIB,
             // Ceph takes about 7 s to go round a dead disk.
             data_pool_patience: Duration::from_secs(10),
             watch_strays_for: Duration::from_secs(7 * 24 * 3600),

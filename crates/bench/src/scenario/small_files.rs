@@ -23,6 +23,8 @@ const BYSTANDERS_RATE: f64 = 320.0;
 const READERS_RATE: f64 = 1000.0;
 /// Longer than a deleted file waits to be purged.
 const SETTLED_AFTER_S: f64 = 40.0;
+/// More than the bystanders delete between two rounds of the purge.
+const PURGED_FOR_BYSTANDERS: u64 = 2000;
 const MIB: f64 = (1 << 20) as f64;
 
 /// They only change names, and wait for each change to be safe.
@@ -85,19 +87,19 @@ pub fn flood(conductor: &mut Conductor) -> Result<()> {
     [pool, bystanders].into_iter().try_for_each(|pool| conductor.audit(pool))
 }
 
-/// Until the rank has long neither purged a file nor changed a pack.
+/// Until the rank has long neither purged many files nor changed a pack.
 fn await_rest(conductor: &mut Conductor) -> Result<()> {
     let (rank, calm) = (usize::from(conductor.layout.busiest()), conductor.options.seconds(SETTLED_AFTER_S));
     let (mut seen, mut since) = ((0, 0, 0), clock::now());
     while clock::seconds_since(since) < calm {
         conductor.wait(calm / 40.0)?;
         let counters = conductor.testbed.ranks()?[rank].counters;
-        // The bystanders' files only become more.
-        let purges = counters.inodes < seen.0;
+        let purges = counters.inodes + PURGED_FOR_BYSTANDERS < seen.0;
         if purges || (counters.live_pack_bytes, counters.dead_pack_bytes) != (seen.1, seen.2) {
-            since = clock::now();
+            (seen, since) =
+                ((counters.inodes, counters.live_pack_bytes, counters.dead_pack_bytes), clock::now());
         }
-        seen = (counters.inodes, counters.live_pack_bytes, counters.dead_pack_bytes);
+        seen.0 = seen.0.max(counters.inodes);
     }
     Ok(())
 }
