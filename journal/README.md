@@ -109,6 +109,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
 - 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
 - 137 [Packs: file contents out of the tables](137-packs.md)
+- 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
 - 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
 - 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
 - 136 [Chaos seals trees](136-chaos-seals-trees.md)
