@@ -125,3 +125,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
 - 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
 - 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
+- 116 [What followers gained](116-what-followers-gained.md)
