@@ -54,3 +54,21 @@ The model also shows why three rules that look like caution are needed:
 `rankfs-sim run N --jobs witnesses` aims six kinds of fault at them, and `witnesses.rs` has a script for each rule. Other scripts run without a witness, so that they still reach the
 replays and locks that they were written for. **The faults have to be aimed.** A killed holder's kernel still delivers what it had sent,
 so only a power cut loses a record on its way to a witness. And a client that comes back at once replays what the successor had missed before anybody looks.
+
+| Planted breach | A script | The first seed under `--jobs witnesses` | Chaos |
+|---|---|---|---|
+| `Unwitnessed`, `OneWitnessOfTwo` | Yes | 5, 94 | Yes |
+| `RestartedWitnessAnswers`, `NothingOwed` | Yes | 7, 7 | Yes |
+| `AdoptionForgives` | Yes | 7 | Not tried |
+| `OldWitnessIgnored`, `WitnessNotFenced` | Yes | 61, 61 | Not tried |
+| `HastyVerdict`, `WitnessForgetsOnceAsked` | Yes | 1,783, 2,223 | Not tried |
+| `NewWitnessIgnored`, `OvertakenEarlyReply` | Yes | **None of 5,000** | Not tried |
+
+**130,000 seeds passed,** at about `f23812f`: from 126,000,000, 30,000 with `--jobs witnesses` (a little earlier); from 126,100,000, 60,000 mixed; and from the next three hundred thousands, 25,000 with `--jobs witnesses`, 8,000 with
+outages and 7,000 with contents. The model's four larger scenes, of 4 to 39 million states, hold too.
+
+**Chaos inflicted 1,180 faults in 18 runs** of 120 s on RADOS, seeds 12600 to 12607 and 12620 to 12629, every third with two witnesses. They had the [long spins](127-what-a-witness-costs.md). 135 of the faults were
+aimed at witnesses. 382 takeovers adopted records that only a witness had, and 182 found none. **Fourteen runs kept every promise, and four did not:**
+- 12604, while the data pool was full: an unlock succeeded although its write had been lost, and the judge took a rightly failed `fsync` for a loss. The first also happens with no witness (12641). Both were mended afterwards, and
+  that run was not repeated.
+- 12600, 12605 and 12620: two or three of a bystander's calls took 255 to 650 ms, where 250 are allowed. That was not traced.

@@ -126,3 +126,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
 - 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
 - 116 [What followers gained](116-what-followers-gained.md)
+- 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
