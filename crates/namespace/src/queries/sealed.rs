@@ -150,18 +150,25 @@ pub fn find_writer(
     let open = &open[open.partition_point(|&ino| ino < search.from)..];
     let (batch, rest) = open.split_at(open.len().min(view.budget.step().div_ceil(WORK_PER_NAME)));
     batch.iter().for_each(|&ino| view.prefetch(view.rank, Key::Inode(ino)));
-    for (done, &ino) in batch.iter().enumerate() {
+    let (mut next, mut fetch) = (rest.first(), None);
+    for (done, ino) in batch.iter().enumerate() {
         if done > 0 && !view.has_room() {
-            return Ok(Answer::Writers(Writers::Searching(WriterSearch { from: ino, ..search })));
+            next = Some(ino);
+            break;
         }
-        match view.node(Handle { ino, rank: view.rank }) {
-            Ok(file) if !file.is_directory() && view.mark_of(&file, seal)?.is_some() => {
-                return Ok(Answer::Writers(Writers::Found(ino)));
-            }
-            Ok(_) | Err(Stop::Fail(Errno::Stale)) => {}
+        match is_marked_file(view, *ino, seal) {
+            Ok(true) => return Ok(Answer::Writers(Writers::Found(*ino))),
+            Ok(false) | Err(Stop::Fail(Errno::Stale)) => {}
+            // Going on notes the rows that the other files need, so that all come in one trip.
+            Err(stop @ Stop::Fetch(_)) => fetch = fetch.or(Some(stop)),
             Err(stop) => return Err(stop),
         }
     }
-    let next = rest.first().map(|&from| WriterSearch { from, ..search });
-    Ok(Answer::Writers(next.map_or(Writers::None, Writers::Searching)))
+    let next = next.map(|&from| WriterSearch { from, ..search });
+    fetch.map_or(Ok(Answer::Writers(next.map_or(Writers::None, Writers::Searching))), Err)
+}
+
+fn is_marked_file(view: &mut View, ino: Ino, seal: SealId) -> Step<bool> {
+    let file = view.node(Handle { ino, rank: view.rank })?;
+    Ok(!file.is_directory() && view.mark_of(&file, seal)?.is_some())
 }

@@ -341,6 +341,24 @@ fn a_file_that_is_open_for_writing_stops_the_seal_even_if_its_writer_is_away() {
 }
 
 #[test]
+fn open_files_that_have_moved_do_not_cost_a_seal_a_trip_each() {
+    let mut scene = Scene::new(2, 2);
+    let d0 = scene.dirs[0];
+    let top = scene.by(A).make(d0, "env", Kind::Directory);
+    let outputs = scene.by(B).make(d0, "outputs", Kind::Directory);
+    for n in 0..1000 {
+        let file = scene.by(B).make(outputs, &format!("output{n}"), Kind::File);
+        set_writing(&mut scene, B, file, ClientMachine::begin_writing);
+    }
+    scene.by(A).change(Change::Move { dir: outputs, to: 1, pinned: true });
+    scene.by(A).await_move(outputs, 1);
+    let began = scene.now();
+    seal(&mut scene, A, Caller::root(), top).unwrap();
+    assert!(scene.now() < began + seconds(1), "{:?}", scene.now() - began);
+    assert_eq!(end(scene), 1);
+}
+
+#[test]
 fn a_confined_client_cannot_hold_up_a_strangers_seal_by_claiming_to_write() {
     let (mut scene, tree) = scene_with_tree();
     let identity = Identity { path: Some("/d1".to_owned()), ..Identity::unrestricted(Role::Client, "liar") };
