@@ -22,7 +22,27 @@ I had guessed that the stuck commits held all 4,092 ids. They held 1,339, but th
 When the outage ended, the same log had a bystander's calls of 130 to 300 ms on a rank whose turns were busy with root's backlog. A rank took sessions in turn, and one session's requests in order,
 so a bystander stood behind up to 768 of its neighbour's. It now takes each user of each session in turn (`f02df5c`). That run was on four shared cores, so it shows a cause, and not that it was the only one.
 
+A later `close` of 262 ms seemed to wait behind a neighbour's commits of small files, which can fill the session's 16 MiB with far fewer than 768 changes. A change now takes a place in its user's share for each 8 KiB (`efe6e6f`).
+
 **What is left.** A user whose own 768 changes are stuck at one rank, waiting for another, has its further changes to the first wait too. [Compatibility](../docs/compatibility.md#jobs-that-share-a-node) says so.
+
+## What chaos says now
+Runs of 120 s on 8 idle cores. Three of the four machines could not make partitions or move clocks.
+
+| | Runs | With a wait of over 250 ms |
+|---|---|---|
+| The local store, about `c33fcfe` | 17 | 1: a `close` of 295 ms, in seed 14 |
+| The local store, `efe6e6f` | 8 | 1: a `close` of 393 ms, in seed 41 |
+| The local store, `75e7b17`, all with seed 39 | 8 | 1: 264 ms |
+| RADOS on the same cores, seeds 71 and 72, earlier builds | 4 | **All:** 252 to 914 ms |
+
+So the waits of seconds are gone, and **the limit of 250 ms is still not kept.** Those three are not traced. With RADOS, appends of 20 bytes took 130 to 360 ms, which may be all of it.
+
+These runs found two other things.
+
+- Once, in seed 39, a reader saw zeros at the end of a growing log. It looks like [the kernel's race](../docs/compatibility.md), but I lost the history.
+- Once chaos had jobs that seal, a seal outlasted the run in four of those eight. Its search for writers follows each open file that has left the rank, and it fetched them one at a time, starting its batch again after each.
+  It now fetches them together: with 1,000 such files, a simulated seal takes 0.08 s and not 1.5.
 
 ## `status`
 [Entry 94](94-healthy-must-be-earned.md) had foreseen it: a client reports a call that has waited 5 s, and one `rename` through a mount is several calls, and may wait in the kernel behind another job's.

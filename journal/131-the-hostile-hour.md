@@ -38,3 +38,13 @@ One run of 120 s each, with seed 1 and no huge pages, on 8 cores that the attack
 | The first five | 355,968 | 2.1 ms | 50 ms | 210 ms | 0 |
 
 The last step shortened the tail and lengthened the median. The likely reason is that a rank with more of the processor leaves less to the bystanders' own thread, which is in the attacker's process. I did not take its two changes apart.
+
+**The hour,** with seed 2, those five changes and the longer turn of that time, on the same 8 cores:
+
+| | [Entry 112](112-checking-steps-1-to-3.md) | Now | Allowed |
+|---|---|---|---|
+| The largest server grew by, MiB | 2,541 | 1,677 | 2,048 |
+| Bystanders' calls over 250 ms | 2,047 of 11.8 million | **210 of 7.5 million,** the longest 444 ms | 0 |
+
+There was no takeover, and nothing outside the attacker's path was read or changed, in 248 million messages. **The hour still fails, for the waits.** The servers' threads waited for a core three times as long as they ran,
+so the next run should give the attacker a machine of its own.

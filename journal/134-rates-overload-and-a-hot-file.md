@@ -18,9 +18,12 @@ The engine's thread is the limit, and its profile is flat: cache misses, as in [
 | Every `fsync` sent a `Flush` for a record that the rank was about to write anyway | An early reply says when that is so, and the client then only waits (`b643df5`) |
 | Purging scanned for the chunks of files that had none. It was 30% of the engine's time in the stage of reads | It no longer does |
 
-On 8 cores the two took changes from 27-28 to 31-33 thousand a second, and reads from 52 to 59 thousand. Turning witnesses off there made no difference that I could see (29, against 27 to 30), so I have not shown what cost the rest.
+On 8 cores the two took changes from 27-28 to 31-33 thousand a second, and reads from 52 to 59 thousand. Turning witnesses off there made no difference that I could see (29, against 27 to 30).
 
-**The cost goes with the number of connections, more than of requests.** When a few connections each keep many requests open, the same engine on 8 cores did 110,000 changes and 180,000 reads a second.
+On a busy machine of 32 cores, a safe change cost the engine 8 to 10 µs in an older build, and 12 to 18 now; without witnesses, 13 to 14. No one function has the difference. Intents and the conflict rule are about 0.5 µs.
+With huge pages it was 13.5 to 14.2, against 15 to 18 in turn, so [doing without them](131-the-hostile-hour.md) costs about a seventh here, although it cost nothing on 8 cores.
+
+**The cost goes with the number of connections, more than of requests.** When a few connections each keep many requests open, the engine on 8 cores, with its old long turns, did 110,000 changes and 180,000 reads a second.
 `saturation` has 1,000 connections with one request each, so each request pays for its own packets, and finds its session cold. I built no design that changes this.
 
 ## Overload
@@ -35,8 +38,16 @@ On 8 cores the two took changes from 27-28 to 31-33 thousand a second, and reads
 | Reads | 177 to 186 | 121 to 126; 75 to 82 without the greedy |
 
 The rank's queue was fair all along, but empty: it worked off all that a turn took in, so the backlog stood in the driver's channel, where whoever sends most is served most (`8a79b8d`).
-Goodput does not fall under overload, but this fairness cost a third of the peak, and **the shares are still far from equal.** A modest client can only have one request in each turn that it is in time for.
-I then halved both the turn and its intake (`50bf66c`), which helped `saturation`, and did not run `overload` again. [Entry 63](63-waits-with-no-fault.md)'s pauses of 1.6 s were not looked into.
+I then halved both the turn and its intake (`50bf66c`). In two runs at `75e7b17`:
+
+| | Without the greedy | With them | What the modest kept of their rate |
+|---|---|---|---|
+| Thousands of changes served a second | 31.6, 30.7 | 53.2, 47.1 | 95%, 88% |
+| Reads | 86, 83 | 108, 102 | 84%, 85% |
+
+So goodput does not fall, and it is the greedy who wait, for 1 to 2.5 s at the 99th percentile. **The price is the peak,** which is half of what it was for changes, and under two thirds for reads.
+
+[Entry 63](63-waits-with-no-fault.md)'s pauses of 1.6 s were not looked into.
 
 ## A hot file
 `bench hot-file` has 1,000 clients on 16 ranks link and unlink one file. For comparison they each use a file of their own, which takes two commits and not three. Thousands of operations a second:
