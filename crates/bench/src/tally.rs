@@ -32,6 +32,9 @@ pub struct Tally {
     /// Operations that ended in each tick since 1970.
     pub timeline: BTreeMap<u64, u64>,
     pub last_finish: Micros,
+    /// The longest that any worker was late in getting round to a client.
+    #[serde(default)]
+    pub generator_pause: Micros,
     /// As the client library counts them. Other clients cannot say.
     pub requests: u64,
     pub problems: Problems,
@@ -68,6 +71,7 @@ impl Tally {
             *self.timeline.entry(tick).or_default() += count;
         }
         self.last_finish = self.last_finish.max(other.last_finish);
+        self.generator_pause = self.generator_pause.max(other.generator_pause);
         self.requests += other.requests;
         self.problems.add(&other.problems);
     }

@@ -218,6 +218,7 @@ impl Outage {
             stall_s: clock::seconds(outside.max(first_safe).unwrap_or_default()),
             other_ranks_stall_s: seen.longest_where(|needs| !needs.any_of(failed)).map(clock::seconds),
             inside_dead_grants_s: longest_of(Needs::DEAD_CLIENT),
+            generator_pause_s: clock::seconds(seen.generator_pause),
             no_store_stall_s: longest_of(Needs::NO_STORE),
             directory_stall_s: longest_of(Needs::DIRECTORY_CHANGE),
             file_stall_s: seen

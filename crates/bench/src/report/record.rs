@@ -161,6 +161,9 @@ pub struct Takeover {
     /// Of a rename or removal of a shared directory, and of any other call.
     pub directory_stall_s: Option<f64>,
     pub file_stall_s: Option<f64>,
+    /// A call waits for its worker at each of its steps, so a stall of a few times this may be the generator's own.
+    #[serde(default)]
+    pub generator_pause_s: f64,
     /// When the cluster's status showed the last of the ranks as active.
     pub active_after_s: f64,
     /// None if the p99 of reads was not back to normal by the end of the calm.

@@ -113,6 +113,7 @@ impl Display for Takeover {
         self.no_store_stall_s
             .iter()
             .try_for_each(|stall| write!(f, ", reads that need no store {stall:.3} s"))?;
+        write!(f, "; the generator paused for {:.3} s", self.generator_pause_s)?;
         if self.ranks.is_empty() {
             return Ok(());
         }

@@ -9,6 +9,7 @@ use std::{
     io::Write,
     mem,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -21,7 +22,7 @@ use tokio::{
 
 use self::orders::{Levels, Order, Plan, Report};
 use super::{
-    clock,
+    clock::{self, Micros},
     probe::{Probe, SharedCounters},
     session::{Counters, Opener, Session, posix::Posix},
     workload::{Script, Stage},
@@ -44,12 +45,24 @@ async fn serve() -> Result<()> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     let plan = lines.next_line().await?.context("a worker takes its plan from `rankfs bench`")?;
     let mut worker = Worker::connect(serde_json::from_str(&plan)?).await?;
+    tokio::spawn(watch_own_pauses(worker.board.clone()));
     while answer(&worker.report()?).is_ok() {
         let Some(order) = lines.next_line().await? else { break };
         worker.obey(serde_json::from_str(&order)?).await?;
     }
     worker.close().await;
     Ok(())
+}
+
+/// Hundreds of clients share this thread, and on a real site each has a machine. So a pause here is no fault of the servers'.
+async fn watch_own_pauses(board: Arc<SharedCounters>) {
+    const NAP: Micros = 20_000;
+    loop {
+        let due = clock::now() + NAP;
+        tokio::time::sleep(Duration::from_micros(NAP)).await;
+        let mut tally = board.tally.lock();
+        tally.generator_pause = tally.generator_pause.max(clock::now().saturating_sub(due));
+    }
 }
 
 fn answer(report: &Report) -> Result<()> {
