@@ -28,7 +28,7 @@ use rankfs_proto::{
     Caller, Errno, Ino, RankId,
     control::RankMap,
     ops::{Answer, Query},
-    time::{CACHE_LEASE, EVICT_AFTER},
+    time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
 };
 use rankfs_rank::Edit;
 use tokio::task::spawn_blocking;
@@ -41,7 +41,7 @@ const INODES_PER_FILE: u64 = 1 << 20;
 const MAX_JUDGES: usize = 8;
 const BETWEEN_PASSES: Duration = Duration::from_secs(1);
 /// A dead client can hold up a migration or a transaction until its eviction. One that outlasts that is reported.
-const PATIENCE: Duration = EVICT_AFTER.saturating_add(CACHE_LEASE);
+const PATIENCE: Duration = EVICT_AFTER.saturating_add(SLOW_STORE_CACHE_LEASE);
 
 pub struct Verdict {
     pub inodes: u64,

@@ -48,6 +48,8 @@ pub(super) struct Patience {
     /// When a read that waits for this rank may next open a session with another.
     next_stranger_at: Instant,
     last_stranger_at: Instant,
+    /// When a shadow last answered in its place.
+    outrun_at: Instant,
 }
 
 impl Patience {
@@ -92,7 +94,9 @@ impl OpenRead {
             Read::Lookup { .. } if self.found.is_none() => OVERDUE,
             _ => return None,
         };
-        if owner.link.is_failing() && !owner.link.is_welcomed() {
+        // An owner that has served nothing since a shadow outran it is not waited for again at each step of the path.
+        let is_known_silent = owner.patience.outrun_at > owner.served_at;
+        if is_known_silent || (owner.link.is_failing() && !owner.link.is_welcomed()) {
             return Some(now);
         }
         Some(self.hedge.since.max(owner.served_at) + owner.patience.get(now).max(least))
@@ -172,6 +176,9 @@ impl ClientMachine {
             let next_at = self.env.now + self.env.jitter(BETWEEN_STRANGERS.max(took * TIMES_ITS_SLOWEST));
             owner.patience.next_stranger_at = owner.patience.next_stranger_at.min(next_at);
             self.env.wake_by(next_at);
+        }
+        if let (Answer::Lookup { .. }, Some(owner)) = (&answer, self.sessions.get_mut(&open.rank)) {
+            owner.patience.outrun_at = self.env.now;
         }
         let result = match answer {
             Answer::Error(Errno::Denied) if !matches!(open.read, Read::Core { .. }) => {

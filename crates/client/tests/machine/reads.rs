@@ -73,6 +73,21 @@ fn a_shadow_answers_for_a_silent_owner_under_the_lender_s_lease() {
 }
 
 #[test]
+fn a_path_waits_for_a_silent_owner_once_and_not_at_each_step() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.read(step("a"));
+    stage.pass(60);
+    stage.answer(1, found(subtree()));
+    stage.read(step("b"));
+    assert_eq!(stage.answer(1, Answer::NoShadow), Query::Shadow { dir: Ino::ROOT, name: Name::new("b") });
+
+    let Some(&ToRank::Query { id, .. }) = stage.sent(0).last() else { panic!() };
+    stage.tell(0, ToClient::Answer { id, answer: absent() });
+    stage.read(step("c"));
+    assert_eq!(stage.sent(1), [], "it has served again");
+}
+
+#[test]
 fn a_resource_leased_by_two_ranks_is_revoked_and_reclaimed_at_each_apart() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     stage.read(step("a"));
