@@ -29,7 +29,7 @@ The second row flatters: each of those jobs calls `fsync` once a step, so it mos
 ## What it costs
 - A takeover makes eight more small writes, in parallel. If one of those objects hangs, so does the takeover, as it would for the manifest or the journal. A holder that dies *together with* an OSD is so about four times as likely to wait for Ceph.
 - A holder's right to answer now rests on a read, as well as on writes. RADOS promises fresh reads from Octopus on, by a lease of its own between a group's OSDs.
-- That lease is why **three OSDs are not enough.** It is renewed by all of a group's OSDs, so a group that has the silent one should stop reading too after 2 to 4 s, and with three copies on three OSDs every group has it. THREE
+- That lease is why **three OSDs are not enough.** It is renewed by all of a group's OSDs, so a group that has the silent one stops reading too after a few seconds, and with three copies on three OSDs every group has it. There the reads that need no store waited 3.1 s in each of two runs, **which misses the goal of 1 s.** That cause is from Ceph's design, and was not traced.
 - New sessions, cold reads, `fsync` and whatever passes between nodes still wait for the store.
 
 **A mistake.** At first the fences were read whenever the lease was running out, and so always on a store that is slow throughout. That released replies between appends, so that the next change just missed one.

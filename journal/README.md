@@ -107,6 +107,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 118 [Small files go through the rank, and are not packed by their client](118-small-files-through-the-rank.md)
 - 119 [Messages and trips for a small file](119-messages-and-trips-for-a-small-file.md)
 - 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
+- 123 [A cache lease of one second](123-a-lease-of-one-second.md)
+- 124 [A holder's lease without appends](124-a-lease-without-appends.md)
+- 125 [Who waits when a machine dies](125-who-waits-when-a-machine-dies.md)
 - 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
 - 137 [Packs: file contents out of the tables](137-packs.md)
 - 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
