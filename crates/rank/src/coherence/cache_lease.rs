@@ -36,17 +36,19 @@ impl Coherence {
         if let Some(session) = self.sessions.get_mut(&no) {
             session.lease_end = session.lease_end.max(now + outwait(length));
         }
+        if length > CACHE_LEASE {
+            self.long_leases_end = self.long_leases_end.max(now + outwait(length));
+        }
     }
 
     pub fn has_lapsed(&self, no: SessionNo, now: Instant) -> bool {
         self.sessions.get(&no).is_none_or(|session| session.lease_end <= now)
     }
 
+    /// A long lease counts as one to its very end, because a successor reckons from when the session was last heard.
     pub fn fit_leases_to_the_store(&mut self, cx: &mut Context) {
-        let (is_slow, short_end) = (cx.outbox.lease().is_slow(), cx.now.instant + outwait(CACHE_LEASE));
-        if is_slow != cx.db.ledger().long_leases
-            && (is_slow || self.sessions.values().all(|session| session.lease_end <= short_end))
-        {
+        let is_slow = cx.outbox.lease().is_slow();
+        if is_slow != cx.db.ledger().long_leases && (is_slow || self.long_leases_end <= cx.now.instant) {
             mark!("rank: fits the cache lease to the store's speed");
             self.lease_recorded = cx.edit_ledger(Edit::LongLeases(is_slow));
         }

@@ -16,6 +16,8 @@ pub struct SessionCache {
     pub revokes: Revokes,
     pub account: Account,
     pub roaming: Roaming,
+    /// It has come back with capabilities that there was no room for, and has yet to drop them.
+    pub has_untracked: bool,
 }
 
 impl Coherence {
@@ -30,6 +32,7 @@ impl Coherence {
                 revokes: Revokes::default(),
                 account,
                 roaming: Roaming::default(),
+                has_untracked: false,
             },
         );
     }
@@ -37,7 +40,11 @@ impl Coherence {
     /// For a session that a predecessor left. If it is behind, nobody knows any more which revokes it has missed.
     pub fn inherit_cache(&mut self, cx: &mut Context, no: SessionNo, account: Account) {
         let Some(record) = cx.db.ledger().sessions.get(&no) else { return };
-        self.open_cache(no, account, inherited_lease_end(cx, record.absence.total));
+        let lease_end = inherited_lease_end(cx, record.absence.total);
+        self.open_cache(no, account, lease_end);
+        if cx.db.ledger().long_leases {
+            self.long_leases_end = self.long_leases_end.max(lease_end);
+        }
         if record.is_behind {
             mark!("rank: inherits a session that has missed a revoke");
             self.sessions.entry(no).and_modify(|session| session.revokes = Revokes::behind());
@@ -78,15 +85,21 @@ impl Coherence {
     /// Takes a returning session's word for what it has cached.
     pub fn reclaim(&mut self, cx: &mut Context, no: SessionNo, resources: &[Resource]) {
         // Of any other session this holder knows every capability.
-        let Some(session) = self.sessions.get(&no).filter(|_| self.absent.contains(no)) else { return };
+        let Some(session) = self.sessions.get_mut(&no).filter(|_| self.absent.contains(no)) else { return };
         if session.revokes.is_forfeit() {
             return;
         }
         if session.account.may_cache() && self.capabilities.reclaim(session.cache, resources) {
             session.account.count_capabilities(resources.len());
         } else {
+            session.has_untracked = true;
             self.empty_cache(cx, no);
         }
+    }
+
+    /// Such a session must stay absent, since only its read grants say what it has cached.
+    pub fn has_untracked_capabilities(&self, no: SessionNo) -> bool {
+        self.sessions.get(&no).is_some_and(|session| session.has_untracked)
     }
 
     /// For the few resources that come with a change.

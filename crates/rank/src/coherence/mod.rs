@@ -46,6 +46,8 @@ pub struct Coherence {
     absent_readers: AbsentReaders,
     /// The record that last said whether long cache leases are granted.
     lease_recorded: Seq,
+    /// By now every long one has surely ended.
+    long_leases_end: Instant,
     vacating: Vacating,
     undurable: Undurable,
     intents: Intents,
@@ -61,6 +63,7 @@ impl Coherence {
             revokes_unanswered: BTreeSet::new(),
             absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),
             lease_recorded: 0,
+            long_leases_end: Instant(0),
             vacating: Vacating::default(),
             undurable: Undurable::default(),
             intents: Intents::default(),

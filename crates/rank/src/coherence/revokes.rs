@@ -177,7 +177,7 @@ impl Coherence {
         if let Some(session) = self.sessions.get_mut(&no) {
             self.capabilities.close_cache(session.cache);
             session.cache = self.capabilities.open_cache(no);
-            session.revokes.emptying = false;
+            (session.revokes.emptying, session.has_untracked) = (false, false);
             cx.edit_ledger(Edit::ClearReadGrants { session: no });
         }
         cx.tasks.wake(Wait::Session(no));

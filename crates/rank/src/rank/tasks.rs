@@ -66,6 +66,9 @@ impl Rank {
                 return background.attempt((cx, coherence, txns.locks()), &mut task.work, remote);
             }
             Goal::Query(ref query) => self.answer(query, remote)?,
+            Goal::Welcome(no, _) if coherence.has_untracked_capabilities(no) => {
+                return Err(Wait::Session(no).into());
+            }
             Goal::Welcome(no, conn) => {
                 if sessions.settle(cx, coherence, no, conn) {
                     self.welcome(no, conn, self.cx.now.instant);

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rankfs_client::machine::Read;
-use rankfs_proto::{Caller, Kind, Name, ops::Change};
+use rankfs_proto::{Caller, Identity, Kind, Name, Role, control::Action, ops::Change};
 use rankfs_sim::{
     check::history::CallId,
-    cluster::Fault,
+    cluster::{Fault, Shape},
     dice::{millis, seconds},
 };
 
@@ -197,4 +197,73 @@ pub fn lose_a_roamers_grant() {
 #[test]
 fn a_client_that_walks_a_tree_caches_its_first_answers_and_is_not_stale_if_the_grants_are_lost() {
     lose_a_roamers_grant();
+}
+
+/// `A` has just been granted a long lease, and has gone since. The store is quick again.
+fn leave_with_a_long_lease(phase: Duration) -> (Scene, Read) {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let read = cache_absence(&mut scene, A, dir, "f");
+    let slowness = scene.inflict(Fault::StoreSlow(millis(510)));
+    scene.run_for(seconds(15) + phase);
+    let (node, with) = (scene.clients[A], vec![scene.server(0)]);
+    // The holder hears of the reset, and nothing more.
+    scene.block(with[0], &[node]);
+    scene.inflict(Fault::Reset { node, with });
+    scene.run_for(millis(250));
+    scene.cut_off(A);
+    scene.lift(slowness);
+    (scene, read)
+}
+
+/// A successor takes a session's absence off the longest lease, so that must not shrink while a long one runs.
+#[test]
+fn a_handover_outwaits_the_last_moments_of_a_long_lease() {
+    // The gap was there only if a renewal came just after an append, and the holder's upkeep soon after that.
+    for phase in (60..68).map(|n| millis(n * 1003)) {
+        let (mut scene, read) = leave_with_a_long_lease(phase);
+        let left = scene.now();
+        while is_cached(&mut scene, &read) {
+            scene.run_for(millis(10));
+        }
+        let lasted = scene.now() - left;
+        let (mut scene, read) = leave_with_a_long_lease(phase);
+        scene.run_for(lasted - millis(150));
+        scene.order(Action::HandOver { rank: 0, epoch: 1 });
+        let dir = scene.dirs[0];
+        let change = scene.begin(B, create(dir, "f"));
+        read_throughout(&mut scene, &read, change);
+        scene.end();
+    }
+}
+
+#[test]
+fn a_client_whose_capabilities_a_successor_has_no_room_for_is_waited_for_until_it_has_dropped_them() {
+    let mut was_refused = false;
+    for delay in (0..50).map(|n| Duration::from_micros(n * 100)) {
+        let mut shape = Shape::new(1, 1);
+        shape.limits.memory.unconfined = 128 << 10;
+        let mut scene = Scene::with(shape, 0);
+        let dir = scene.dirs[0];
+        let read = cache_absence(&mut scene, A, dir, "f");
+        // Two more sessions leave its credential no room for capabilities.
+        for _ in 0..2 {
+            let sharer = scene.add_client_as(Identity::unrestricted(Role::Admin, "c0"), 0);
+            scene.exists(sharer, dir, "f");
+        }
+        scene.exists(A, dir, "renews");
+        let (predecessor, node) = (scene.server(0), scene.clients[A]);
+        let pause = scene.inflict(Fault::Pause(node));
+        scene.order(Action::HandOver { rank: 0, epoch: 1 });
+        scene.await_successor(0, predecessor);
+        scene.lift(pause);
+        scene.run_for(delay);
+        let successor = scene.server(0);
+        scene.block(successor, &[node]);
+        was_refused |= !is_cached(&mut scene, &read);
+        let change = scene.begin(B, create(dir, "f"));
+        read_throughout(&mut scene, &read, change);
+        scene.end();
+    }
+    assert!(was_refused);
 }
