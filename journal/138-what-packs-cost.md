@@ -23,7 +23,8 @@ The first run only just kept within 250 ms, with its rank's thread saturated. It
 The space had come back within eight minutes.
 
 The scenario's wait for the rank to come to rest had a bug: it took the purge of the other clients' own files for work in progress. In both runs I ended the wait by hand, once `status` showed that the packs no longer changed, by
-pausing an idle mount for 41 s, which holds up the purge. That is mended.
+pausing an idle mount for 41 s, which holds up the purge. That is mended. A third run, like the second but with 400,000 files and the final settings,
+ended by itself: 1,496 objects, 1.58 times, and a longest wait of 107 ms while files were deleted and repacked.
 
 ## A flood beside a job that only changes names
 In `rankfs bench flood`, 64 clients write as fast as they are let, while 128 others make 320 requests a second between them, and wait for each change to be safe. The store is RADOS, with three OSDs on the one disk.
