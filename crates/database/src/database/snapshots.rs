@@ -1,6 +1,9 @@
 //! Taking, reading and removing the holder's [snapshots](crate::snapshot).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{Instant, mark, snapshot::SnapshotId};
 
@@ -32,6 +35,8 @@ pub struct SnapshotKeeper {
     pub published: SnapshotId,
     /// The next checkpoint is to be this one.
     wanted: Option<SnapshotId>,
+    /// How long its checkpoint waits before it writes anything.
+    write_after: Duration,
     /// The checkpoint that is being written is.
     writing: Option<SnapshotId>,
     /// Checkpoints wait until then, so that none is in a snapshot's way.
@@ -97,11 +102,12 @@ impl SnapshotKeeper {
         now < self.expected_until
     }
 
-    pub fn checkpoint_began(&mut self) {
+    /// Returns how long it should wait, if it is for a snapshot.
+    pub fn checkpoint_began(&mut self) -> Option<Duration> {
         self.writing = self.wanted.take();
-        if self.writing.is_some() {
-            self.expected_until = Instant(0);
-        }
+        self.writing?;
+        self.expected_until = Instant(0);
+        Some(self.write_after)
     }
 
     pub fn insist(&mut self, piece: ColdPiece, now: Tick) {
@@ -141,8 +147,8 @@ impl<L: Ledger> Database<L> {
 
     /// The snapshot will have all records up to the moment when it stops being [`SnapshotState::Wanted`], which is
     /// at the next append unless a checkpoint is in the way. `id` must be above all earlier ones.
-    pub fn take_snapshot(&mut self, id: SnapshotId) {
-        self.snapshots.wanted = Some(id);
+    pub fn take_snapshot(&mut self, id: SnapshotId, write_after: Duration) {
+        (self.snapshots.wanted, self.snapshots.write_after) = (Some(id), write_after);
         self.commit([], []);
     }
 
