@@ -113,8 +113,7 @@ impl<L: Ledger> Database<L> {
         self.checkpoints.deleted_samples = 0;
         let id = self.new_id();
         self.checkpoints.writing = Some(id);
-        // Writers must not come to wait for the journal because of it.
-        let delay = self.snapshots.checkpoint_began().filter(|_| !self.owes(1));
+        self.snapshots.checkpoint_began();
         self.freeze_memtable();
         self.rows.recent.checkpointing = position.seq;
         let inputs: Vec<Frozen> = self.rows.recent.newest_first().cloned().collect();
@@ -127,9 +126,6 @@ impl<L: Ledger> Database<L> {
                 .with_packer(self.packer(id).map(Packer::caching));
         let is_oldest = tables.layers().is_empty();
         let job = Job::heavy(async move {
-            if let Some(delay) = delay {
-                objects.store.pause(delay).await;
-            }
             let ledger = StoredLedger::write(&objects, id, &ledger, object_bytes).await?;
             let flushed = flush(&inputs, output, &sample, is_oldest).await;
             let (layer, hidden) = objects.discard_unless(flushed, ledger.objects()).await?;

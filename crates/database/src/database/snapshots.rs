@@ -1,9 +1,6 @@
 //! Taking, reading and removing the holder's [snapshots](crate::snapshot).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_proto::{Instant, mark, snapshot::SnapshotId};
 
@@ -35,8 +32,6 @@ pub struct SnapshotKeeper {
     pub published: SnapshotId,
     /// The next checkpoint is to be this one.
     wanted: Option<SnapshotId>,
-    /// How long its checkpoint waits before it writes anything.
-    write_after: Duration,
     /// The checkpoint that is being written is.
     writing: Option<SnapshotId>,
     /// Checkpoints wait until then, so that none is in a snapshot's way.
@@ -102,12 +97,11 @@ impl SnapshotKeeper {
         now < self.expected_until
     }
 
-    /// Returns how long it should wait, if it is for a snapshot.
-    pub fn checkpoint_began(&mut self) -> Option<Duration> {
+    pub fn checkpoint_began(&mut self) {
         self.writing = self.wanted.take();
-        self.writing?;
-        self.expected_until = Instant(0);
-        Some(self.write_after)
+        if self.writing.is_some() {
+            self.expected_until = Instant(0);
+        }
     }
 
     pub fn insist(&mut self, piece: ColdPiece, now: Tick) {
@@ -147,8 +141,8 @@ impl<L: Ledger> Database<L> {
 
     /// The snapshot will have all records up to the moment when it stops being [`SnapshotState::Wanted`], which is
     /// at the next append unless a checkpoint is in the way. `id` must be above all earlier ones.
-    pub fn take_snapshot(&mut self, id: SnapshotId, write_after: Duration) {
-        (self.snapshots.wanted, self.snapshots.write_after) = (Some(id), write_after);
+    pub fn take_snapshot(&mut self, id: SnapshotId) {
+        self.snapshots.wanted = Some(id);
         self.commit([], []);
     }
 

@@ -13,10 +13,6 @@ use crate::{
 
 /// The longest that a snapshot holds up a change, whatever happens to rank 0.
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// If all ranks wrote their checkpoints at once, the store would be slow just when the paused changes need it. So they
-/// wait until the pause is likely to be over, and then take turns.
-const WRITING_TURN: Duration = Duration::from_millis(25);
-const WRITING_TURNS: u32 = 16;
 /// The longest that it puts off checkpoints.
 pub const LONGEST_PREPARATION: Duration = Duration::from_secs(5);
 
@@ -166,10 +162,7 @@ impl Part {
                 (Stage::Ready, Some(Report::Ready))
             }
             (Stage::EndingTransactions, _) if !has_transactions => {
-                cx.db.take_snapshot(
-                    self.id,
-                    LONGEST_PAUSE / 2 + WRITING_TURN * (u32::from(cx.id) % WRITING_TURNS),
-                );
+                cx.db.take_snapshot(self.id);
                 (Stage::Cutting, None)
             }
             (Stage::Cutting | Stage::Storing, SnapshotState::Absent) => {
