@@ -125,6 +125,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
 - 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
 - 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
+- 146 [What snapshots and backups cost](146-what-snapshots-cost.md)
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
 - 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
 - 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
