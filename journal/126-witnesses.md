@@ -71,4 +71,5 @@ outages and 7,000 with contents. The model's four larger scenes, of 4 to 39 mill
 aimed at witnesses. 382 takeovers adopted records that only a witness had, and 182 found none. **Fourteen runs kept every promise, and four did not:**
 - 12604, while the data pool was full: an unlock succeeded although its write had been lost, and the judge took a rightly failed `fsync` for a loss. The first also happens with no witness (12641). Both were mended afterwards, and
   that run was not repeated.
-- 12600, 12605 and 12620: two or three of a bystander's calls took 255 to 650 ms, where 250 are allowed. That was not traced.
+- 12600, 12605 and 12620: two or three of a bystander's calls took 255 to 650 ms, where 250 are allowed. That was not traced. With the short spins that were kept, five more runs with a witness (12650 to 12654, 342 faults)
+  kept every promise. Of six with no witness (12660 to 12665) the last had two such calls, so they do not need a witness. It also broke `WritesKept`, before the unlock was mended, and was not examined.

@@ -69,7 +69,19 @@ Thousands a second, on three machines. Each run lasted 6 s. The pipeline's mount
 | `pipeline` through mounts: operations | 13.1, 11.5, 17.2 | 13.7, 9.9, 8.8 | 10.1, 10.4, 10.0 | 8.6, 8.8, 8.8 |
 | The same, a quarter of an hour later | 10.0, 9.0, 9.0 | 8.6, 8.1, 7.2 | | 7.7, 7.5, 5.4 |
 
-So one rank's highest rate falls by about 4%, since a busy holder sends a whole turn's records in one message. A machine that is short of cores loses about 15%.
+So one rank's highest rate of *safe* changes falls by about 4%, and a machine that is short of cores loses about 15%.
+
+**Clients that wait for each early reply, and do nothing else, lose far more.** I found that late, when a journal that was being filled for `worst-day` took twice as long. Thousands a second, with short spins:
+
+| | No witness | One |
+|---|---|---|
+| `mdtest --ranks 1` through the library: creates, on one machine | 29, 26, 36 | 16, 14, 19 |
+| The same on another, whose speed doubled between the pairs | 12, 38 | 17, 23 |
+| 256 clients that fill `long-journal`'s rank, with an `fsync` for every 256 changes | 43, 29, 30 | 21, 21, 22 |
+| The same on a busy machine of 32 cores, with the store in memory | 77, 80, 92 | 47, 47, 56 |
+
+`mdtest` has few clients, so its rate is the inverse of a reply's time, which doubles. For the 256 that is not enough of a reason: the holder's engine was busy 39% of the time, and the witness was later than the store for only 769 of
+7 million replies.
 
 ## The eight takeovers
 `rankfs bench SCENARIO --store rados --seed N --witnesses W`, for seeds 901 to 903, each on a machine of its own, with long spins. All but `double-failure` and `long-journal` had
@@ -83,9 +95,15 @@ So one rank's highest rate falls by about 4%, since a busy holder sends a whole 
 | `double-failure` | 5 | 1.72, 1.89, 1.70 | 1.84, 1.67, 1.65 |
 | `storm` | 5 | 1.77, 1.63, 1.68 | 1.32, 1.68, 1.47 |
 | `dead-clients` | 3 | 0.72, 0.96, 0.82 | 0.72, 0.99, 0.81 |
+| `long-journal --scale 0.25`, one run, short spins | | 4.5 | 5.4 |
+| `worst-day --scale 0.25`, one run | | 6.0 | 6.7 |
+| `worst-day`, one run | 30 | **43.1** | Did not get as far as the kill |
 
 No run had a wrong answer, an evicted live client or a deposed healthy server. `failover` was 0.01 to 0.05 s slower on each machine, and the others differ both ways. Both columns wait for one
 append that a takeover did not wait for before, that of the verdict.
+
+**The last two scenarios are not settled.** Filling their journals took longer than we had, so they ran at a quarter of their size, once. The one full `worst-day` stands for the loss of all witnesses, and missed its goal. The rank was
+active only after 27 s, where such a machine has needed 13, and it then served a fifth of the load for 16 s. The hosts were withholding up to 18% of the processors' time. It needs a run on an idle machine, beside an older commit.
 
 ## Ways round the round trip that we did not build
 | Option | Why not |
@@ -98,4 +116,4 @@ append that a takeover did not wait for before, that of the verdict.
 
 ## Choice
 **One witness.** It turns the worst wait that a rack's death causes from 45 s into half a second, and intents would otherwise lock more than grants did. The price is paid by programs that make one change after
-another, and least by those that compute. A site that would rather have the third back sets `witnesses = 0`, which needs no code of its own.
+another, and least by those that compute. It is a high price: a third on `tar`, and up to half of the rate of changes that a benchmark shows. A site that would rather have that back sets `witnesses = 0`, which needs no code of its own.
