@@ -51,15 +51,20 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
         );
         return vec![warning("rank_damaged", format!("rank {rank} is damaged: {damage}"), remedy)];
     }
-    if let Some(trouble) = &info.trouble {
-        return vec![warning("rank_store", format!("rank {rank} is in trouble: {trouble}"), CHECK_STORE)];
-    }
+    // A rank serves on with a damaged pack or table for as long as that lasts, so this must hide no other warning.
+    let trouble = info
+        .trouble
+        .as_ref()
+        .map(|trouble| warning("rank_store", format!("rank {rank} is in trouble: {trouble}"), CHECK_STORE));
     let Some(status) = &info.status else {
         let remedy = match cluster.standbys.len() {
             0 => START_SERVER,
             _ => "A standby takes it as soon as a majority of the monitors reach the store and each other.",
         };
-        return vec![warning("rank_down", format!("rank {rank} has no live holder"), remedy)];
+        return vec![
+            trouble
+                .unwrap_or_else(|| warning("rank_down", format!("rank {rank} has no live holder"), remedy)),
+        ];
     };
     let recovering = (status.phase != Phase::Active).then(|| {
         let cause = format!("rank {rank} is being taken over, and is in {}", status.phase);
@@ -87,7 +92,7 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
         );
         warning("task_set_aside", cause, remedy)
     });
-    recovering.into_iter().chain(waits).chain(stuck).chain(set_aside).collect()
+    trouble.into_iter().chain(recovering).chain(waits).chain(stuck).chain(set_aside).collect()
 }
 
 fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {
@@ -134,4 +139,41 @@ fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
         Some(warning("monitor_store", cause, CHECK_STORE))
     });
     leaderless.into_iter().chain(unwell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rankfs_proto::control::RankStatus;
+
+    use super::*;
+
+    #[test]
+    fn a_damaged_pack_hides_no_other_warning_about_its_rank() {
+        let status = RankStatus {
+            phase: Phase::Active,
+            phase_micros: Vec::new(),
+            waiting_for: vec!["a dead client".into()],
+            stuck: vec!["a migration has made no progress".into()],
+            set_aside: vec!["a purge".into()],
+            witnesses: Vec::new(),
+            counters: Default::default(),
+            hot_subtrees: Vec::new(),
+        };
+        let info = RankInfo {
+            rank: 0,
+            epoch: 1,
+            phase: Some(Phase::Active),
+            server: None,
+            pid: None,
+            address: None,
+            service: Service::Serving,
+            status: Some(status),
+            handing_over: false,
+            trouble: Some("a pack is damaged".into()),
+            damage: None,
+        };
+        let codes = |info| Vec::from_iter(of_rank(&ClusterStatus::default(), info).iter().map(|it| it.code));
+        assert_eq!(codes(&info), ["rank_store", "rank_waiting", "background_stuck", "task_set_aside"]);
+        assert_eq!(codes(&RankInfo { status: None, ..info.clone() }), ["rank_store"]);
+    }
 }
