@@ -170,18 +170,17 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Three tests in `mount/sealed.rs` gain a writable mapping, a mount with root squashed, and a kill of a holder (`4933d7d`) | To cover more | Stricter, from reading. Nothing was taken out |
 | `jobs_keep_their_version_while_a_new_one_is_published_and_its_space_comes_back_after_them` runs only with `--ignored` (`0098369`) | It takes about a minute | **Rejected,** from reading: the test was not wrong, and nothing replaces it. It is the only test that runs `seal --remove` under a mount's jobs, it has a kill, and [109](109-letting-go-of-a-removed-tree.md) rests on the three planted defects that it notices. The usual run no longer makes that check, so the `#[ignore]` should go. It has gone |
 | The simulator's judge of contents demands that an opening goes on failing after an `fsync` gave EIO, and no longer asks for a separate fault to explain those failures | The two judges disagreed about an opening that began after an eviction and whose `fsync` reported another's loss. Chaos demanded that its `close` fail, and the simulator that it succeed. Only a silent `fsync` could satisfy both, and that would hide a loss. The system now does as chaos demands. The first failure must still be explained | **Weaker in one way,** from reading: any earlier trouble of that client, however old or often reported, excuses an `fsync`'s EIO, and that now excuses the opening's later writes and `close` too, so a stale EIO that spoils a healthy opening passes where it used to fail (chaos wants a fault within the opening's life). The old test did contradict chaos for an opening with unsynced writes, and the new demand is stricter, but neither chaos nor promises 10 and 26 ask that an opening which wrote nothing go on failing. To be as strict, it should excuse those later failures only if the opening met trouble itself, or the EIO reports a recorded loss that is new to it and that no sync had reported before it was opened. The list of calls that must go on failing then gained `fallocate`, which seed 5,406,724 showed to be missing; that part has had no second check |
-| The simulator's judge of contents excuses an opening's failures after an `fsync` gave EIO only if its client met trouble in the opening's life, or knew then of a lost reply that no sync had reported, or of one in that very file whose minute ([122](122-who-hears-of-a-loss.md)) had not run out. A sync that reports an old loss no longer counts as a new trouble | The remedy that the check of that rule asked for. The second sentence closes a circle: the stale EIO would otherwise have excused itself | Not checked yet |
-| `a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated` moved to `contents/tests.rs`, and makes its cluster and its file by hand, where it drew them from seed 0 | To share a rig with two new scripts. The cut, the calls and the assertion are the same | Not checked yet |
+| The simulator's judge of contents excuses an opening's failures after an `fsync` gave EIO only if its client met trouble in the opening's life, or knew then of a lost reply that no sync had reported, or of one in that very file whose minute ([122](122-who-hears-of-a-loss.md)) had not run out. A sync that reports an old loss no longer counts as a new trouble | The remedy that the check of that rule asked for. The second sentence closes a circle: the stale EIO would otherwise have excused itself | Stricter, from reading. It adds a demand and drops none, and a sync's own report no longer counts as a trouble |
+| `a_killed_jobs_allocation_does_not_lengthen_what_its_rerun_truncated` moved to `contents/tests.rs`, and makes its cluster and its file by hand, where it drew them from seed 0 | To share a rig with two new scripts. The cut, the calls and the assertion are the same | Accepted, from reading. The cut, the calls, the ten seconds and the assertion are the same. It was not run against the old defect |
 | Tests that knew the cache lease to be 10 s now know it to be 1 s ([123](123-a-lease-of-one-second.md)). In `absent_clients.rs`, a change must still wait for an absent reader, now for 0.8 or 0.9 s and not 5, and must be done in 2 s and not 12 or 13; the links that must not wait get 100 ms and not 1 s. `confined.rs` opens straight after its look-up, and `hits_last_until_the_revoke` asks one question after its idle minute | The lease changed | Accepted, from reading. Each upper limit is tighter, and each wait that is demanded is a larger share of the lease than it was. The two reordered scripts keep their assertions |
 | The client's `a_lapse_is_for_good_even_if_no_timer_saw_it` and `capabilities_outlive_a_takeover_while_the_lease_runs` are replaced by four tests | A lapse no longer empties the cache. They still demand that nothing is read without a lease. What made emptying necessary is now checked by `cache_leases.rs`, with three planted breaches | Accepted, from reading. What went is the demand that a lapse empties the cache, which is no longer the rule. No hit without a lease is still demanded, also when no timer ran and after a late answer. The scripts did not cover two ways of coming back to a successor, which [150](150-an-outside-check-of-the-caching-rules.md) adds |
 | Two scripts that need a change to wait several seconds for a cut-off cache, in `health.rs` and `regressions.rs`, first slow the store so that the client has a long lease. The first is split in two | Otherwise the wait is over too soon. The assertions are the same | Accepted, from reading. Both still assert that the change is waiting at the moment that matters, so neither can pass for want of a long lease. The split adds a limit of 2 s |
 | `race_a_late_replay`'s last assertion is a `promise!` | With `NoGrants` planted, the rival's create no longer waits for a read grant until the replay is back, so this line notices first. Its condition is the same | Accepted, from reading both forms. The faults, the times and the condition are the same, and only the words of the failure differ |
 | Three tests in the client's `connections.rs` silence the client's monitor before they expect it to dial the others, and allow it a second (`an_overdue_request_…`, `a_prompt_takeover_…`, `extra_subscriptions_…`) | The rule changed: a worried client first asks its own monitor ([132](132-twelve-thousand-cold-clients.md)). The first now also demands that a monitor which answers is enough | Accepted as a change of rule, from reading, but **looser in time:** a client whose monitor is silent must dial the others within 1,050 ms and not 350, and the first test no longer says how soon it may. The limit on dials is the same, and the third test still provokes them |
-| Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
-| Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs`, `mount/exits.c` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Not checked yet |
-| In chaos, the lasting files that had 4,800 bytes have 65,600, and half of those that had 8 have 4,800. Half the runs of `outputs` write after a hole of 64 KiB. In the simulator, half the jobs' bare commits set the mtime as well, and every fourth opening follows a listing | To keep blocks in those loads, and to cover packs, reading ahead and times that go with a commit. No judge is changed, and one is added for those times | Not checked yet |
-| The scenarios on RADOS (`rados.rs`) run with an erasure-coded data pool | It allows less than a replicated one, and a second Ceph cluster would add two minutes. The store's own tests, and chaos on RADOS, keep the replicated pool | Not checked yet |
-| The simulator's check of the data pool lists only `block.*` for blocks, and checks packs apart: none lost, none miscounted, none leaked | Packs lie in that pool too ([137](137-packs.md)). A retired rank is only checked for the packs that its manifest knows | Not checked yet |
+| Tests that need a block write more than 64 KiB, where they wrote 8 to 64: two in `bad_store.rs`, and one each in `ceph_keys.rs`, `library/contents.rs`, `mount/exits.c` and `mount/waiting.rs`. Two scripts of the client set `small_file_bytes` to zero | A file of up to 64 KiB no longer has a block ([118](118-small-files-through-the-rank.md)). Faults and assertions are the same | Accepted, from reading. Only sizes changed, and at the old ones these tests would no longer meet a block. A *small* write that fails in a full store is no longer among them: [149](149-an-outside-check-of-small-files.md) tried that by hand |
+| In chaos, the lasting files that had 4,800 bytes have 65,600, and half of those that had 8 have 4,800. Half the runs of `outputs` write after a hole of 64 KiB. In the simulator, half the jobs' bare commits set the mtime as well, and every fourth opening follows a listing | To keep blocks in those loads, and to cover packs, reading ahead and times that go with a commit. No judge is changed, and one is added for those times | Accepted, from reading. No judge is looser, and half the lasting files still have a block. Only half the runs of `outputs` now do, and the other half test packs |
+| The scenarios on RADOS (`rados.rs`) run with an erasure-coded data pool | It allows less than a replicated one, and a second Ceph cluster would add two minutes. The store's own tests, and chaos on RADOS, keep the replicated pool | Accepted, from reading. No scenario was taken out or changed, one was added, and the journal's pool is as it was |
+| The simulator's check of the data pool lists only `block.*` for blocks, and checks packs apart: none lost, none miscounted, none leaked | Packs lie in that pool too ([137](137-packs.md)). A retired rank is only checked for the packs that its manifest knows | As strict for blocks, from reading, and packs had no check before. **Weaker in one way:** the old rule refused any stray object, and the new one does not see one that is neither a block nor a living rank's. That hides the leak after a retirement which 137 admits |
 | `Accident`, in `library/outages.rs`, restarts the standby before it kills the holder, for its two older tests | They demand that a dead client's directory stays locked, which now happens only if the witness is lost too ([126](126-witnesses.md)). Their times and assertions are the same. A third test lets the witness live, and demands the opposite | Accepted, from reading both forms. The two older tests keep every time and assertion, and now reach the lock by the only way that is left. If the standby took over before its restart they would fail, and not pass by mistake |
 | The chaos tests of `NoReplay` and `NoGrants` pass `--witnesses 0`, and `lose-changes` also kills the standbys | With a witness a killed holder leaves nothing to replay, lock or lose, so they would notice nothing. The breaches, lengths and verdicts are the same | Accepted, from reading both forms. With `--witnesses 0` these are the runs that they were. `lose-changes` kills more, and excuses nothing more of the clients |
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Accepted, from reading: no check or bound changed, and `NoLease` must still be noticed among mixed seeds. But most seeds now have a witness, so they reach replays less often, and `--jobs intents` makes up for that ([141](141-an-outside-check-of-early-replies.md)). One change has no row: within this work six breaches of the witnesses' rules went from "by a script and by chance" to "by a script". That is **weaker**, and the suite does not show that seeds would find their like |
@@ -189,9 +188,9 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | Three scripts in `shared_directories.rs` are replaced. A dead sharer with no witness now blocks its whole directory, where it blocked only its own names and files. Setting a shared directory's times, or changing another's file, must wait only if it races | Prefix grants are gone ([142](142-intents.md)). The first asks less of the system without a witness, by design. The other two now stage the race, the times in both orders | The second and third are accepted, from reading both forms: what they forbade is now allowed only without a race, and they forbid it with one. The first is **weaker**. The old test was not wrong: the system has given up what it checked, that a dead sharer's neighbours can go on making names. No promise of correctness rests on that, but a cluster with no spare server now waits 45 s where it did not. Every call that had to wait must still wait as long |
 | The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | Not checked yet |
 | `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Not checked yet |
-| `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Not checked yet |
+| `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Accepted, from reading: only the staging changed. The later row for this test replaces it |
 | A warm takeover may make eight more operations on the store than its five, if they are the seals of the fences ([124](124-a-lease-without-appends.md)) | They are new, and run side by side with the manifest's | Accepted, from reading. All else is still held to five. It counts any operation on a fence, and does not check that they are seals or run side by side |
 | In the simulator, three in ten stranded holders now lose only their journals, and not the whole store. In chaos, `lose-changes` rests for 4 s after each fault and not 13 | The first reaches the fences. The second was always a cache lease and 3 s | Accepted, from reading. The old blow is still seven in ten of its kind, and the new one gives a deposed holder more means to answer. The rest in chaos is the same expression as before |
 | Under `--jobs intents`, a client looks up both names after each exchange | The search for an order gave up on 6 seeds of 35,000 ([141](141-an-outside-check-of-early-replies.md)). The calls, the faults and the judge are the same, and the new reads are judged too | Accepted, from reading. It only adds reads, by the exchange's own client and after its reply, and they are judged. They shift the schedule, so the six histories on which the search gave up remain unjudged |
-| `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Not checked yet |
-| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | Not checked yet |
+| `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Accepted, from reading. The assertions and deadlines are the same, and with no witness it is the scene that was first written. The race was in its staging. It no longer shows that a *lost* witness leads to the same wait |
+| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost |

@@ -132,3 +132,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 116 [What followers gained](116-what-followers-gained.md)
 - 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
 - 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
+- 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
