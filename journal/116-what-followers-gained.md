@@ -44,6 +44,17 @@ So here the kinds took turns start by start. Each figure is the median ratio to 
 | Sealed, under ordinary names | 1.65, 1.44, 1.66 | 2.30, 1.95, 2.31 |
 | The tree's own mount | 1.15, 1.16, 1.23; and 1.15, 1.08, 1.12 | |
 
+## `bench workflow`
+450 tasks, twice in turn on 8 cores. The gain is not the followers' alone: small files and intents came in between, and halved the requests. **It is still slower than MooseFS.**
+
+| Seconds | `f76b1be` | `5bc0075` | MooseFS |
+|---|---|---|---|
+| Run | 26.9, 28.1 | 39.7, 37.3 | 23.1, 21.9 |
+| Delete | 8.8, 9.1 | 14.0, 12.0 | 4.2, 3.9 |
+
+## Under faults
+`rankfs chaos --seconds 60 --seed 1141 --mounts 4` kept every promise through 43 faults, and its bystanders waited 64 ms at most. A run of 240 s on RADOS before it filled the machine's disk, and has no verdict.
+
 ## What it costs
 While Python starts, a second program calls `stat` on the same mount every 10 ms. Its first request waits until the follower next reads. Three runs of each, in µs:
 
