@@ -81,7 +81,16 @@ So one rank's highest rate of *safe* changes falls by about 4%, and a machine th
 | The same on a busy machine of 32 cores, with the store in memory | 77, 80, 92 | 47, 47, 56 |
 
 `mdtest` has few clients, so its rate is the inverse of a reply's time, which doubles. For the 256 that is not enough of a reason: the holder's engine was busy 39% of the time, and the witness was later than the store for only 769 of
-7 million replies.
+7 million replies. **They move as a convoy.** One turn takes every client's request, one acknowledgement releases them all, and the engine then has nothing to do until they are back. On the busy machine of 32 cores, with a witness:
+
+| The engine takes in each turn | Thousands a second |
+|---|---|
+| 512 messages, as in all the tables here | 49, 61, 57, 61 |
+| 32, always | 79, 85 |
+| **32, unless it has a backlog** | 70, 65, 68, 70 |
+
+Always 32 wins nearly all of it back. But a backlog must build up in the rank's fair queue and not in the engine's inbox, or whoever sends most is served most, so the last row was kept. It probably counts
+too much as a backlog. Its effect on bystanders and on thousands of clients was not measured.
 
 ## The eight takeovers
 `rankfs bench SCENARIO --store rados --seed N --witnesses W`, for seeds 901 to 903, each on a machine of its own, with long spins. All but `double-failure` and `long-journal` had

@@ -28,6 +28,9 @@ const DRY_AFTER: Duration = Duration::from_micros(100);
 /// More than a rank works off in a turn. A backlog then builds up in its queue, which is fair, and not in this one,
 /// where whoever sends most is served most.
 const MESSAGES_PER_TURN: usize = 512;
+/// With no backlog, turns are short. An early reply leaves a turn or two after its change, once a witness has answered.
+/// If one turn took every client's request, they would all wait together, and then the engine would wait for them all.
+const MESSAGES_PER_SHORT_TURN: usize = 32;
 
 pub struct Engine<T> {
     running: AtomicBool,
@@ -104,10 +107,13 @@ impl<T> Engine<T> {
             waiting().or_else(|| self.spinner.spin_with(std::hint::spin_loop, waiting));
         }
         let inbox = &mut *self.inbox.lock();
+        let queued: usize = inbox.ordinary.iter().take(MESSAGES_PER_TURN).map(Arrival::messages).sum();
+        let has_backlog = has_work || queued >= MESSAGES_PER_TURN;
+        let ordinary = if has_backlog { MESSAGES_PER_TURN } else { MESSAGES_PER_SHORT_TURN };
         // Each kind has its own allowance, so that neither can starve the other.
-        for queue in [&mut inbox.urgent, &mut inbox.ordinary] {
+        for (queue, allowance) in [(&mut inbox.urgent, MESSAGES_PER_TURN), (&mut inbox.ordinary, ordinary)] {
             let mut messages = 0;
-            while messages < MESSAGES_PER_TURN
+            while messages < allowance
                 && let Some(arrival) = queue.pop_front()
             {
                 messages += arrival.messages();
