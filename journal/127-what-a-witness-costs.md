@@ -105,13 +105,13 @@ too much as a backlog. Its effect on bystanders and on thousands of clients was 
 | `storm` | 5 | 1.77, 1.63, 1.68 | 1.32, 1.68, 1.47 |
 | `dead-clients` | 3 | 0.72, 0.96, 0.82 | 0.72, 0.99, 0.81 |
 | `long-journal --scale 0.25`, one run, short spins | | 4.5 | 5.4 |
-| `worst-day --scale 0.25`, one run | | 6.0 | 6.7 |
+| `worst-day --scale 0.25`, two runs, the second with short spins | | 6.0, 6.6 | 6.7, 8.0 |
 | `worst-day`, one run | 30 | **43.1** | Did not get as far as the kill |
 
 No run had a wrong answer, an evicted live client or a deposed healthy server. `failover` was 0.01 to 0.05 s slower on each machine, and the others differ both ways. Both columns wait for one
 append that a takeover did not wait for before, that of the verdict.
 
-**The last two scenarios are not settled.** Filling their journals took longer than we had, so they ran at a quarter of their size, once. The one full `worst-day` stands for the loss of all witnesses, and missed its goal. The rank was
+**The last two scenarios are not settled.** Filling their journals took longer than we had, so they ran at a quarter of their size, and were about a second slower with a witness each time. The one full `worst-day` stands for the loss of all witnesses, and missed its goal. The rank was
 active only after 27 s, where such a machine has needed 13, and it then served a fifth of the load for 16 s. The hosts were withholding up to 18% of the processors' time. It needs a run on an idle machine, beside an older commit.
 
 ## Ways round the round trip that we did not build
