@@ -25,5 +25,13 @@ other in a circle. Intents, witnesses, small files and new leases were all about
 100 seeds of each of the simulator's ten kinds of job gave the same trace before (`1ef1efd`) and after, but for the printed shape of two structs. That was before the
 change was rebased onto other work, as `db63674`.
 
+It is no slower, as far as five runs of each in turn can tell. They compare that commit with its parent, on a virtual machine of 8 cores with the local store in memory, in thousands of operations a second:
+
+| | Before | After |
+|---|---|---|
+| `saturation --clients 200 --seconds 4` | 67, 67, **74**, 76, 79 | 70, 72, **75**, 82, 89 |
+| `mdtest --only private --seconds 2` | 70, 70, **75**, 80, 81 | 64, 65, **75**, 81, 82 |
+| `pipeline --seconds 4` | 108, 108, **109**, 115, 116 | 104, 107, **107**, 118, 128 |
+
 Topic became resource, note edit, veil name lock, lobby backlog, patrol row scan, chore background task, lanes the ready queue, inherited absent, and bars invalidations.
 Older entries use the old words. [113](113-crates-and-the-first-build.md) has the other crates.

@@ -38,3 +38,28 @@ acceptable only because a witness now usually survives.
 - 2,000 random seeds noticed neither that breach nor a subtree that was locked only at its top, and 3,000 passed on code with four holes in it. A second reader found those within twenty minutes,
   and made a workload that does notice ([141](141-an-outside-check-of-early-replies.md)).
 
+## Measured
+`rankfs bench programs` at `480297a`, built as `scripts/start` does: seconds, through four mounts on RADOS with three copies. The four file systems took turns three times on one virtual machine of 8 cores.
+That commit also has a witness, [143](143-walking-a-tree.md)'s caching, small files and followers, so the gain is not the intents' alone. Its host's speed drifted, and files were copied to it during our third run.
+
+| | rankfs | ceph-fuse | MooseFS | JuiceFS | Times ceph-fuse, by round | Goal |
+|---|---|---|---|---|---|---|
+| `cp -al` | 1.69, 1.53, 3.40 | 12.0, 16.2, 12.2 | 2.47, 3.20, 2.74 | 3.76, 3.55, 2.87 | **7.1,** 10.6, 3.6 | 4 |
+| `rm -r` | 2.40, 1.97, 4.79 | 10.6, 15.9, 11.9 | 2.70, 4.51, 3.84 | 12.7, 9.17, 9.33 | **4.4,** 8.1, 2.5 | 5 |
+| Random names | 0.66, 0.67, 1.09 | 3.54, 5.47, 3.99 | 3.41, 4.45, 3.69 | 3.41, 4.73, 2.78 | **5.3,** 8.2, 3.7 | 6 |
+| `tar -x` | 3.38, 2.89, 6.65 | 11.6, 11.0, 10.3 | 11.6, 9.63, 10.6 | 12.3, 15.2, 13.1 | **3.4,** 3.8, 1.5 | 3 |
+
+By the median round `cp -al` meets its goal, and **`rm -r` and random names miss by an eighth.** All are faster than both peers in two rounds. In the third, `cp -al` was slower than both, and `rm -r` than MooseFS.
+Over 99% of these changes are early, and most need no query. What is left is the round trip to the rank and its witness, which [127](127-what-a-witness-costs.md) puts at a quarter of the time.
+
+In `workflow`, 12,951 of 13,887 changes were early: **93%,** for a goal of 90. Of the rest, 900 were links across ranks, 22 lacked an intent and 14 reserved blocks. None raced.
+
+hpc/ior's mdtest with `-N 1`, 8 processes on four mounts of one rank, in thousands of files a second. "Before" is `e22c8f7`, on the same machine minutes apart, and that machine's speed changed by a third within such a time.
+
+| | Create | Remove | Before: create | Remove |
+|---|---|---|---|---|
+| A directory each | 5.9, 6.2, 6.2 | 6.3, 6.7, 7.4 | 10.7, 8.8, 10.2, 11.1 | 2.8, 7.1, 2.9, 3.0 |
+| One directory, 3,901 bytes a file | 2.9, 3.0, 3.0 | 5.8, 5.9, 5.8 | 4.4, 4.7, 4.9, 5.1 | 0.8, 0.9, 1.1, 1.1 |
+
+Removal is now faster than creation, where the goal was half as fast. **But these creates, which were early already, have probably become slower.** Later runs gave 4.5 to 9.2 with no followers and 6.0 to 10.1 with no witness,
+which is too wide to say which is to blame. It needs a steadier machine.

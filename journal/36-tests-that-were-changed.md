@@ -193,4 +193,4 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | In the simulator, three in ten stranded holders now lose only their journals, and not the whole store. In chaos, `lose-changes` rests for 4 s after each fault and not 13 | The first reaches the fences. The second was always a cache lease and 3 s | Accepted, from reading. The old blow is still seven in ten of its kind, and the new one gives a deposed holder more means to answer. The rest in chaos is the same expression as before |
 | Under `--jobs intents`, a client looks up both names after each exchange | The search for an order gave up on 6 seeds of 35,000 ([141](141-an-outside-check-of-early-replies.md)). The calls, the faults and the judge are the same, and the new reads are judged too | Accepted, from reading. It only adds reads, by the exchange's own client and after its reply, and they are judged. They shift the schedule, so the six histories on which the search gave up remain unjudged |
 | `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Accepted, from reading. The assertions and deadlines are the same, and with no witness it is the scene that was first written. The race was in its staging. It no longer shows that a *lost* witness leads to the same wait |
-| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost |
+| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost. *Narrowed since, as that asks:* only a change that a failed `fsync` left in doubt is excused, and only if the store was full during that `fsync`. The narrowing has had no second check |

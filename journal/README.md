@@ -95,6 +95,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
 - 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
+- 104 [Walls inside the rank](104-walls-inside-the-rank.md)
 - 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
 - 106 [Against a local disk](106-against-a-local-disk.md)
 - 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
@@ -103,6 +104,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
 - 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
 - 112 [Checking the fixes for contents, bounds and shared nodes](112-checking-steps-1-to-3.md)
+- 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
+- 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
+- 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
+- 116 [What followers gained](116-what-followers-gained.md)
 - 117 [A version that was taken back, and a commit that was too much work](117-a-version-that-was-taken-back.md)
 - 118 [Small files go through the rank, and are not packed by their client](118-small-files-through-the-rank.md)
 - 119 [Messages and trips for a small file](119-messages-and-trips-for-a-small-file.md)
@@ -110,26 +115,23 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 123 [A cache lease of one second](123-a-lease-of-one-second.md)
 - 124 [A holder's lease without appends](124-a-lease-without-appends.md)
 - 125 [Who waits when a machine dies](125-who-waits-when-a-machine-dies.md)
-- 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
-- 137 [Packs: file contents out of the tables](137-packs.md)
-- 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
 - 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
-- 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
-- 136 [Chaos seals trees](136-chaos-seals-trees.md)
-- 104 [Walls inside the rank](104-walls-inside-the-rank.md)
-- 139 [Damage to a table stays small](139-damage-stays-small.md)
+- 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
 - 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
 - 131 [The hostile hour: memory, and a rename that takes ten turns](131-the-hostile-hour.md)
 - 132 [Twelve thousand cold clients, and why the monitors were busy](132-twelve-thousand-cold-clients.md)
 - 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
+- 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
+- 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
+- 136 [Chaos seals trees](136-chaos-seals-trees.md)
+- 137 [Packs: file contents out of the tables](137-packs.md)
+- 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
+- 139 [Damage to a table stays small](139-damage-stays-small.md)
+- 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
+- 142 [Intents: early replies unless two changes race](142-intents.md)
+- 143 [Walking a tree without a request for each file](143-walking-a-tree.md)
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
-- 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
-- 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
 - 146 [What snapshots and backups cost](146-what-snapshots-cost.md)
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
-- 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
-- 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
-- 116 [What followers gained](116-what-followers-gained.md)
-- 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
-- 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
 - 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
+- 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)

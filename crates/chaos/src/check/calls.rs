@@ -20,6 +20,8 @@ pub struct Call<'a> {
     pub settled: Time,
     /// An `fsync` vouched for it.
     pub synced: bool,
+    /// When the `fsync` began and ended whose failure is all that leaves it in doubt.
+    pub failed_sync: Option<(Time, Time)>,
     /// It may rest on a change of its own client's that nobody else ever saw.
     pub tainted: bool,
 }
@@ -72,6 +74,7 @@ fn join(log: &Log) -> Vec<Call<'_>> {
                     fate: op.is_change().then_some(Fate::Unknown),
                     settled: NEVER,
                     synced: false,
+                    failed_sync: None,
                     tainted: false,
                 });
             }
@@ -108,6 +111,8 @@ fn apply_syncs(log: &Log, calls: &mut [Call<'_>]) {
         call.synced = later[..good].iter().all(|&(_, _, good)| good);
         if call.settled == NEVER {
             call.settled = later[good].1;
+            call.failed_sync =
+                later[..good].iter().find(|sync| !sync.2).map(|&(began, ended, _)| (began, ended));
             call.fate = Some(if call.synced { Fate::Safe } else { Fate::Unknown });
         }
     }

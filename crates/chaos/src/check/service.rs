@@ -82,8 +82,11 @@ fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'sta
     let full = || is_full(timeline, call.sent, call.answered);
     let lost = match call.fate {
         Some(Fate::Discarded) => true,
-        // Through a mount, it is settled by a later `fsync`, which a full store can fail.
-        Some(Fate::Unknown) => call.settled != NEVER && !is_full(timeline, call.sent, call.settled),
+        Some(Fate::Unknown) => {
+            let sync_had_no_room =
+                call.failed_sync.is_some_and(|(began, ended)| is_full(timeline, began, ended));
+            call.settled != NEVER && !full() && !sync_had_no_room
+        }
         _ => false,
     };
     match call.answer? {
