@@ -34,6 +34,7 @@ Runs of 120 s on 8 idle cores. Three of the four machines could not make partiti
 | The local store, about `c33fcfe` | 17 | 1: a `close` of 295 ms, in seed 14 |
 | The local store, `efe6e6f` | 8 | 1: a `close` of 393 ms, in seed 41 |
 | The local store, `75e7b17`, all with seed 39 | 8 | 1: 264 ms |
+| The same with the mend to seals below | 8 | 0; the longest was 176 ms |
 | RADOS on the same cores, seeds 71 and 72, earlier builds | 4 | **All:** 252 to 914 ms |
 
 So the waits of seconds are gone, and **the limit of 250 ms is still not kept.** Those three are not traced. With RADOS, appends of 20 bytes took 130 to 360 ms, which may be all of it.
@@ -42,7 +43,7 @@ These runs found two other things.
 
 - Once, in seed 39, a reader saw zeros at the end of a growing log. It looks like [the kernel's race](../docs/compatibility.md), but I lost the history.
 - Once chaos had jobs that seal, a seal outlasted the run in four of those eight. Its search for writers follows each open file that has left the rank, and it fetched them one at a time, starting its batch again after each.
-  It now fetches them together: with 1,000 such files, a simulated seal takes 0.08 s and not 1.5.
+  It now fetches them together: with 1,000 such files, a simulated seal takes 0.08 s and not 1.5, and eight more runs of the seed kept every promise (`d1e66e7`).
 
 ## `status`
 [Entry 94](94-healthy-must-be-earned.md) had foreseen it: a client reports a call that has waited 5 s, and one `rename` through a mount is several calls, and may wait in the kernel behind another job's.
