@@ -186,11 +186,12 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Accepted, from reading: no check or bound changed, and `NoLease` must still be noticed among mixed seeds. But most seeds now have a witness, so they reach replays less often, and `--jobs intents` makes up for that ([141](141-an-outside-check-of-early-replies.md)). One change has no row: within this work six breaches of the witnesses' rules went from "by a script and by chance" to "by a script". That is **weaker**, and the suite does not show that seeds would find their like |
 | Chaos's usual jobs gain `publish`, `meddle` and `launch`, with rules of their own and a last change by the audit ([136](136-chaos-seals-trees.md)). So `a_short_run_of_jobs_keeps_every_promise_about_contents` runs them too | Chaos did not seal. No older rule, limit or job changed, but the same seed now draws other calls | Accepted, from reading. No older rule or limit changed. The older jobs get a smaller share of each mount's turns in a run of the same length |
 | Three scripts in `shared_directories.rs` are replaced. A dead sharer with no witness now blocks its whole directory, where it blocked only its own names and files. Setting a shared directory's times, or changing another's file, must wait only if it races | Prefix grants are gone ([142](142-intents.md)). The first asks less of the system without a witness, by design. The other two now stage the race, the times in both orders | The second and third are accepted, from reading both forms: what they forbade is now allowed only without a race, and they forbid it with one. The first is **weaker**. The old test was not wrong: the system has given up what it checked, that a dead sharer's neighbours can go on making names. No promise of correctness rests on that, but a cluster with no spare server now waits 45 s where it did not. Every call that had to wait must still wait as long |
-| The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | Not checked yet |
-| `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Not checked yet |
+| The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | **Weaker** than it had to be, from reading. For tables it is right, and `damaged_tables.rs` checks more answers than the scan that went. But the change is in `damage_found`, which the tests of the journal, the manifest and the ledger share. They too would now pass if a holder went on and only named the object, even `damage_to_any_byte_of_an_earlier_segment_halts`. It should accept a living holder only if the message names a table |
+| `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Accepted, from reading. It demands the same error of every table object, where it tried one. It no longer inspects a damaged table in the middle of a compaction, which the old test did only by chance |
 | `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Accepted, from reading: only the staging changed. The later row for this test replaces it |
 | A warm takeover may make eight more operations on the store than its five, if they are the seals of the fences ([124](124-a-lease-without-appends.md)) | They are new, and run side by side with the manifest's | Accepted, from reading. All else is still held to five. It counts any operation on a fence, and does not check that they are seals or run side by side |
 | In the simulator, three in ten stranded holders now lose only their journals, and not the whole store. In chaos, `lose-changes` rests for 4 s after each fault and not 13 | The first reaches the fences. The second was always a cache lease and 3 s | Accepted, from reading. The old blow is still seven in ten of its kind, and the new one gives a deposed holder more means to answer. The rest in chaos is the same expression as before |
 | Under `--jobs intents`, a client looks up both names after each exchange | The search for an order gave up on 6 seeds of 35,000 ([141](141-an-outside-check-of-early-replies.md)). The calls, the faults and the judge are the same, and the new reads are judged too | Accepted, from reading. It only adds reads, by the exchange's own client and after its reply, and they are judged. They shift the schedule, so the six histories on which the search gave up remain unjudged |
 | `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Accepted, from reading. The assertions and deadlines are the same, and with no witness it is the scene that was first written. The race was in its staging. It no longer shows that a *lost* witness leads to the same wait |
-| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost. *Narrowed since, as that asks:* only a change that a failed `fsync` left in doubt is excused, and only if the store was full during that `fsync`. The narrowing has had no second check |
+| Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost. *Narrowed since, as that asks:* only a change that a failed `fsync` left in doubt is excused, and only if the store was full during that `fsync`. The narrowing is accepted, from reading. The library's changes are held to the first rule again, and an `fsync` that fails without cause is still a finding of its own. What remains is that a full data pool excuses as much as a full metadata pool, and that the `fsync`'s error need not be ENOSPC |
+| The simulator's judge takes all that a client read of a snapshot as one read, made while that snapshot was asked for ([145](145-snapshots.md)) | Those reads show the past, so they cannot be judged at their own times | Accepted, from reading. Other clients are judged as before. The new rule is stricter than theirs: every fact and refusal must hold at one instant, no count may lag, and no lost change is excused. But a snapshot is read only after the faults have healed, with at most one more kill. One that was scheduled, removed during the run or given up on is never read, and a block is only checked to exist |
