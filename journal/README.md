@@ -135,3 +135,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
 - 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
 - 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
+- 151 [An outside check of followers](151-an-outside-check-of-followers.md)
