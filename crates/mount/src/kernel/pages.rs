@@ -23,8 +23,8 @@ pub(super) struct Pages {
     has_read: bool,
     /// It has read or written through its cache at some time.
     may_have_any: bool,
-    /// The opening that made the file is still there, and writes round the cache.
-    is_being_made: bool,
+    /// How many openings write round the cache: the one that made the file, and those that append.
+    direct_writers: u32,
 }
 
 impl Kernel {
@@ -55,18 +55,25 @@ impl Kernel {
         self.inodes.with(id, |known| known.pages.may_have_any = true);
     }
 
-    /// Whether a new file can be written round the cache. Its other openings must then go round too, or they could
-    /// read zeros at its end, and older kernels could not map it through those.
-    pub fn may_make_directly(&self) -> bool {
+    /// Whether a file's other openings can go round the cache while one writes round it. Older kernels could not
+    /// map the file through those.
+    pub fn may_share_directly(&self) -> bool {
         self.maps_direct_files.load(Relaxed)
     }
 
-    pub fn set_being_made(&self, id: INodeNo, is_being_made: bool) {
-        self.inodes.with(id, |known| known.pages.is_being_made = is_being_made);
+    pub fn add_direct_writer(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.pages.direct_writers += 1);
     }
 
-    pub fn is_being_made(&self, id: INodeNo) -> bool {
-        self.inodes.with(id, |known| known.pages.is_being_made)
+    pub fn remove_direct_writer(&self, id: INodeNo) {
+        self.inodes
+            .with(id, |known| known.pages.direct_writers = known.pages.direct_writers.saturating_sub(1));
+    }
+
+    /// The kernel takes a direct write's size without its bytes. If that write is then lost, or a read overlaps it,
+    /// a read through the cache can show zeros in their place.
+    pub fn has_direct_writer(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.pages.direct_writers > 0)
     }
 
     /// For a write that went round the page cache, before its answer. Up to Linux 6.5 the kernel keeps the pages

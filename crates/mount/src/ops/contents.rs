@@ -44,9 +44,10 @@ pub struct OpenFile {
     /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, would
     /// keep the bytes at its own guess of their place, and could show zeros at the end of a log that is growing.
     is_direct: bool,
-    /// It made the file, and only writes. That goes round the cache as well: the next `open` would drop the pages
-    /// anyway, and through them a write that begins inside a page, as most of `tar`'s do, takes two requests.
-    is_maker: bool,
+    /// It writes round the cache, and later openings must follow it there. Either it appends, or it made the file and
+    /// only writes: the next `open` would drop a maker's pages anyway, and through them a write that begins inside a
+    /// page, as most of `tar`'s do, takes two requests.
+    is_direct_writer: bool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
@@ -56,15 +57,16 @@ pub struct OpenFile {
 impl OpenFile {
     fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
         let id = mount.kernel.id(file.handle().ino);
-        let is_direct = flags & libc::O_APPEND != 0
-            || mount.kernel.is_being_made(id)
+        let appends = flags & libc::O_APPEND != 0;
+        let is_direct = appends
+            || mount.kernel.has_direct_writer(id)
             || (flags & libc::O_ACCMODE == libc::O_RDONLY && mount.kernel.is_shared_log(id));
         OpenFile {
             id,
             file,
             version,
             is_direct,
-            is_maker: false,
+            is_direct_writer: appends && mount.kernel.may_share_directly(),
             is_emptying: false.into(),
             is_sealed: false,
         }
@@ -75,8 +77,8 @@ impl OpenFile {
             // Without a flush, an `fcntl` lock lasts until the release. It is a read lock, in nobody's way.
             return FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         }
-        if self.is_maker {
-            mount.kernel.set_being_made(self.id, true);
+        if self.is_direct_writer {
+            mount.kernel.add_direct_writer(self.id);
         }
         let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
         let mut flags = FopenFlags::empty();
@@ -104,9 +106,9 @@ impl Call {
                 if !access.read
                     && !open.is_direct
                     && attr.core.version == 0
-                    && self.mount.kernel.may_make_directly()
+                    && self.mount.kernel.may_share_directly()
                 {
-                    (open.is_maker, open.is_direct) = (true, true);
+                    (open.is_direct_writer, open.is_direct) = (true, true);
                 }
                 Ok((Found::new(dir, name, attr), open))
             }
@@ -235,8 +237,8 @@ impl Call {
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
         open.note_in_use(&self.mount);
-        if open.is_maker {
-            self.mount.kernel.set_being_made(open.id, false);
+        if open.is_direct_writer {
+            self.mount.kernel.remove_direct_writer(open.id);
         }
         let (unlocked, flushed) = futures::join!(open.file.unlock_opening(), open.file.flush());
         flushed.and(unlocked)

@@ -1,6 +1,13 @@
 //! A store that is full, out of reach or damaged.
 
-use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, process::Command};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
 
 use rankfs_proto::{Errno, control::ClientWaits};
 use rankfs_store::{Guard, SharedStore, StoreConfig};
@@ -184,17 +191,12 @@ async fn a_full_store_is_reported_and_waited_for() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_mount_does_not_show_a_write_that_failed_at_close() {
     let scratch = tempfile::tempdir().unwrap();
-    let data = scratch.path().join("data");
-    fs::create_dir(&data).unwrap();
-    let Some(disk) = SmallDisk::mount(data) else { return eprintln!("skipped: only root can mount a tmpfs") };
-    let store = StoreChoice::Given(StoreConfig::Local { dir: scratch.path().into() });
-    let cluster = Harness::start(Plan { store, ..small_plan() }).await;
-    cluster.mount(&cluster.scratch().join("mnt")).await.unwrap();
+    let Some((disk, cluster)) = mounted_on_a_small_disk(scratch.path()).await else { return };
     let path = cluster.scratch().join("mnt/file");
     fs::write(&path, [1; 100_000]).unwrap();
     assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
 
-    io::copy(&mut io::repeat(1), &mut fs::File::create(disk.0.join("filler")).unwrap()).unwrap_err();
+    disk.fill();
     let file = fs::File::options().write(true).open(&path).unwrap();
     let written = file.write_all_at(&[2; 100_000], 0).and_then(|()| file.sync_all());
     assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
@@ -219,6 +221,45 @@ async fn a_mount_does_not_show_a_write_that_failed_at_close() {
     flock(fs::File::open(&path).unwrap(), FlockOperation::NonBlockingLockExclusive).unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appends_that_a_full_store_refused_are_not_read_as_zeros() {
+    if procfs::KernelVersion::current().unwrap() < procfs::KernelVersion::new(6, 6, 0) {
+        return;
+    }
+    let scratch = tempfile::tempdir().unwrap();
+    let Some((disk, cluster)) = mounted_on_a_small_disk(scratch.path()).await else { return };
+    // Each log is used once, since its first loss makes the mount unsure of its size, and so careful.
+    let logs: Vec<_> = (0..200).map(|log| cluster.scratch().join(format!("mnt/log{log}"))).collect();
+    logs.iter().for_each(|log| fs::write(log, [1; 70_000]).unwrap());
+
+    disk.fill();
+    let shows_zeros = |log: &&PathBuf| {
+        let [mut lost, mut busy] = [(); 2].map(|()| fs::File::options().append(true).open(log).unwrap());
+        let (reader, mut bytes) = (fs::File::open(log).unwrap(), [0; 4096]);
+        thread::scope(|scope| {
+            // The kernel takes a short read for the end of the file only if no write overlaps it.
+            scope.spawn(move || (0..20).for_each(|_| _ = busy.write(&[2; 8])));
+            _ = lost.write(&[3; 100_000]);
+            let length = reader.read_at(&mut bytes, 69_000).unwrap();
+            bytes[..length].contains(&0)
+        })
+    };
+    assert_eq!(logs.iter().filter(shows_zeros).count(), 0);
+}
+
+async fn mounted_on_a_small_disk(scratch: &Path) -> Option<(SmallDisk, Harness)> {
+    let data = scratch.join("data");
+    fs::create_dir(&data).unwrap();
+    let Some(disk) = SmallDisk::mount(data) else {
+        eprintln!("skipped: only root can mount a tmpfs");
+        return None;
+    };
+    let store = StoreChoice::Given(StoreConfig::Local { dir: scratch.into() });
+    let cluster = Harness::start(Plan { store, ..small_plan() }).await;
+    cluster.mount(&cluster.scratch().join("mnt")).await.unwrap();
+    Some((disk, cluster))
+}
+
 struct SmallDisk(PathBuf);
 
 impl SmallDisk {
@@ -226,6 +267,10 @@ impl SmallDisk {
         let mounted =
             Command::new("mount").args(["-t", "tmpfs", "-o", "size=32m", "tmpfs"]).arg(&path).output();
         mounted.unwrap().status.success().then(|| SmallDisk(path))
+    }
+
+    fn fill(&self) {
+        io::copy(&mut io::repeat(1), &mut fs::File::create(self.0.join("filler")).unwrap()).unwrap_err();
     }
 }
 
