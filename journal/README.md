@@ -130,9 +130,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
 - 142 [Intents: early replies unless two changes race](142-intents.md)
 - 143 [Walking a tree without a request for each file](143-walking-a-tree.md)
+- 144 [Zeros in a log: an append that was lost, and not the race that we knew](144-zeros-from-a-lost-append.md)
 - 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
 - 146 [What snapshots and backups cost](146-what-snapshots-cost.md)
 - 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
 - 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
 - 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
 - 151 [An outside check of followers](151-an-outside-check-of-followers.md)
+- 152 [Seeds and chaos with everything on, and two compactions that undid each other](152-seeds-with-everything-on.md)

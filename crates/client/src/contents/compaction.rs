@@ -1,8 +1,8 @@
 //! Rewriting a crowded part of one chunk as one block.
 //!
 //! It runs beside the file's commits. The rank replaces only those extents that are still as they were read, so it
-//! conflicts with nothing, and never changes what the file holds. A writer waits for it only if the chunk has no
-//! room left.
+//! conflicts with nothing, and never changes what the file holds. It refuses one whose remains would make no room.
+//! A writer waits for a compaction only if the chunk has no room left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -190,16 +190,22 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
     take_blocks(view, author, chunks.values())?;
     let (index, offered) = chunks.pop_first().filter(|_| chunks.is_empty()).ok_or(Errno::Invalid)?;
     let mut open = view.open_chunk(file, index)?;
-    let mut laid = Vec::new();
+    let (mut laid, mut is_partial) = (Vec::new(), false);
     for extent in &offered {
         let span = extent.offset..extent.end().min(file.core().size);
         let changed = differences(&open.chunk.extents, read, span.clone());
         if !changed.is_empty() {
+            is_partial = true;
             mark!("contents: a compaction spares what was written meanwhile");
         }
         laid.extend(outside(extent.clip(span.start, span.end).as_slice(), changed));
     }
+    let before = open.load();
     open.lay(&offered, laid, Room::MOST)?;
+    // Two clients that compact one chunk could each replace the stripes that the other spared, for ever. So what is
+    // left of a compaction must make room, or it changes nothing and the other's goes through whole.
+    let after = open.load();
+    require(!is_partial || after.0 < before.0 || after.1 < before.1, Errno::Again)?;
     view.save_chunk(file, open)
 }
 

@@ -79,6 +79,11 @@ fn a_hundred_seeds_of_file_contents_pass() {
 }
 
 #[test]
+fn two_clients_that_compact_one_chunk_do_not_undo_each_other_for_ever() {
+    all_pass(30_306_055..30_306_056, Jobs::Contents);
+}
+
+#[test]
 fn sixty_seeds_of_sealing_pass() {
     let total = all_pass(0..60, Jobs::Sealing);
     assert!(total.takeovers > 60, "too tame: {total:?}");
