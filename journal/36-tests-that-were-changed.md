@@ -186,7 +186,7 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | The simulator's seeds draw 0, 1 or 2 witnesses, four more kinds of fault (three of witnesses, and `StrandAlone`), four more moments to strike, and a burst of calls when a stream opens | To cover witnesses. It deals every seed anew, and none of the first 2,000 mixed ones then noticed `NoLease`: a witness that is asked cuts a deposed holder off. `StrandAlone` aims at that breach. No check was changed, and older scripts run without witnesses, as before | Accepted, from reading: no check or bound changed, and `NoLease` must still be noticed among mixed seeds. But most seeds now have a witness, so they reach replays less often, and `--jobs intents` makes up for that ([141](141-an-outside-check-of-early-replies.md)). One change has no row: within this work six breaches of the witnesses' rules went from "by a script and by chance" to "by a script". That is **weaker**, and the suite does not show that seeds would find their like |
 | Chaos's usual jobs gain `publish`, `meddle` and `launch`, with rules of their own and a last change by the audit ([136](136-chaos-seals-trees.md)). So `a_short_run_of_jobs_keeps_every_promise_about_contents` runs them too | Chaos did not seal. No older rule, limit or job changed, but the same seed now draws other calls | Accepted, from reading. No older rule or limit changed. The older jobs get a smaller share of each mount's turns in a run of the same length |
 | Three scripts in `shared_directories.rs` are replaced. A dead sharer with no witness now blocks its whole directory, where it blocked only its own names and files. Setting a shared directory's times, or changing another's file, must wait only if it races | Prefix grants are gone ([142](142-intents.md)). The first asks less of the system without a witness, by design. The other two now stage the race, the times in both orders | The second and third are accepted, from reading both forms: what they forbade is now allowed only without a race, and they forbid it with one. The first is **weaker**. The old test was not wrong: the system has given up what it checked, that a dead sharer's neighbours can go on making names. No promise of correctness rests on that, but a cluster with no spare server now waits 45 s where it did not. Every call that had to wait must still wait as long |
-| The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | **Weaker** than it had to be, from reading. For tables it is right, and `damaged_tables.rs` checks more answers than the scan that went. But the change is in `damage_found`, which the tests of the journal, the manifest and the ledger share. They too would now pass if a holder went on and only named the object, even `damage_to_any_byte_of_an_earlier_segment_halts`. It should accept a living holder only if the message names a table |
+| The database's `damage.rs` no longer demands that a damaged table halts the holder. It demands that the holder names the object, in the same words | A table's damage now costs only its own rows ([139](139-damage-stays-small.md)). `damaged_tables.rs` harms every table object in five ways, and checks every answer | **Weaker** than it had to be, from reading. For tables it is right, and `damaged_tables.rs` checks more answers than the scan that went. But the change is in `damage_found`, which the tests of the journal, the manifest and the ledger share. They too would now pass if a holder went on and only named the object, even `damage_to_any_byte_of_an_earlier_segment_halts`. It should accept a living holder only if the message names a table. That has since been added, as the checker worded it |
 | `inspection_adds_up_to_the_rank_and_finds_damage` lets compactions end, and then flips a byte in each table object, where it flipped one in the first | It assumed that the first object counted. Once the scrub's reads had changed its schedule, that was one which a compaction had already taken its rows from | Accepted, from reading. It demands the same error of every table object, where it tried one. It no longer inspects a damaged table in the middle of a compaction, which the old test did only by chance |
 | `a_dead_client_is_found_from_the_warning_and_evicted` restarts the other servers before it kills the holder | It needs a job that waits for a dead client's intent, which a living witness now prevents. Its assertions are the same | Accepted, from reading: only the staging changed. The later row for this test replaces it |
 | A warm takeover may make eight more operations on the store than its five, if they are the seals of the fences ([124](124-a-lease-without-appends.md)) | They are new, and run side by side with the manifest's | Accepted, from reading. All else is still held to five. It counts any operation on a fence, and does not check that they are seals or run side by side |

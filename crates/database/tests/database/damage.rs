@@ -45,7 +45,9 @@ fn damage_found(world: &mut World) -> String {
         while let Some(from) = next {
             next = world.try_read(node, |database| database.scan(&from, &[0xff], |_, _| true)).flatten();
         }
-        return world.database(node).trouble().expect("the damage went unnoticed");
+        let message = world.database(node).trouble().expect("the damage went unnoticed");
+        assert!(message.contains(".table."), "only a table's damage may leave a holder running: {message}");
+        return message;
     }
     match world.halted(node) {
         Some(Halt::Damaged(message)) => message.clone(),
