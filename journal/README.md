@@ -138,3 +138,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
 - 151 [An outside check of followers](151-an-outside-check-of-followers.md)
 - 152 [Seeds and chaos with everything on, and two compactions that undid each other](152-seeds-with-everything-on.md)
+- 153 [What intents, packs and witnesses gained together, and what they cost](153-what-the-new-mechanisms-gained-and-cost.md)
