@@ -1,7 +1,7 @@
 //! Rewriting a crowded part of one chunk as one block.
 //!
 //! It runs beside the file's commits. The rank replaces only those extents that are still as they were read, so it
-//! conflicts with nothing, and never changes what the file holds. It refuses one whose remains would make no room.
+//! conflicts with nothing, and never changes what the file holds. If what is left would make no room, it replaces nothing.
 //! A writer waits for a compaction only if the chunk has no room left.
 
 use std::{

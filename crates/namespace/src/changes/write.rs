@@ -200,12 +200,13 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
         }
         laid.extend(outside(extent.clip(span.start, span.end).as_slice(), changed));
     }
-    let before = open.load();
-    open.lay(&offered, laid, Room::MOST)?;
     // Two clients that compact one chunk could each replace the stripes that the other spared, for ever. So what is
-    // left of a compaction must make room, or it changes nothing and the other's goes through whole.
-    let after = open.load();
-    require(!is_partial || after.0 < before.0 || after.1 < before.1, Errno::Again)?;
+    // left of a compaction must make room, or none of it is laid and the other's goes through whole. It still
+    // succeeds, because its replay must have the same outcome whatever has come before it.
+    if is_partial && !open.would_gain_room(&laid) {
+        laid.clear();
+    }
+    open.lay(&offered, laid, Room::MOST)?;
     view.save_chunk(file, open)
 }
 

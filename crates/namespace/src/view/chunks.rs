@@ -52,15 +52,17 @@ impl OpenChunk {
         self.chunk.shared = shared;
     }
 
-    /// How many extents it has, and how many inline bytes.
-    pub fn load(&self) -> (usize, usize) {
-        (self.chunk.extents.len(), inline_bytes(&self.chunk.extents))
+    /// Whether it would have fewer extents, or fewer inline bytes, with these laid over it.
+    pub fn would_gain_room(&self, laid: &[Extent]) -> bool {
+        let (before, mut after) = (&self.chunk.extents, self.chunk.extents.clone());
+        laid.iter().for_each(|extent| extent.clone().lay_over(&mut after));
+        after.len() < before.len() || inline_bytes(&after) < inline_bytes(before)
     }
 
     /// The blocks of `offered` become the chunk's, and `laid`, which are parts of those, are laid over it.
     pub fn lay(&mut self, offered: &[Extent], laid: Vec<Extent>, room: Room) -> Step<()> {
-        let before = self.load();
         let extents = &mut self.chunk.extents;
+        let before = (extents.len(), inline_bytes(extents));
         self.blocks.extend(blocks_in(offered));
         laid.into_iter().for_each(|extent| extent.lay_over(extents));
         // A late write may be cut into more parts than its writer could know, so what counts for it is the room
