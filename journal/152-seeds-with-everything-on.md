@@ -28,7 +28,14 @@ read, and it cannot tell the other's compaction from a write. The two fell into 
 |---|---|
 | A random pause before the next try | Not built. It would make the circle unlikely, and not impossible |
 | Refuse every compaction that has been overtaken anywhere | Not built. A steady writer could then keep a chunk from ever being compacted |
-| **Refuse one that has been overtaken, and whose remains make no room** | Built. A refusal changes nothing, so the other's compaction goes through whole |
+| Refuse one that has been overtaken, and whose remains make no room | Built (`9485929`). A refusal changes nothing, so the other's compaction goes through whole. But a compaction's outcome then depends on the order of replays |
+| **Let such a one succeed, and lay nothing** | Kept. It has the same effect, and always the same outcome |
+
+## A live client is evicted: not mended
+With `9485929`, 3 of 101,000 `contents` seeds evicted a live client: 30300425, 30316336 and 30338014. 20,000 `mixed` seeds passed. I guessed that a refused compaction had been replayed
+with another outcome, and changed to the last option above. **The guess was wrong.** In the two traces that I read, the client replays nothing: after several faults of servers, a successor answers its `Hello` with `Evicted`.
+And 30338014 fails in the same way at `6419922`, before any of this. The other two pass now, but probably only because their histories have changed, so they prove nothing and are not tests.
+`rankfs-sim --jobs contents trace 30338014` **still fails.** Who decided that eviction, and why, is not traced.
 
 ## A needless takeover after the store's return: not mended
 In seed 30909461 the store was paused for 7.8 s. Within 0.1 s of its return the monitors took rank 0 from its healthy holder, whose last beacon, from just before, still said that it could not reach the store.

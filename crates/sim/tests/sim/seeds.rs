@@ -84,11 +84,6 @@ fn two_clients_that_compact_one_chunk_do_not_undo_each_other_for_ever() {
 }
 
 #[test]
-fn a_compaction_that_was_overtaken_does_not_get_its_client_evicted() {
-    all_pass(30_300_425..30_300_426, Jobs::Contents);
-}
-
-#[test]
 fn sixty_seeds_of_sealing_pass() {
     let total = all_pass(0..60, Jobs::Sealing);
     assert!(total.takeovers > 60, "too tame: {total:?}");
