@@ -35,7 +35,10 @@ read, and it cannot tell the other's compaction from a write. The two fell into 
 With `9485929`, 3 of 101,000 `contents` seeds evicted a live client: 30300425, 30316336 and 30338014. 20,000 `mixed` seeds passed. I guessed that a refused compaction had been replayed
 with another outcome, and changed to the last option above. **The guess was wrong.** In the two traces that I read, the client replays nothing: after several faults of servers, a successor answers its `Hello` with `Evicted`.
 And 30338014 fails in the same way at `6419922`, before any of this. The other two pass now, but probably only because their histories have changed, so they prove nothing and are not tests.
-`rankfs-sim --jobs contents trace 30338014` **still fails.** Who decided that eviction, and why, is not traced.
+`rankfs-sim --jobs contents trace 30338014` **still fails.** In it the test's administrator orders evictions at 1.9 and 3.1 s, the client's connection is closed at the first,
+and it is told only at 7.5 s, two holders later. So the eviction may be a just one that the checker does not excuse. That is not confirmed.
+
+With the last option, 100,998 of the same 101,000 seeds passed. 30338014 and 30385325 failed, both with such an eviction.
 
 ## A needless takeover after the store's return: not mended
 In seed 30909461 the store was paused for 7.8 s. Within 0.1 s of its return the monitors took rank 0 from its healthy holder, whose last beacon, from just before, still said that it could not reach the store.
