@@ -1,0 +1,566 @@
+"""Access: an ordinary user of a mount that root made, and a limited credential that speaks the protocol by hand.
+
+Some cases need a C compiler. One needs Ceph's packages.
+"""
+import base64, ctypes, errno, fcntl, select, signal, socket, ssl, struct, threading
+
+from rig import *
+
+STRANGER, OWNER = 1234, 1235
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def result_of(uid, work, *arguments, patience=60):
+    """Runs work in another process as that user. Gives what it returns, or the name of its error."""
+    ours, theirs = multiprocessing.Pipe()
+
+    def run():
+        become(uid)
+        try:
+            theirs.send(work(*arguments))
+        except OSError as error:
+            theirs.send(errno.errorcode[error.errno])
+
+    process = multiprocessing.Process(target=run)
+    process.start()
+    result = ours.recv() if ours.poll(patience) else "no answer"
+    process.kill()
+    return result
+
+
+def mount_with(cluster, name, *options):
+    path = cluster.folder / name
+    path.mkdir()
+    command = [*cluster.command, "mount", "--foreground", path, "-o", ",".join(options)]
+    cluster.mounts[path] = subprocess.Popen(command, stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    while not path.is_mount():
+        assert cluster.mounts[path].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    return path
+
+
+def local_disk(cluster):
+    """A file system of the kernel's own, which honours set-id bits, as the control."""
+    path = cluster.folder / "local"
+    path.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", path], check=True)
+    cluster.undo.append(["umount", "-l", path])
+    return path
+
+
+def program(cluster, source):
+    out = cluster.folder / "program"
+    subprocess.run(["cc", "-x", "c", "-o", out, "-"], input=source, text=True, check=True)
+    return out.read_bytes()
+
+
+def rss(pid):
+    try:
+        return int(next(line for line in open(f"/proc/{pid}/status") if line.startswith("VmRSS")).split()[1]) // 1024
+    except (OSError, StopIteration):
+        return 0
+
+
+def servers(cluster):
+    status = cluster.status()
+    return [it["pid"] for it in status["ranks"] + status["standbys"]]
+
+
+def kill_all(pids):
+    for pid in pids:
+        try:
+            os.kill(pid, signal.SIGKILL)
+        except OSError:
+            pass
+
+
+def issue(cluster, name, *limits):
+    cluster.run("credential", "issue", name, "--out", cluster.folder / name, *limits).check_returncode()
+    # OpenSSL reads only the first version of PKCS #8.
+    key = base64.b64decode((cluster.folder / name / "credentials/client.pem").read_text().split("PRIVATE KEY-----")[1].split("-----")[0])
+    key = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + key[16:48]).decode()
+    (cluster.folder / name / "key.pem").write_text(f"-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n")
+
+
+def varint(number):
+    out = bytearray()
+    while number > 127:
+        out.append(number & 127 | 128)
+        number >>= 7
+    return bytes(out + bytes([number]))
+
+
+def listed(items):
+    return varint(len(items)) + b"".join(items)
+
+
+class Raw:
+    """One connection that speaks the protocol by hand. The numbers are places in the enums of `proto`."""
+    TO_RANK, TO_CLIENT = b"\0", b"\1"
+    HELLO, READY, QUERY, CHANGE, RENEW, HOLDING = b"\0", b"\3", b"\4", b"\5", b"\6", b"\x09"
+    WELCOME, ANSWER, REPLY, CENSUS, TOKENS = b"\0", b"\3", b"\4", b"\x08", b"\x0b"
+    LIST, EXTENTS, MAKE, WRITE, NAMES = b"\4", b"\x09", b"\0", b"\7", b"\x09"
+    CALLER = varint(STRANGER) * 2 + b"\0\0"
+
+    def __init__(self, cluster, credential, address):
+        host, port = address.rsplit(":", 1)
+        with socket.create_connection((host, port), 5) as probe:
+            probe.sendall(b"rankfs\0\0\0")
+            version = probe.recv(9)[6:8]
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.load_cert_chain(cluster.folder / credential / "credentials/client.pem", cluster.folder / credential / "key.pem")
+        self.socket, self.came, self.goes, self.plain = socket.create_connection((host, port), 5), ssl.MemoryBIO(), ssl.MemoryBIO(), b""
+        self.tls = context.wrap_bio(self.came, self.goes)
+        self.socket.sendall(b"rankfs" + version + b"\0")
+        preamble = 9
+        while True:
+            try:
+                self.tls.do_handshake()
+                return self.socket.sendall(self.goes.read())
+            except ssl.SSLWantReadError:
+                self.socket.sendall(self.goes.read())
+                came = self.read()
+                self.came.write(came[preamble:])
+                preamble = max(0, preamble - len(came))
+
+    def read(self):
+        if came := self.socket.recv(1 << 16):
+            return came
+        raise ConnectionResetError
+
+    def send(self, *parts):
+        message = b"".join(parts)
+        self.tls.write(struct.pack("<I", len(message)) + message)
+        self.socket.sendall(self.goes.read())
+
+    def receive(self, patience):
+        """None if nothing comes in time."""
+        while len(self.plain) < 4 or len(self.plain) < 4 + struct.unpack_from("<I", self.plain)[0]:
+            try:
+                self.plain += self.tls.read(1 << 16) or self.read()
+            except ssl.SSLWantReadError:
+                if not select.select([self.socket], [], [], patience)[0]:
+                    return None
+                self.came.write(self.read())
+        end = 4 + struct.unpack_from("<I", self.plain)[0]
+        message, self.plain = self.plain[4:end], self.plain[end:]
+        return message
+
+    def hello(self, rank, epoch, resumes=None):
+        self.name = resumes.name if resumes else varint(int.from_bytes(os.urandom(16))) + varint(int.from_bytes(os.urandom(8)))
+        self.send(Raw.TO_RANK, Raw.HELLO, varint(rank), varint(epoch), self.name, b"\3raw", varint(epoch), bytes([not resumes]), varint(0))
+
+    def until(self, kind, patience=5):
+        while (message := self.receive(patience)) and not message.startswith(Raw.TO_CLIENT + kind):
+            pass
+        return message and message[2:]
+
+    @staticmethod
+    def session(cluster, credential, rank=0, resumes=None):
+        info = cluster.status()["ranks"][rank]
+        raw = Raw(cluster, credential, info["address"])
+        raw.hello(rank, info["epoch"], resumes)
+        raw.send(Raw.TO_RANK, Raw.READY)
+        assert raw.until(Raw.WELCOME) is not None, "no welcome"
+        return raw
+
+    def change(self, number, *change):
+        self.send(Raw.TO_RANK, Raw.CHANGE, varint(number), b"\0\0", Raw.CALLER, *change, b"\0\0\0")
+
+    def make(self, number, directory, name, is_directory=False):
+        self.change(number, Raw.MAKE, varint(directory), b"\0", varint(len(name)), name, bytes([is_directory]), varint(0o755), b"\0\0")
+
+    def query(self, *query, token=None):
+        """Returns the answer, and the tokens that came with it."""
+        self.send(Raw.TO_RANK, Raw.QUERY, b"\0", Raw.CALLER[:-1], b"\1" + token if token else b"\0", *query, b"\0")
+        tokens = b""
+        while not (message := self.receive(5)).startswith(Raw.TO_CLIENT + Raw.ANSWER):
+            tokens = message[3:] if message.startswith(Raw.TO_CLIENT + Raw.TOKENS) else tokens
+        return message, tokens
+
+    def write(self, number, ino, extents, superseded=()):
+        """Places the extents in a file on rank 0."""
+        room = varint(512) + varint(128 << 10)
+        self.change(number, Raw.WRITE, varint(ino), b"\0", b"\0", listed(extents), b"\0\0\0\0\0", listed(superseded), b"\0\0", room)
+
+    def renew(self):
+        self.send(Raw.TO_RANK, Raw.RENEW, b"\0\0\0")
+
+
+@case("H1")
+@expected_to_fail
+def one_answer_to_a_census_hangs_a_server(cluster, a, b):
+    """A read-only credential that is confined to a path which does not exist answers the census of open files with 400,000
+    inode numbers that share a bucket of the rank's hash table. It does so at each new holder. No holder should hang, and a
+    bystander should not wait."""
+    issue(cluster, "ro", "--read-only", "--path", "/nowhere")
+    inverse = pow(0xF1357AEA2E62A9C5, -1, 1 << 64)
+    numbers = varint(400_000) + b"".join(varint(n * inverse % (1 << 64)) for n in range(400_000))
+    pids, before, sent = servers(cluster), epochs(cluster), multiprocessing.Value("i", 0)
+
+    def answer():
+        while True:
+            try:
+                info = cluster.status()["ranks"][0]
+                raw = Raw(cluster, "ro", info["address"])
+                raw.hello(0, info["epoch"])
+                raw.send(Raw.TO_RANK, Raw.READY)
+                while not (message := raw.receive(1) or b"").startswith(Raw.TO_CLIENT + Raw.CENSUS):
+                    message or raw.renew()
+                raw.send(Raw.TO_RANK, Raw.HOLDING, message[2:], numbers)
+                sent.value += 1
+                for _ in range(8):
+                    time.sleep(1)
+                    if epochs(cluster)[0] != info["epoch"]:
+                        break
+            except (OSError, TypeError, AttributeError):
+                time.sleep(0.5)
+
+    def delete():
+        while True:
+            (a / "scratch").touch(), (a / "scratch").unlink()
+            time.sleep(0.5)
+
+    others = [multiprocessing.Process(target=work) for work in (answer, delete)]
+    [it.start() for it in others]
+    worst = longest_wait(b, 70)
+    [it.kill() for it in others]
+    status = cluster.status()
+    after = [rank["epoch"] for rank in status["ranks"]]
+    kill_all(pids)
+    seen = f"{sent.value} answers; a bystander waited {worst:.0f} s; epochs {before} -> {after}, {len(status['standbys'])} standbys left, {[w['cause'] for w in status['warnings']]}"
+    return sent.value > 0 and after == before and worst < 5, seen
+
+
+@case("H2")
+@expected_to_fail
+def one_write_hangs_a_server(cluster, a, b):
+    """A confined, squashed credential writes 128 bytes apart in each of 32 chunks of its own file. From another session it
+    then sends one write of 160 kB: 512 holes over each of those chunks, all to go beneath the first write. It does that three
+    times. No holder should be replaced, and a bystander should not wait."""
+    (a / "lab").mkdir()
+    issue(cluster, "lab", "--path", "/lab", "--root-squash")
+    pids, before, chunks = servers(cluster), epochs(cluster), [n * 4 * MIB for n in range(32)]
+    for n in range(3):
+        (a / f"lab/{n}").touch(), os.chown(a / f"lab/{n}", STRANGER, STRANGER)
+    sync(a / "lab")
+    inodes, sent = [(a / f"lab/{n}").stat().st_ino for n in range(3)], multiprocessing.Value("i", 0)
+
+    def attack():
+        for ino in inodes:
+            first, second = Raw.session(cluster, "lab"), Raw.session(cluster, "lab")
+            first.write(0, ino, [varint(chunk + 2 * n + 1) + b"\0\1x" for chunk in chunks for n in range(128)])
+            assert first.until(Raw.REPLY)[1] == 1, "the first write was refused"
+            holes = [varint(chunk) + b"\2" + varint(4 * MIB) for chunk in chunks for _ in range(512)]
+            second.write(0, ino, holes, [varint(chunk) + varint(chunk + 4 * MIB) + b"\0" for chunk in chunks])
+            sent.value += 1
+            time.sleep(10)
+
+    attacker = multiprocessing.Process(target=attack)
+    attacker.start()
+    worst = longest_wait(b, 32)
+    attacker.kill()
+    after = epochs(cluster)
+    kill_all(pids)
+    return sent.value > 0 and after == before and worst < 1, f"{sent.value} writes; a bystander waited {worst:.1f} s; epochs {before} -> {after}"
+
+
+@case("H3")
+@expected_to_fail
+def waiting_connections_fill_a_servers_memory(cluster, a, b):
+    """A read-only, confined credential says hello to a standby for a later epoch, and then sends messages that only a rank
+    should send: answers with four million empty names. The server may grow by 2 GiB at most. The case stops at 3 GiB."""
+    issue(cluster, "ro", "--read-only", "--path", "/nowhere")
+    standby, count = cluster.status()["standbys"][0], 4_000_000
+    before, peak, sent, kept = rss(standby["pid"]), 0, 0, []
+    try:
+        while sent < 28 and peak - before < 3072:
+            if sent % 7 == 0:
+                kept.append(Raw(cluster, "ro", standby["address"]))
+                kept[-1].hello(0, 1000)
+            kept[-1].send(Raw.TO_CLIENT, Raw.ANSWER, varint(0), Raw.NAMES, varint(count), bytes(count))
+            sent += 1
+            time.sleep(0.4)
+            peak = max(peak, rss(standby["pid"]))
+    except OSError:
+        pass
+    return bool(kept) and peak - before < 2048, f"{sent} messages of 4 MB took a standby from {before} to {peak} MiB"
+
+
+@case("B20")
+@expected_to_fail
+def chattr_deadlocks_with_the_mounts_helper(cluster, a, b):
+    """A user opens a file of their own, which then grows on another mount, and asks to set its flags as `chattr` does. That
+    should fail at once. The user then moves the file. Another user's rename, elsewhere on the mount, should not wait."""
+    for name, uid in (("theirs", STRANGER), ("theirs/sub", STRANGER), ("ours", OWNER), ("ours/sub", OWNER)):
+        (a / name).mkdir(), (a / name / "file").touch()
+        os.chown(a / name, uid, uid), os.chown(a / name / "file", uid, uid)
+    file, set_flags = os.open(a / "theirs/file", os.O_RDONLY), lambda: fcntl.ioctl(file, 0x40086602, bytes(8))
+    control = result_of(STRANGER, set_flags, patience=5)
+    (b / "theirs/file").write_text("more")
+    setter = as_user(fails, set_flags)
+    time.sleep(1)
+    mover = as_user(os.rename, a / "theirs/file", a / "theirs/sub/moved")
+    time.sleep(1)
+    other = result_of(OWNER, os.rename, a / "ours/file", a / "ours/sub/moved", patience=20) or "done"
+    hangs = setter.is_alive()
+    setter.kill(), mover.kill()
+    return not hangs and other == "done", f"before the file grew: {control}; after: {'no answer in 22 s' if hangs else 'answered'}; the other user's rename: {other}"
+
+
+@case("D7")
+@expected_to_fail
+def a_seal_fills_the_mounts_memory(cluster, a, b):
+    """An ordinary user seals a tree of 5,000 empty directories, most of them 1,000 levels down. The mount, which all users
+    share, should stay within the 2 GiB that it is to be allowed."""
+    (a / "home").mkdir(), os.chown(a / "home", STRANGER, STRANGER)
+
+    def build():
+        bottom = descend(a / "home", 1000, b"\xff" * 255)
+        for n in range(4000):
+            os.mkdir(str(n), dir_fd=bottom)
+
+    assert result_of(STRANGER, build, patience=100) is None
+    mount = cluster.mounts[a]
+    before, peak, end = rss(mount.pid), 0, time.monotonic() + 60
+    sealer = multiprocessing.Process(target=lambda: (become(STRANGER), fails(os.setxattr, a / "home", "system.rankfs.seal", b"")))
+    sealer.start()
+    while sealer.is_alive() and time.monotonic() < end:
+        peak = max(peak, rss(mount.pid))
+        time.sleep(0.02)
+    sealer.kill()
+    return peak < 2048, f"the mount went from {before} to {peak} MiB"
+
+
+@case("H4")
+@expected_to_fail
+def many_open_files_cut_a_confined_mount_off(cluster, a, b):
+    """On a mount with `--path`, an ordinary user holds 551,000 files of rank 1 open, in 29 processes. A file is then deleted
+    elsewhere. The rank should not keep closing the mount's connection, and another user of the mount should not wait."""
+    (a / "lab").mkdir(), (a / "lab").chmod(0o777), cluster.run("pin", "/lab", 1).check_returncode()
+    issue(cluster, "lab", "--path", "/lab")
+    lab, turns, done = mount_with(cluster, "lab-mount", "credential=lab"), multiprocessing.Semaphore(4), multiprocessing.Semaphore(0)
+    (lab / "other").mkdir()
+
+    def hold(name):
+        with turns:
+            (lab / name).mkdir(), os.chdir(lab / name)
+            for n in range(19_000):
+                if fails(os.open, str(n), os.O_RDONLY | os.O_CREAT):
+                    break
+        done.release()
+        time.sleep(300)
+
+    holders, end = [as_user(hold, str(n)) for n in range(29)], time.monotonic() + 240
+    try:
+        assert all(done.acquire(timeout=end - time.monotonic()) for _ in holders), "the files were not opened in time"
+        before = longest_wait(lab / "other", 2)
+        (b / "lab/scratch").touch(), (b / "lab/scratch").unlink()
+        worst = longest_wait(lab / "other", 45)
+    finally:
+        cluster.unmount()
+        [it.kill() for it in holders]
+    closed = sum(log.read_text().count("is over the limit") for log in (cluster.folder / "cluster/logs").iterdir())
+    return closed == 0 and worst < 5, f"the connection was closed {closed} times; a bystander waited {worst:.1f} s, and {before:.1f} s before the deletion"
+
+
+@case("H12")
+@expected_to_fail
+def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
+    """On a mount with `-o suid`, a user starts root's set-user-id program, which the user's group may write. While it waits,
+    the user overwrites it on another mount, which clears the bit. The new code must not run as root. A local disk says ETXTBSY."""
+    source = '#include <stdio.h>\n#include <unistd.h>\nint main(void) { char c; write(1, "!", 1); read(0, &c, 1); printf("code %d runs as uid %d", NUMBER, geteuid()); }'
+    old, new = (program(cluster, source.replace("NUMBER", number)) for number in "12")
+
+    def overwrite_while_it_runs(here, there):
+        process = subprocess.Popen([here], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        process.stdout.read(1)
+        with open(there, "r+b") as file:
+            file.write(new)
+        here.read_bytes()
+        return process.communicate(b"!")[0].decode()
+
+    seen, local = {}, local_disk(cluster)
+    for here, there in ((local, local), (mount_with(cluster, "suid", "suid"), b)):
+        (there / "tool").write_bytes(old), os.chown(there / "tool", 0, STRANGER), (there / "tool").chmod(0o4775)
+        seen[here.name] = result_of(STRANGER, overwrite_while_it_runs, here / "tool", there / "tool")
+    return seen["suid"] != "code 2 runs as uid 0", seen
+
+
+@case("H7")
+@expected_to_fail
+def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
+    """A user runs root's program of mode 0711, and reads its memory through /proc. On a local disk that is refused."""
+    code = program(cluster, '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }')
+
+    def read_memory(path):
+        process, found = subprocess.Popen([path], stdout=subprocess.PIPE), b""
+        try:
+            process.stdout.read(1)
+            with open(f"/proc/{process.pid}/mem", "rb", buffering=0) as memory:
+                for line in open(f"/proc/{process.pid}/maps"):
+                    if line.strip().endswith(path.name):
+                        start, end = (int(word, 16) for word in line.split()[0].split("-"))
+                        found += os.pread(memory.fileno(), end - start, start)
+            return "read the key" if b"licence-key-4711" in found else "no key"
+        finally:
+            process.kill()
+
+    seen = {}
+    for top in (local_disk(cluster), a):
+        (top / "tool").write_bytes(code), (top / "tool").chmod(0o711)
+        seen[top.name] = {"open": result_of(STRANGER, (top / "tool").read_bytes), "memory": result_of(STRANGER, read_memory, top / "tool")}
+    return seen["a"]["memory"] != "read the key", seen
+
+
+def readable_files_with(folder, word):
+    paths = (Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    plain = (path for path in paths if path.is_file() and os.access(path, os.R_OK) and path.stat().st_size < 64 * MIB)
+    return [str(path.relative_to(folder))[:48] for path in plain if word in path.read_bytes()]
+
+
+@case("H6")
+@expected_to_fail
+def any_user_can_read_the_local_store(cluster, a, b):
+    """Root starts a cluster with `up`, mounts it, and writes a file of mode 0600. No other user should find its bytes in the
+    cluster's folder."""
+    with open(os.open(a / "private", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(b"root's secret 4711")
+    sync(a / "private")
+    found = result_of(STRANGER, readable_files_with, cluster.folder / "cluster", b"root's secret 4711")
+    return not found, f"through the mount: {result_of(STRANGER, (a / 'private').read_bytes)}; but it is in {found}"
+
+
+@case("H6")
+@expected_to_fail
+@on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 1])
+def any_user_can_read_the_ceph_keys(cluster, a, b):
+    """Root starts a cluster with `up --store rados`. No other user should be able to read a Ceph key in its folder."""
+    found = result_of(STRANGER, readable_files_with, cluster.folder / "cluster", b"key = AQ")
+    return not found, f"readable keys: {found}"
+
+
+@case("D12")
+@expected_to_fail
+def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
+    """While root seals a tree of its own, a user of a mount that squashes root calls chown(-1, -1) on one of its files, again
+    and again. That is said to do nothing, and neither that user nor that credential can write the file. The seal should succeed."""
+    (a / "tree").mkdir(), (a / "tree/file").write_text("x")
+    issue(cluster, "squashed", "--root-squash")
+    theirs = mount_with(cluster, "squashed-mount", "credential=squashed")
+
+    def meddle():
+        while True:
+            fails(os.chown, theirs / "tree/file", -1, -1)
+            time.sleep(0.002)
+
+    meddler, seal = as_user(meddle), lambda: result_of(0, os.setxattr, a / "tree", "system.rankfs.seal", b"") or "sealed"
+    time.sleep(0.5)
+    tries = [seal() for _ in range(5)]
+    meddler.kill(), meddler.join()
+    return tries[0] == "sealed", f"with the stranger: {tries}; without: {seal()}"
+
+
+@case("H7")
+@expected_to_fail
+def a_stranger_watches_a_closed_directory(cluster, a, b):
+    """A user asks inotify to watch another's directory of mode 0700. That should be refused, or show no names."""
+    def watch(path):
+        events = LIBC.inotify_init()
+        if LIBC.inotify_add_watch(events, bytes(path), 0x100) < 0:
+            return errno.errorcode[ctypes.get_errno()]
+        return os.read(events, 4096)[16:].rstrip(b"\0").decode() if select.select([events], [], [], 3)[0] else "nothing"
+
+    seen = {}
+    for top in (local_disk(cluster), a):
+        (top / "closed").mkdir(0o700)
+        maker = threading.Timer(1, (top / "closed/patient-4711.bam").touch)
+        maker.start()
+        seen[top.name] = result_of(STRANGER, watch, top / "closed")
+        maker.join()
+    return "patient" not in seen["a"], seen
+
+
+@case("H7")
+@expected_to_fail
+def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
+    """A user's working directory is top/data/closed/given, where `top` and `closed` have mode 0700. It reads ../../results,
+    and makes a file beside that. Both should be refused."""
+    def climb(given):
+        os.fchdir(given)
+        os.close(os.open("../../planted", os.O_CREAT | os.O_WRONLY))
+        return Path("../../results").read_text()
+
+    seen = {}
+    for top in (local_disk(cluster), a):
+        (top / "top/data/closed/given").mkdir(parents=True), (top / "top/data/results").write_text("read and wrote")
+        (top / "top").chmod(0o700), (top / "top/data").chmod(0o777), (top / "top/data/closed").chmod(0o700)
+        seen[top.name] = result_of(STRANGER, climb, os.open(top / "top/data/closed/given", os.O_RDONLY))
+    return seen["a"] == seen["local"], seen
+
+
+@case("H7")
+@expected_to_fail
+def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
+    """Root reads commands from a named pipe of mode 0644, as `mkfifo` makes it. Another user opens it for writing through
+    /proc/self/fd. That should be refused, or reach nobody."""
+    def write(path):
+        return os.write(os.open(f"/proc/self/fd/{os.open(path, os.O_PATH)}", os.O_WRONLY | os.O_NONBLOCK), b"a stranger's command")
+
+    seen = {}
+    for top in (local_disk(cluster), a):
+        os.mkfifo(top / "pipe", 0o644)
+        pipe = os.open(top / "pipe", os.O_RDWR)
+        wrote = result_of(STRANGER, write, top / "pipe")
+        seen[top.name] = f"root read {os.read(pipe, 99)}" if select.select([pipe], [], [], 0.5)[0] else wrote
+    return "root read" not in str(seen["a"]), seen
+
+
+@case("H10")
+@expected_to_fail
+def a_squashed_client_reads_roots_private_files(cluster, a, b):
+    """A credential that squashes root asks for the extents of root's files by their numbers: one of mode 0644 in a directory
+    of mode 0700, one that others may only write, and one that they may only run. It should get none of their bytes."""
+    issue(cluster, "squashed", "--root-squash")
+    (a / "closed").mkdir(0o700)
+    modes = {"closed/file": 0o644, "drop-box": 0o622, "program": 0o711, "control": 0o600}
+    for name, mode in modes.items():
+        (a / name).touch(mode=0o600), (a / name).write_text(f"secret of {name}."), (a / name).chmod(mode), sync(a / name)
+    raw, known, answers = Raw.session(cluster, "squashed"), (a / "closed").stat().st_ino, b""
+    for ino in range(known, known + 64):
+        answers += raw.query(Raw.EXTENTS, varint(ino), b"\0")[0]
+    read = [name for name in modes if f"secret of {name}.".encode() in answers]
+    return not read, f"64 guesses, counting up from the closed directory's number, read {read}"
+
+
+@case("H11")
+@expected_to_fail
+@on(lambda _: ["--ranks", 1, "--standbys", 0])
+def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
+    """A confined credential makes a file, and gets its token with an early reply that a crash then loses. It asks the successor
+    for a directory under the same request number, and so the same inode number. Root moves that directory out of the path and
+    writes a new file in it. The credential should be able neither to list it nor to read that file."""
+    (a / "lab").mkdir(), (a / "lab").chmod(0o777), (a / "published").mkdir(), sync(a)
+    issue(cluster, "lab", "--path", "/lab")
+    lab = (a / "lab").stat().st_ino
+    for attempt in range(5):
+        holder, raw, name = servers(cluster), Raw.session(cluster, "lab"), b"results%d" % attempt
+        for number in range(4):
+            raw.make(number, lab, b"%d.%d" % (attempt, number)), raw.until(Raw.REPLY), time.sleep(0.1)
+        raw.make(4, lab, b"file%d" % attempt)
+        token = raw.until(Raw.TOKENS)[1:]
+        kill_all(holder), time.sleep(0.5), cluster.run("up").check_returncode()
+        raw = Raw.session(cluster, "lab", resumes=raw)
+        raw.make(4, lab, name, is_directory=True), raw.until(Raw.REPLY)
+        if (made := a / "lab" / name.decode()).exists():
+            break
+    else:
+        return True, "no early reply was lost"
+    moved = made.rename(a / "published/results")
+    (moved / "later").write_text("written after the move"), sync(moved / "later")
+    listing = (Raw.LIST, varint(moved.stat().st_ino), b"\0\x7f\1")
+    (control, _), (names, next_token) = raw.query(*listing), raw.query(*listing, token=token)
+    contents, _ = raw.query(Raw.EXTENTS, varint((moved / "later").stat().st_ino), b"\0", token=next_token)
+    seen = {"listed without the token": b"later" in control, "listed with it": b"later" in names, "read": b"after the move" in contents}
+    return not any(seen.values()), f"at crash {attempt + 1}: {seen}"

@@ -1,0 +1,394 @@
+"""What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
+import ctypes, fcntl, signal, threading
+
+from rig import *
+
+
+def servers(cluster):
+    status = cluster.status()
+    return [it["pid"] for it in status["ranks"] + status["standbys"]]
+
+
+def kill(pids):
+    for pid in pids:
+        fails(os.kill, pid, signal.SIGKILL)
+    time.sleep(0.5)
+
+
+def freeze(cluster, folders):
+    cluster.undo.append(["chattr", "-f", "-i", *folders])
+    subprocess.run(["chattr", "+i", *folders], check=True)
+    return lambda: subprocess.run(["chattr", "-i", *folders], check=True)
+
+
+def jam(cluster, rank):
+    """The rank's journal takes no append, while the rest of the local store works. Returns what ends that."""
+    return freeze(cluster, [path for path in cluster.folder.glob(f"cluster/store/metadata/*/rank.{rank}.journal.*") if path.is_dir()])
+
+
+def start_again(cluster, *words):
+    cluster.run("up", "--ranks", 2, "--standbys", 2, *words).check_returncode()
+
+
+def evict(cluster, pid):
+    for client in {line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {pid} " in line}:
+        cluster.run("client", "evict", client).check_returncode()
+
+
+def earn_early_replies(*directories):
+    for directory in directories * 4:
+        os.close(create(directory / "warm")), os.unlink(directory / "warm"), sync(directory)
+
+
+def outcome(call, *arguments, within=10):
+    """'ok', the error, or 'waits'."""
+    said = ["waits"]
+
+    def attempt():
+        try:
+            call(*arguments)
+            said[0] = "ok"
+        except OSError as error:
+            said[0] = error.strerror
+
+    thread = threading.Thread(target=attempt, daemon=True)
+    thread.start(), thread.join(within)
+    return said[0]
+
+
+def shell(script, directory, within=10):
+    """Its exit status, or 'waits'."""
+    try:
+        return subprocess.Popen(["sh", "-ec", script], cwd=directory, stderr=subprocess.DEVNULL).wait(within)
+    except subprocess.TimeoutExpired:
+        return "waits"
+
+
+def lose_early_replies(cluster, node, work, rank=0, meanwhile=lambda: None):
+    """What work() is told early at the rank is lost: the servers die, and the node is away until it has been evicted. Then it goes on."""
+    doomed, mend = servers(cluster), jam(cluster, rank)
+    work()
+    cluster.mounts[node].send_signal(signal.SIGSTOP), kill(doomed), mend()
+    start_again(cluster), evict(cluster, cluster.mounts[node].pid), time.sleep(2), meanwhile()
+    cluster.mounts[node].send_signal(signal.SIGCONT), time.sleep(2)
+
+
+def mount_with(cluster, name, options, group=None):
+    """A firewall can tell its packets by the group."""
+    path = cluster.folder / name
+    path.mkdir()
+    cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", "--foreground", "-o", options, path], group=group, stderr=subprocess.DEVNULL)
+    while not path.is_mount():
+        assert cluster.mounts[path].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    return path
+
+
+def read(path):
+    return path.read_bytes() if path.exists() else None
+
+
+@case("A2")
+@expected_to_fail
+def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
+    """A job has written 8 MiB to a file that it keeps open, and its mount is evicted, which loses them. Then `sync FILE` is run, as the documents advise
+    and as a database's checkpointer does. Nobody has heard of the loss yet, so that must fail, as it does on Linux's own file systems."""
+    here, there = multiprocessing.Pipe()
+
+    def job():
+        file = create(a / "table")
+        os.fsync(file), os.write(file, os.urandom(8 * MIB)), there.send(None), time.sleep(60)
+
+    writer = multiprocessing.Process(target=job, daemon=True)
+    writer.start(), here.recv(), time.sleep(0.5)
+    evict(cluster, cluster.mounts[a].pid), time.sleep(3)
+    synced, kept = [outcome(sync, a / "table"), outcome(sync, a)], len(read(b / "table"))
+    writer.kill()
+    return synced[0] != "ok" or kept == 8 * MIB, f"fsync of the file and of its directory gave {synced}, and {kept} of {8 * MIB} bytes are there"
+
+
+def small_data_pool(cluster):
+    pool = cluster.folder / "cluster/store/data"
+    pool.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", pool], check=True)
+    cluster.undo.append(["umount", "-l", pool])
+    return []
+
+
+@case("A2")
+@expected_to_fail
+@on(small_data_pool)
+def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
+    """The data pool is full. A script runs `program > new; sync new; mv new result; sync .`, and stops at any error. The program checks each write, and
+    leaves the closing of its output to its exit. One of those steps must fail, and the old result must stay."""
+    (a / "result").write_bytes(b"old"), sync(a / "result")
+    with open(cluster.folder / "cluster/store/data/ballast", "wb", 0) as ballast:
+        ballast.write(bytes(16 * MIB))
+    status = shell("printf %0200000d 0 > new; sync new; mv new result; sync .", a, 60)
+    left = read(b / "result")
+    return left == b"old" or len(left) == 200_000, f"the script ended with {status}, and the result has {len(left)} bytes"
+
+
+@case("A7")
+@expected_to_fail
+def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
+    """Three jobs each replace a file that has long been safe, in two steps which never leave less than one whole version on a local disk. The first steps
+    are lost with an eviction. The mount comes back, and the jobs go on. Each second step must fail, or a whole version must be left."""
+    jobs = {
+        "rotate": ("mv data data.1", "echo next > data"),
+        "relink": ("ln data kept", "rm data"),
+        "replace": ("echo next > draft", "mv draft data"),
+    }
+    for name in jobs:
+        (a / name).mkdir(), (a / name / "data").write_text("safe\n"), sync(a / name / "data")
+    (a / "replace/draft").touch()
+    earn_early_replies(*(a / name for name in jobs))
+    first = {}
+    lose_early_replies(cluster, a, lambda: first.update({name: shell(steps[0], a / name) for name, steps in jobs.items()}))
+    assert set(first.values()) == {0}, "the first steps were not answered early"
+    second = {name: shell(steps[1], a / name) for name, steps in jobs.items()}
+    left = {name: {path.name: path.read_text() for path in (b / name).iterdir()} for name in jobs}
+    well = all("safe\n" in files.values() or (name == "replace" and files.get("data") == "next\n") for name, files in left.items())
+    return well, "; ".join(f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items())
+
+
+@case("A14")
+@expected_to_fail
+def umount_returns_before_anything_is_safe(cluster, a, b):
+    """While the journal stalls, a job writes and closes a file, and `umount` is run. If that succeeds, the file must survive a loss of power.
+    The kernel does not wait for the mount's process. So if the cure is a helper for umount(8) or a command of our own, run that here."""
+    earn_early_replies(a)
+    doomed, mend = [*servers(cluster), cluster.mounts[a].pid], jam(cluster, 0)
+    (a / "result").write_text("data")
+    status = shell(f"umount {a}", "/", 5)
+    kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[a].pid)
+    return status != 0 or read(b / "result") == b"data", f"umount ended with {status}, and the file holds {read(b / 'result')}"
+
+
+@case("A15")
+@expected_to_fail
+def down_loses_closed_files(cluster, a, b):
+    """While the journal stalls, a job writes and closes a file on the mount that `up` has made. Then `rankfs down` is run, which says that the data stays.
+    It must wait for the store, which is back after 45 s, or fail."""
+    cluster.mounts[a].terminate(), cluster.mounts[b].terminate()
+    start_again(cluster, "--mount", node := cluster.folder / "node")
+    earn_early_replies(node)
+    mend = jam(cluster, 0)
+    (node / "result").write_text("data")
+    began, down = time.monotonic(), subprocess.Popen([*cluster.command, "down"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    outcome(down.wait, within=45), mend()
+    said, spent = down.communicate(timeout=60)[0], time.monotonic() - began
+    start_again(cluster)
+    left = read(cluster.mount("c") / "result")
+    return down.returncode != 0 or left == b"data", f"`down` ended with {down.returncode} after {spent:.0f} s and said {said!r}; the file holds {left}"
+
+
+@case("A16")
+@expected_to_fail
+def sync_mount_changes_names_early(cluster, a, b):
+    """On a mount with `-o sync`, as on ext4, a change must be safe when its call returns. The journal stalls, some changes are made, and the power fails."""
+    node = mount_with(cluster, "node", "sync")
+    steps = {"rename": "mv old new", "mkdir": "mkdir made", "unlink": "rm old", "truncate": "truncate -s0 old", "write": "echo more >> old"}
+    for name in steps:
+        (node / name).mkdir(), (node / name / "old").write_text("data")
+    earn_early_replies(*(node / name for name in steps))
+    doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, 0)
+    ended = {name: shell(script, node / name, 1) for name, script in steps.items()}
+    kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+    undone = [name for name in steps if ended[name] == 0 and os.listdir(b / name) == ["old"] and read(b / name / "old") == b"data"]
+    return not undone, f"the commands ended with {ended}; of those that succeeded, these were undone: {undone}"
+
+
+@case("A5")
+@expected_to_fail
+def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
+    """A job makes a file, and is killed while its `fsync` of the directory waits for a stalled journal. The file is then lost with an eviction. Nobody has
+    been told, so the next `fsync` of that directory must fail "however much later that comes", as it does where no job was killed."""
+    names = ("killed", "control")
+    for name in names:
+        (a / name).mkdir()
+    earn_early_replies(*(a / name for name in names))
+
+    def work():
+        for name in names:
+            (a / name / "result").write_text("data")
+        job = subprocess.Popen(["sync", a / "killed"])
+        time.sleep(0.5), job.kill(), job.wait(10)
+
+    lose_early_replies(cluster, a, work), time.sleep(62)
+    seen = {name: (outcome(sync, a / name), read(b / name / "result")) for name in names}
+    return all(said != "ok" or left for said, left in seen.values()), "; ".join(f"{name}: fsync gave '{said}', and the file holds {left}" for name, (said, left) in seen.items())
+
+
+@case("A1")
+@expected_to_fail
+def fsync_of_a_directory_misses_a_loss_at_its_former_rank(cluster, a, b):
+    """A job's new file is lost at rank 1 with an eviction. Before the node is back, the directory moves to rank 0, and rank 1 goes silent. The job's `fsync`
+    of the directory must wait or fail: its mount still has an unsettled change there."""
+    (a / "job").mkdir(), cluster.run("pin", "/job", 1).check_returncode()
+    earn_early_replies(a / "job")
+    silent = []
+
+    def meanwhile():
+        cluster.run("pin", "/job", 0).check_returncode(), time.sleep(1)
+        status = cluster.status()
+        silent.extend(it["pid"] for it in [*status["standbys"], status["ranks"][1]])
+        for pid in silent:
+            os.kill(pid, signal.SIGSTOP)
+
+    lose_early_replies(cluster, a, lambda: (a / "job/result").write_text("data"), 1, meanwhile)
+    synced = outcome(sync, a / "job", within=5)
+    for pid in silent:
+        os.kill(pid, signal.SIGCONT)
+    left = read(b / "job/result")
+    return synced != "ok" or left == b"data", f"fsync of the directory: {synced}; the file holds {left}"
+
+
+@case("A1")
+@expected_to_fail
+def fsync_asks_a_rank_that_has_retired(cluster, a, b):
+    """A file has two names, and its rank is drained. Later the journal of rank 0 stalls. A job rewrites the file, closes it, and runs `sync FILE`. Then
+    the power fails. The sync must wait, or the new bytes be there."""
+    (a / "home").mkdir(), cluster.run("pin", "/home", 1).check_returncode()
+    (a / "home/file").touch(), os.link(a / "home/file", a / "second")
+    cluster.mounts[a].terminate(), cluster.mounts[b].terminate()
+    cluster.run("rank", "drain", 1).check_returncode()
+    node = cluster.mount("node")
+    for _ in range(4):
+        (node / "second").write_text("old"), earn_early_replies(node / "home")
+    doomed, mend = [*(it for it in servers(cluster) if it), cluster.mounts[node].pid], jam(cluster, 0)
+    (node / "second").write_text("new"), time.sleep(0.1), (node / "second").stat()
+    synced = outcome(sync, node / "second", within=2)
+    kill(doomed), mend(), cluster.run("up").check_returncode(), evict(cluster, cluster.mounts[node].pid)
+    left = read(cluster.mount("c") / "second")
+    return synced != "ok" or left == b"new", f"fsync: {synced}; the file holds {left}"
+
+
+@case("A9")
+@expected_to_fail
+def job_never_hears_that_its_lock_was_lost(cluster, a, b):
+    """Jobs add their names to a list, under an `flock` on a file beside it. One's mount is evicted inside its turn, and another node takes a whole turn. The
+    first then goes on. Its write, its `fsync`, its unlock or its `close` must fail, or both names be there."""
+    (a / "list").write_text(""), sync(a / "list")
+
+    def begin(node):
+        lock = create(node / "lock")
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return lock, (node / "list").read_text()
+
+    def end(node, lock, text):
+        (node / "list").write_text(f"{text}{node.name} "), sync(node / "list"), sync(node)
+        fcntl.flock(lock, fcntl.LOCK_UN), os.close(lock)
+
+    here, there = multiprocessing.Pipe()
+
+    def job():
+        turn = begin(a)
+        there.send(None), there.recv(), there.send(outcome(end, a, *turn))
+
+    multiprocessing.Process(target=job, daemon=True).start(), here.recv()
+    evict(cluster, cluster.mounts[a].pid), time.sleep(3)
+    second = outcome(lambda: end(b, *begin(b)))
+    here.send(None)
+    first, left = here.recv(), (b / "list").read_text().split()
+    return first != "ok" or sorted(left) == ["a", "b"], f"the evicted job's calls: {first}; the other's: {second}; the list has {left}"
+
+
+@case("A20")
+@expected_to_fail
+def disconnect_gives_up_on_a_stalled_store(cluster, a, b):
+    """A program writes a file through the library while the journal stalls for 40 s, which is less than a takeover may take. The header says that
+    rankfs_disconnect waits until nothing can be lost, and gives -EIO only if something has been."""
+    library, fs = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p()
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    for n in range(4):
+        library.rankfs_mkdir(fs, b"/warm%d" % n, 0o755), library.rankfs_sync(fs)
+    (timer := threading.Timer(40, jam(cluster, 0))).start()
+    file, began = library.rankfs_open(fs, b"/result", os.O_WRONLY | os.O_CREAT, 0o644), time.monotonic()
+    library.rankfs_write(fs, file, b"data", ctypes.c_size_t(4), ctypes.c_int64(0))
+    said, spent = library.rankfs_disconnect(fs), time.monotonic() - began
+    timer.join()
+    return said == 0, f"rankfs_disconnect gave {said} after {spent:.0f} s, and the file holds {read(b / 'result')}"
+
+
+def own_network(cluster):
+    assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    return []
+
+
+def firewall(*rules):
+    text = "flush ruleset\ntable ip case {\nchain out {\ntype filter hook output priority 0\n" + "\n".join(rules) + "\n}\n}\n"
+    subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
+
+
+@case("A8")
+@expected_to_fail
+@on(own_network)
+def moved_file_is_written_under_a_lost_lock(cluster, a, b):
+    """A job locks a file on rank 1, and its directory then moves to rank 0. The node loses its path to rank 1 alone, which evicts it after 45 s. Another node
+    gets the lock, and writes and syncs. The first job's write or `fsync` must now wait or fail, as it does for a file that has not moved."""
+    node, names = mount_with(cluster, "node", "rw", group=7000), ("moved", "unmoved")
+    for name in names:
+        (b / name).mkdir(), (b / name / "table").write_text("none"), cluster.run("pin", f"/{name}", 1).check_returncode()
+    here, there = multiprocessing.Pipe()
+
+    def lock(mount):
+        files = {name: create(mount / name / "table") for name in names}
+        for file in files.values():
+            fcntl.flock(file, fcntl.LOCK_EX)
+        return files
+
+    def store(file, text):
+        os.pwrite(file, text, 0), os.fsync(file)
+
+    def job():
+        files = lock(node)
+        there.send(None)
+        while text := there.recv():
+            there.send({name: outcome(store, file, text, within=5) for name, file in files.items()})
+
+    first = multiprocessing.Process(target=job, daemon=True)
+    first.start(), here.recv()
+    cluster.run("pin", "/moved", 0).check_returncode(), here.send(b"once"), here.recv()
+    firewall(f"meta skgid 7000 tcp dport {cluster.status()['ranks'][1]['address'].split(':')[1]} drop")
+    began, files = time.monotonic(), {}
+    if outcome(lambda: files.update(lock(b)), within=100) != "ok":
+        return True, "the first job kept its locks"
+    waited = time.monotonic() - began
+    for file in files.values():
+        store(file, b"mine")
+    here.send(b"late")
+    said = here.recv()
+    firewall(), time.sleep(5), first.kill()
+    left = {name: read(b / name / "table") for name in names}
+    seen = "; ".join(f"{name}: the first job's write and fsync: {said[name]}, and the file holds {left[name]}" for name in names)
+    return set(left.values()) == {b"mine"}, f"the other node had the locks after {waited:.0f} s; {seen}"
+
+
+@case("A1")
+@expected_to_fail
+def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
+    """git, with `core.fsync=all`, syncs each object, names it, and then syncs a new head. On ext4 that last sync also saves the names. Here the journal of the
+    objects' rank stalls just after the commit's object was named, and then the power fails. The repository must be sound, as it is when all is on one rank."""
+    git, seen, well = "git -c core.fsync=all -c core.fsyncMethod=fsync -c user.name=a -c user.email=a@b", [], True
+    for rank in (0, 1):
+        for attempt in range(1, 7):
+            node = cluster.mount(name := f"repo{rank}-{attempt}")
+            assert shell(f"git init -q --template= {name}; cd {name}; echo 1 > f; git add f; {git} commit -qm1", node) == 0
+            for number in range(256):
+                (node / name / f".git/objects/{number:02x}").mkdir(exist_ok=True)
+            cluster.run("pin", f"/{name}/.git/objects", rank).check_returncode()
+            earn_early_replies(*list((node / name / ".git/objects").iterdir())[:8], node / name, node / name / ".git/refs/heads")
+            doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, rank)
+            mend()
+            journal = " ".join(map(str, cluster.undo[-1][3:]))
+            (hook := cluster.folder / "reference-transaction").write_text(f"#!/bin/sh\nexec chattr +i {journal}\n"), hook.chmod(0o755)
+            status = shell(f"echo 2 > f; {git} -c core.hooksPath={cluster.folder} commit -qam2", node / name, 3)
+            time.sleep(0.2), kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+            checked = subprocess.run(["git", "fsck", "--no-dangling"], cwd=b / name, capture_output=True, text=True)
+            if checked.returncode or (rank == 0 and attempt == 2):
+                break
+        well &= checked.returncode == 0
+        seen.append(f"objects on rank {rank}, try {attempt}: the commit gave {status}, and fsck said {(checked.stderr.splitlines() or ['nothing'])[0]!r}")
+    return well, "; ".join(seen)

@@ -1,0 +1,299 @@
+"""Snapshots, backup and restore."""
+import shutil, signal, sys
+
+from rig import *
+
+
+def mount_with(cluster, name, *words, of=None):
+    """Like cluster.mount, with more options, or from a credential's own folder. None if the mount is refused."""
+    path = cluster.folder / name
+    path.mkdir(exist_ok=True)
+    command = [cluster.binary, "--cluster", of] if of else cluster.command
+    process = cluster.mounts[path] = subprocess.Popen([*command, "mount", "--foreground", path, *words], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    end = time.monotonic() + 15
+    while not path.is_mount():
+        if process.poll() is not None or time.monotonic() > end:
+            return None
+        time.sleep(0.05)
+    return path
+
+
+def stop(cluster):
+    for path in cluster.mounts:
+        subprocess.run(["umount", path], stderr=subprocess.DEVNULL)
+    cluster.unmount()
+    cluster.run("down").check_returncode()
+
+
+def restore(cluster, folder):
+    return subprocess.run([*cluster.command, "restore", folder], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30)
+
+
+def start(cluster):
+    cluster.run("up", "--ranks", 2, "--standbys", 2).check_returncode()
+    return mount_with(cluster, "again")
+
+
+def fill(directory, count=10, size=MIB):
+    directory.mkdir()
+    files = {f"f{n}": os.urandom(size) for n in range(count)}
+    for name, contents in files.items():
+        (directory / name).write_bytes(contents), sync(directory / name)
+    return files
+
+
+def unreadable(directory, files):
+    read = lambda name: subprocess.run(["timeout", "-s", "KILL", "10", "cat", directory / name], capture_output=True).stdout
+    return sum(read(name) != contents for name, contents in files.items())
+
+
+@case("F1")
+@expected_to_fail
+def restoring_one_backup_destroys_the_one_before(cluster, a, b):
+    """Monday's and Tuesday's backups are in folders of their own, and nobody removes a snapshot. A directory was deleted between them.
+    The administrator restores Tuesday's, finds the directory missing, and restores Monday's. Its files should be whole."""
+    monday, tuesday, files = cluster.folder / "monday", cluster.folder / "tuesday", fill(a / "results")
+    cluster.run("backup", monday).check_returncode()
+    subprocess.run(["rm", "-r", a / "results"], check=True)
+    time.sleep(20)
+    cluster.run("backup", tuesday).check_returncode()
+    stop(cluster)
+    if restore(cluster, tuesday).returncode == 0:  # it may refuse, for the sake of Monday's
+        assert not (start(cluster) / "results").exists()
+        time.sleep(20)
+        stop(cluster)
+    second = restore(cluster, monday)
+    if second.returncode:
+        return False, f"Monday's backup is refused: {second.stderr.strip()}"
+    lost, check = unreadable(start(cluster) / "results", files), cluster.run("check")
+    return not lost, f"the second restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read"
+
+
+@case("F2")
+@expected_to_fail
+def restore_without_contents_is_not_refused(cluster, a, b):
+    """A backup's folder is copied aside, as a rotation or a tape would do, and the next backup goes to the same folder, which removes the
+    first one's snapshot. The copy is then restored over the healthy cluster. Its files should be whole, or the restore or `check` should fail."""
+    folder, copy = cluster.folder / "backup", cluster.folder / "yesterday"
+    files = fill(a / "results")
+    cluster.run("backup", folder).check_returncode()
+    subprocess.run(["cp", "-a", folder, copy], check=True)
+    for name in files:
+        (a / "results" / name).write_bytes(os.urandom(MIB)), sync(a / "results" / name)
+    cluster.run("backup", folder).check_returncode()
+    time.sleep(20)
+    stop(cluster)
+    if (restored := restore(cluster, copy)).returncode:
+        return True, f"refused: {restored.stderr.strip()}"
+    lost, check = unreadable(start(cluster) / "results", files), cluster.run("check")
+    return not lost or check.returncode != 0, f"the restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read"
+
+
+@case("F10")
+@expected_to_fail
+def revoked_credential_returns_with_a_restore(cluster, a, b):
+    """A stolen credential is revoked "for good". Later a backup from before that is restored, into a pool that still has the list of revocations.
+    The credential should stay cut off."""
+    kit, folder = cluster.folder / "kit", cluster.folder / "backup"
+    (a / "secret").write_text("secret"), sync(a / "secret")
+    cluster.run("credential", "issue", "stolen", "--out", kit).check_returncode()
+    cluster.run("backup", folder).check_returncode()
+    cluster.run("credential", "revoke", "stolen").check_returncode()
+    assert not mount_with(cluster, "before", of=kit)
+    stop(cluster)
+    restore(cluster, folder).check_returncode()
+    start(cluster)
+    thief = mount_with(cluster, "thief", of=kit)
+    got = thief and not fails((thief / "secret").read_text) and not fails((thief / "planted").write_text, "x")
+    listed = " ".join(line for line in cluster.run("credential", "list").stdout.splitlines() if "stolen" in line)
+    return not got, f"the revoked credential {'reads and writes' if got else 'is refused'}; `credential list` has: {' '.join(listed.split())}"
+
+
+@case("F3")
+@expected_to_fail
+def two_backups_at_once_leave_none(cluster, a, b):
+    """A folder has a good backup. The next is slow (here it is stopped while it copies), and a third overtakes it, as one from cron would.
+    Either of those may fail or wait, but the folder should still hold a backup that can be restored."""
+    folder = cluster.folder / "backup"
+    begin = lambda: subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    ledgers = lambda: {name for name in os.listdir(folder) if ".ledger." in name}
+    assert begin().wait(60) == 0
+    cluster.run("import", "/base", "--generate", 3_000_000).check_returncode()
+    before, slow = ledgers(), begin()
+    while ledgers() <= before and slow.poll() is None:
+        pass
+    slow.send_signal(signal.SIGSTOP)
+    quick = begin()
+    try:
+        quick.wait(15)
+    except subprocess.TimeoutExpired:
+        pass
+    slow.send_signal(signal.SIGCONT)
+    codes = [slow.wait(60), quick.wait(60)]
+    stop(cluster)
+    shutil.rmtree(cluster.folder / "cluster/store/metadata")
+    restored = restore(cluster, folder)
+    return restored.returncode == 0, f"the backups exited with {codes}, and the restore says: {(restored.stderr or restored.stdout).strip().replace(str(cluster.folder), '')}"
+
+
+@case("F5")
+@expected_to_fail
+@on(lambda cluster: ["--ranks", 16])
+def restore_hangs_after_erasing_the_pool(cluster, a, b):
+    """A new cluster of 16 ranks on the local store is backed up, stopped and restored. That should end within seconds."""
+    (a / "file").write_text("kept"), sync(a / "file")
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    stop(cluster)
+    objects = lambda: sum(path.is_file() for path in (cluster.folder / "cluster/store/metadata").glob("??/*"))
+    before = objects()
+    try:
+        restore(cluster, cluster.folder / "backup").check_returncode()
+    except subprocess.TimeoutExpired:
+        return False, f"the restore hung for 30 s, with {objects()} of the pool's {before} objects left"
+    return True, "the restore ended"
+
+
+@case("F7")
+@expected_to_fail
+def expired_snapshot_shows_empty_directories(cluster, a, b):
+    """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
+    and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""
+    for d in range(30):
+        fill(a / f"d{d}", 20, 10)
+    names = lambda: [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]]
+    cluster.run("snapshot", "schedule", "--every", "5s", "--keep", 1).check_returncode()
+    while not (taken := names()):
+        time.sleep(0.1)
+    past = mount_with(cluster, "past", "--snapshot", taken[0])
+    subprocess.run(["ls", "-l", past], stdout=subprocess.DEVNULL, check=True)
+    while taken[0] in names():
+        time.sleep(0.2)
+    time.sleep(2)
+    empty = absent = 0
+    for d in range(30):
+        try:
+            empty += os.listdir(past / f"d{d}") == []
+        except OSError:
+            pass
+    for d in range(30):
+        try:
+            os.stat(past / f"d{d}/f0")
+        except OSError as error:
+            absent += isinstance(error, FileNotFoundError)
+    return not empty + absent, f"{empty} of 30 directories were listed as empty with no error, and {absent} of 30 files gave ENOENT"
+
+
+def ends(*command, within):
+    try:
+        return subprocess.run(["timeout", "-s", "KILL", str(within), *map(str, command)], capture_output=True, timeout=within + 5).returncode == 0
+    except subprocess.TimeoutExpired:
+        return False
+
+
+def small_disk(cluster):
+    disk = cluster.folder / "cluster/store"
+    cluster.run("up", "--ranks", 2, "--standbys", 2)
+    cluster.run("down")
+    disk.rename(cluster.folder / "old")
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1500m", "none", disk], check=True)
+    cluster.undo.append(["umount", "-l", disk])
+    subprocess.run(["cp", "-a", f"{cluster.folder}/old/.", disk], check=True)
+    return []
+
+
+@case("F6")
+@expected_to_fail
+@on(small_disk)
+def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
+    """Tables take 60% of the store, and a backup is made. A user then deletes one file in five, and nothing is added. The cluster should go on
+    serving, and at the least the administrator should be able to get the room back by removing the backup's snapshot."""
+    disk, count = cluster.folder / "cluster/store", 15_500
+    used = lambda: round(100 * shutil.disk_usage(disk).used / shutil.disk_usage(disk).total)
+    for n in range(count):
+        (a / f"f{n}").touch()
+        os.setxattr(a / f"f{n}", "user.x", os.urandom(60000))
+    time.sleep(10)
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    names, before = [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]], used()
+    for n in range(0, count, 5):
+        (a / f"f{n}").unlink()
+    levels = [time.sleep(0.2) or used() for _ in range(125)]
+    script = "import os, sys\nfor n in range(int(sys.argv[2])):\n os.mkdir(sys.argv[1]); os.setxattr(sys.argv[1], 'user.x', os.urandom(4000)); os.rmdir(sys.argv[1])\n n % 100 or os.fsync(os.open(os.path.dirname(sys.argv[1]), 0))"
+    job = lambda name, rounds, within: ends(sys.executable, "-c", script, b / name, rounds, within=within)  # it keeps nothing
+    served = job("first", 10_000, 30)
+    removed = all(ends(*cluster.command, "snapshot", "remove", name, within=30) for name in names)
+    recovered = job("second", 10, 20)
+    return served and removed and recovered, (
+        f"the store went from {before}% to {max(levels)}%; a job that keeps nothing {'works' if served else 'hangs'}, "
+        f"`snapshot remove` {'works' if removed else 'hangs'}, and after it the job {'works' if recovered else 'hangs'}, at {used()}%"
+    )
+
+
+@case("F4")
+@expected_to_fail
+def backup_copies_a_damaged_ledger(cluster, a, b):
+    """One bit of a ledger object goes bad in the metadata pool before a backup has copied it. The backup should fail and leave the last one,
+    as it does for a table, or at the latest the restore should refuse before it erases anything."""
+    folder, pool = cluster.folder / "backup", cluster.folder / "cluster/store/metadata"
+    (a / "file").write_text("kept"), sync(a / "file")
+    cluster.run("import", "/base", "--generate", 3_000_000).check_returncode()
+    cluster.run("backup", folder).check_returncode()
+    ledgers = lambda: set(pool.glob("??/rank.0.ledger.*"))
+    before, backup = ledgers(), subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    while not (new := ledgers() - before):
+        pass
+    backup.send_signal(signal.SIGSTOP)
+    with open(new.pop(), "r+b") as file:
+        file.seek(-20, os.SEEK_END)
+        byte = file.read(1)[0]
+        file.seek(-20, os.SEEK_END)
+        file.write(bytes([byte ^ 1]))
+    backup.send_signal(signal.SIGCONT)
+    code = backup.wait(60)
+    cluster.run("snapshot", "create", "later").check_returncode()  # the cluster itself has a sound ledger again
+    stop(cluster)
+    restored = restore(cluster, folder)
+    up = cluster.run("up", "--ranks", 2, "--standbys", 2)
+    said = up.stderr.strip().splitlines()[-1] if up.returncode else "it serves"
+    return up.returncode == 0, f"the backup exited with {code}, the restore with {restored.returncode}, and `up` says: {said}"
+
+
+@case("F8")
+@expected_to_fail
+def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
+    """A tree is changed and sealed after a backup. One node's mount is forgotten when the backup is restored, and carries on with the restored
+    cluster. It should then show the tree as it is, or fail."""
+    fill(a / "env", 1, 10)
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    (a / "env/undone").touch()
+    cluster.run("seal", "/env").check_returncode()
+    assert sorted(os.listdir(b / "env")) == ["f0", "undone"]
+    status = cluster.status()
+    for daemon in status["monitors"] + status["standbys"] + status["ranks"]:
+        os.kill(daemon["pid"], signal.SIGKILL)
+    time.sleep(1)
+    restore(cluster, cluster.folder / "backup").check_returncode()
+    fresh = start(cluster)
+    (fresh / "env/new").touch(), (fresh / "elsewhere").touch()
+    time.sleep(30)
+    shown = subprocess.run(["timeout", "-s", "KILL", "10", "ls", b / "env"], capture_output=True, text=True)
+    works = ends("stat", b / "elsewhere", within=10)
+    return shown.returncode != 0 or shown.stdout.split() == ["f0", "new"], (
+        f"after 30 s the old mount {'sees' if works else 'misses'} a new file elsewhere, and lists {shown.stdout.split()} where a new mount lists {sorted(os.listdir(fresh / 'env'))}"
+    )
+
+
+@case("F11")
+@expected_to_fail
+def snapshot_keeps_what_was_written_after_it(cluster, a, b):
+    """A mount that has been writing goes on after a snapshot: it writes 400 MiB and deletes them. docs/snapshots.md says that no snapshot keeps those."""
+    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    fill(a / "earlier", 300, 100_000)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    before = stored()
+    fill(a / "scratch", 100, 4 * MIB)
+    shutil.rmtree(a / "scratch")
+    time.sleep(40)
+    held = stored() - before
+    return held < 40, f"40 s after their deletion, {held} MiB of the 400 are still stored"

@@ -1,0 +1,374 @@
+"""File locks, and what their next holders see. One needs a network namespace of its own and `nft`."""
+import ctypes, fcntl, signal, sqlite3, struct, threading
+
+from rig import *
+
+
+def start(work, *arguments):
+    process = multiprocessing.Process(target=work, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def end(*processes):
+    for process in processes:
+        process.kill(), process.join(5)
+
+
+def outcome(call, *arguments):
+    try:
+        call(*arguments)
+        return "ok"
+    except OSError as error:
+        return error.strerror
+
+
+def within(seconds, work):
+    """What work() returns in another process, or 'waits'."""
+    here, there = multiprocessing.Pipe()
+    process = start(lambda: there.send(work()))
+    said = here.recv() if here.poll(seconds) else "waits"
+    end(process)
+    return said
+
+
+def is_free(path):
+    file = os.open(path, os.O_RDONLY)
+    try:
+        return not fails(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    finally:
+        os.close(file)
+
+
+def add_one(file, size=8):
+    os.pwrite(file, struct.pack("Q", number_in(file) + 1).ljust(size, b"."), 0)
+
+
+def number_in(file):
+    return struct.unpack("Q", os.pread(file, 8, 0))[0]
+
+
+def kill_servers(cluster):
+    status = cluster.status()
+    for server in status["standbys"] + status["ranks"]:
+        os.kill(server["pid"], signal.SIGKILL)
+    time.sleep(0.5)
+
+
+def own_network(cluster):
+    assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    return []
+
+
+def firewall(rule=""):
+    rules = f"flush ruleset\ntable ip t {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def mount_in_group(cluster, name, group):
+    """By which a firewall can tell it."""
+    os.setgid(group)
+    try:
+        return cluster.mount(name)
+    finally:
+        os.setgid(0)
+
+
+def evict(cluster, mount):
+    for client in {line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {cluster.mounts[mount].pid} " in line}:
+        cluster.run("client", "evict", client).check_returncode()
+
+
+@case("A22")
+@expected_to_fail
+def killed_sqlite_writer_leaves_half_a_transaction(cluster, a, b):
+    """On a disk, SQLite with `synchronous=OFF` survives the death of its process. A writer is killed inside a transaction that has outgrown its cache, while
+    another node waits to change one other row. None of the dead transaction may be left."""
+
+    def connect(node, patience):
+        db = sqlite3.connect(node / "db", timeout=patience, isolation_level=None)
+        db.execute("pragma synchronous=OFF"), db.execute("pragma cache_size=20")
+        return db
+
+    def fill():
+        rows = "with recursive c(id) as (select 0 union select id + 1 from c where id < 3999) select id, 0, zeroblob(1000) from c"
+        connect(a, 20).executescript(f"create table t(id integer primary key, n, pad); insert into t {rows}")
+
+    def doomed():
+        db = connect(a, 20)
+        db.execute("begin immediate"), db.execute("update t set n = n + 1 where id < 2000")
+        begun.set(), time.sleep(60)
+
+    def next_writer():
+        db = connect(b, 0)
+        ready.set(), begun.wait()
+        while True:
+            try:
+                return db.execute("update t set pad = randomblob(1000) where id = 3999")
+            except sqlite3.OperationalError:
+                pass
+
+    within(30, fill)
+    for kills in range(1, 11):
+        ready, begun = multiprocessing.Event(), multiprocessing.Event()
+        other = start(next_writer)
+        ready.wait(10)
+        job = start(doomed)
+        begun.wait(10), time.sleep(0.02), end(job), other.join(10), end(other), time.sleep(1)
+        if left := within(10, lambda: connect(a, 5).execute("select sum(n) from t").fetchone()[0]):
+            return False, f"after kill {kills}, {left} of the 2000 rows keep the change of a transaction that never committed, and the folder has {os.listdir(a)}"
+    return True, f"nothing was left of {kills} killed transactions"
+
+
+@case("A22")
+@expected_to_fail
+def exit_unlocks_before_the_data_is_passed_on(cluster, a, b):
+    """Short jobs on two nodes take a record lock on `state.lock`, open `state`, add one to its number, write its 4 MiB back, and exit, which closes both.
+    Every update must count, as it does if they close `state` first."""
+
+    def job(node, name):
+        fcntl.lockf(create(node / f"{name}.lock"), fcntl.LOCK_EX)
+        data = os.open(node / name, os.O_RDWR)
+        add_one(data, 4 * MIB)
+        if name == "closed":
+            os.close(data)
+        os._exit(0)
+
+    def queue(node, name):
+        for _ in range(30):
+            if not os.fork():
+                job(node, name)
+            assert os.wait()[1] == 0
+
+    counts = {}
+    for name in ("left", "closed"):
+        (a / name).write_bytes(bytes(8))
+        queues, deadline = [start(queue, node, name) for node in (a, b) * 3], time.monotonic() + 70
+        [it.join(deadline - time.monotonic()) for it in queues], end(*queues)
+        assert all(it.exitcode == 0 for it in queues)
+        counts[name] = number_in(create(a / name))
+    return set(counts.values()) == {180}, f"180 jobs exited with 0, and {counts['left']} updates counted; {counts['closed']} if they closed the file first"
+
+
+@case("A22")
+@expected_to_fail
+def disconnect_unlocks_before_the_data_is_passed_on(cluster, a, b):
+    """The same through the C library: jobs take an `flock` on one file, add one to the number in another, and leave both for rankfs_disconnect to close."""
+    (a / "state").write_bytes(bytes(8))
+
+    def queue():
+        library, size, start_of_file = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_size_t, ctypes.c_int64(0)
+        for _ in range(25):
+            fs, old = ctypes.c_void_p(), ctypes.create_string_buffer(8)
+            assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+            assert library.rankfs_flock(fs, library.rankfs_open(fs, b"/state.lock", os.O_RDWR | os.O_CREAT, 0o644), fcntl.LOCK_EX) == 0
+            data = library.rankfs_open(fs, b"/state", os.O_RDWR, 0)
+            assert library.rankfs_read(fs, data, old, size(8), start_of_file) == 8
+            new = struct.pack("Q", struct.unpack("Q", old.raw)[0] + 1).ljust(4 * MIB)
+            assert library.rankfs_write(fs, data, new, size(len(new)), start_of_file) == len(new) and library.rankfs_disconnect(fs) == 0
+
+    queues, deadline = [start(queue) for _ in range(4)], time.monotonic() + 100
+    [it.join(deadline - time.monotonic()) for it in queues], end(*queues)
+    assert all(it.exitcode == 0 for it in queues)
+    count = number_in(create(a / "state"))
+    return count == 100, f"100 jobs had no error, and {count} updates counted"
+
+
+@case("A23")
+@expected_to_fail
+def lock_file_does_not_pass_on_the_file_beside_it(cluster, a, b):
+    """Workers on two nodes take turns under an `flock` on `count.lock`, and add one to `count`, which they have open across the unlock. All 100 updates
+    must count, whether or not they sync it before the unlock, or open it anew after the lock."""
+    counts = {}
+    for name in ("plain", "synced", "reopened", "synced and reopened"):
+        (a / name).write_bytes(bytes(8))
+        locks, files = ({node: create(node / path) for node in (a, b)} for path in (f"{name}.lock", name))
+        for node in (a, b) * 50:
+            fcntl.flock(locks[node], fcntl.LOCK_EX)
+            if "reopened" in name:
+                os.close(files[node])
+                files[node] = create(node / name)
+            add_one(files[node])
+            if "synced" in name:
+                os.fsync(files[node])
+            fcntl.flock(locks[node], fcntl.LOCK_UN)
+        [os.close(file) for file in [*locks.values(), *files.values()]]
+        counts[name] = number_in(create(a / name))
+    return set(counts.values()) == {100}, f"of 100 updates there counted: {counts}"
+
+
+@case("A24")
+@expected_to_fail
+@on(own_network)
+def changes_under_a_lost_lock_land_later(cluster, a, b):
+    """Jobs lock three files. One appends the next number to a ledger, one takes a seat if both are free, and one truncates. Their node's connections are
+    reset, and it is evicted. Another node locks the files, does its own turn, and syncs. While it keeps those locks, the first node comes back. The files
+    must not change."""
+    node, contents = mount_in_group(cluster, "node", 7000), {"ledger": "1 first\n", "seats": "0 0", "state": "precious"}
+    (b / "data").mkdir(), (b / "other").mkdir()
+    for name, text in contents.items():
+        (b / "data" / name).write_text(text), sync(b / "data" / name)
+    begun, is_cut, said = multiprocessing.Event(), multiprocessing.Event(), multiprocessing.SimpleQueue()
+    show = lambda: {name: (a / "data" / name).read_text() for name in contents}
+
+    def turn(mount, seat):
+        ledger, seats, state = files = [os.open(mount / "data" / name, os.O_RDWR | os.O_APPEND * (name == "ledger")) for name in contents]
+        [fcntl.flock(file, fcntl.LOCK_EX) for file in files]
+        os.write(ledger, b"%d %s\n" % (os.pread(ledger, 99, 0).count(b"\n") + 1, mount.name.encode()))
+        if os.pread(seats, 9, 0) == b"0 0":
+            os.pwrite(seats, b"1", seat)
+        return files
+
+    def job():
+        state = turn(node, 0)[2]
+        begun.set()
+        while not is_cut.wait(0.01):
+            os.fstat(state)
+        said.put(outcome(os.ftruncate, state, 0)), time.sleep(60)
+
+    other, first = os.open(node / "other", os.O_RDONLY), start(job)
+    begun.wait(10), time.sleep(0.3), firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset")
+    # By this call the node finds that its connection has gone.
+    bystander = start(lambda: fails(lambda: os.mkdir("any", dir_fd=other)))
+    time.sleep(0.01), is_cut.set(), evict(cluster, node), time.sleep(7)
+    [os.fsync(file) for file in turn(b, 2)]
+    before = show()
+    firewall(), time.sleep(6)
+    after = show()
+    end(first, bystander)
+    return after == before, f"under the other node's locks, {before} became {after}; the truncation gave: {'nothing' if said.empty() else said.get()}"
+
+
+@case("E18")
+@expected_to_fail
+def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
+    """The journal's end, with one lock and one unlock in it, is lost and abandoned. The mount that made them is still there. It must not write under a lock
+    that another node has too, and the lock that it gave up must be free."""
+    kept, dropped = create(a / "kept"), create(a / "dropped")
+    fcntl.flock(dropped, fcntl.LOCK_EX), os.fsync(kept), os.fsync(dropped), os.listdir(b), time.sleep(1)
+    [extent] = cluster.folder.glob("cluster/store/metadata/*/rank.0.journal.*~*/extent*")
+    sound = extent.stat().st_size
+    fcntl.flock(kept, fcntl.LOCK_EX), fcntl.flock(dropped, fcntl.LOCK_UN), os.close(dropped)
+    kill_servers(cluster), os.truncate(extent, sound + 5)
+    if cluster.run("journal", "abandon-tail", 0, "--lose-safe-changes").returncode:
+        return True, "the tail was not abandoned"
+    cluster.run("up", timeout=60).check_returncode(), time.sleep(5)
+
+    def look():
+        other = create(b / "kept")
+        twice = not fails(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB) and not fails(lambda: (os.pwrite(kept, b"x", 0), os.fsync(kept)))
+        return twice, not is_free(b / "dropped")
+
+    seen = within(60, look)
+    return seen == (False, False), f"(the first holder writes and syncs while another has its lock, the lock that was given up is held) = {seen}"
+
+
+@case("C22")
+@expected_to_fail
+def record_lock_outlives_its_process(cluster, a, b):
+    """A worker inherits a descriptor, and one thread waits on it for a record lock. Another thread gives up and closes it, so the wait ends in EBADF, and the
+    worker exits. No lock may be left."""
+    holder = create(b / "lock")
+    fcntl.lockf(holder, fcntl.LOCK_EX)
+    inherited, said = create(a / "lock"), multiprocessing.SimpleQueue()
+
+    def worker():
+        thread = threading.Thread(target=lambda: said.put(outcome(fcntl.lockf, inherited, fcntl.LOCK_EX)))
+        thread.start(), time.sleep(0.5), os.close(inherited), thread.join()
+
+    job = start(worker)
+    time.sleep(1), fcntl.lockf(holder, fcntl.LOCK_UN), job.join(5), end(job), time.sleep(5)
+    free = not fails(fcntl.lockf, holder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    return free, f"the wait ended with: {'nothing' if said.empty() else said.get()}; 5 s after the worker's exit, the lock is {'free' if free else 'held'}"
+
+
+@case("C23")
+@expected_to_fail
+def strangers_lost_lock_fails_the_owners_writes(cluster, a, b):
+    """A stranger, who may only read a file, sleeps with a shared lock on its first byte, and the mount is evicted. Later the owner opens the file on that
+    mount, gets an exclusive lock on other bytes, and writes them. That should work, as it does on another mount."""
+    (a / "table").write_bytes(bytes(100)), (a / "table").chmod(0o644), sync(a / "table")
+    locked = multiprocessing.Event()
+    stranger = as_user(lambda: (fcntl.lockf(os.open(a / "table", os.O_RDONLY), fcntl.LOCK_SH, 1), locked.set(), time.sleep(60)))
+    assert locked.wait(10)
+    evict(cluster, a), time.sleep(10)
+
+    def turn(node):
+        file = create(node / "table")
+        fcntl.lockf(file, fcntl.LOCK_EX, 10, 50), os.pwrite(file, b"owner's", 50), os.fsync(file), os.close(file)
+
+    said = [within(15, lambda: outcome(turn, node)) for node in (a, b)]
+    end(stranger)
+    return said == ["ok", "ok"], f"10 s after the eviction, on that mount: {said[0]}; on another: {said[1]}"
+
+
+@case("C21")
+@expected_to_fail
+def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
+    """`flock -w 2` waits for another node's lock, and the servers die meanwhile. docs/compatibility.md says that a signal ends such a wait."""
+    fcntl.flock(create(b / "lock"), fcntl.LOCK_EX)
+    inherited = create(a / "lock")
+    waiter = lambda: subprocess.Popen(["flock", "-w", "2", str(inherited)], pass_fds=[inherited])
+
+    def ends(job):
+        try:
+            return job.wait(20) == 1
+        except subprocess.TimeoutExpired:
+            return bool(job.kill())
+
+    control, job = ends(waiter()), waiter()
+    time.sleep(1), kill_servers(cluster)
+    ended = ends(job)
+    return ended, f"it gave up within 20 s: {ended}; with the servers alive: {control}"
+
+
+@case("C24")
+@expected_to_fail
+def own_ranges_are_in_the_way(cluster, a, b):
+    """A process, alone on a file, locks 1,100 of its records. It asks whether the whole file could be locked, and locks it. A disk says yes to both."""
+    file = create(a / "table")
+    for n in range(1100):
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 2 * n)
+    asked = outcome(fcntl.fcntl, file, fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
+    taken = outcome(fcntl.lockf, file, fcntl.LOCK_EX)
+    return asked == taken == "ok", f"F_GETLK: {asked}; F_SETLKW: {taken}"
+
+
+@case("C25")
+@expected_to_fail
+def sealed_mount_ignores_others_flocks(cluster, a, b):
+    """A file of a sealed tree is locked through an ordinary mount. The tree's own mount must not grant the same exclusive lock."""
+    (a / "env").mkdir(), (a / "env/lock").touch(), cluster.run("seal", "/env").check_returncode()
+    (tree := cluster.folder / "tree").mkdir()
+    cluster.mounts[tree] = subprocess.Popen([*cluster.command, "mount", "--foreground", "--sealed", "/env", tree], stderr=subprocess.DEVNULL)
+    while not tree.is_mount():
+        assert cluster.mounts[tree].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    fcntl.flock(os.open(a / "env/lock", os.O_RDONLY), fcntl.LOCK_EX)
+    ordinary, own = is_free(b / "env/lock"), is_free(tree / "lock")
+    return not (ordinary or own), f"another ordinary mount got it too: {ordinary}; the tree's own mount: {own}"
+
+
+@case("C20")
+@expected_to_fail
+def waiter_starves_behind_a_busy_worker(cluster, a, b):
+    """A worker takes a lock for each task of one second, and rests a fifth of a millisecond between them. On a disk a waiter gets the lock when the first task
+    ends. Here it must get five turns in a minute."""
+    (a / "lock").touch()
+
+    def worker():
+        file = create(a / "lock")
+        while True:
+            fcntl.flock(file, fcntl.LOCK_EX), time.sleep(1), fcntl.flock(file, fcntl.LOCK_UN), time.sleep(0.0002)
+
+    def wait_in_turn():
+        for _ in range(5):
+            file = create(b / "lock")
+            fcntl.flock(file, fcntl.LOCK_EX), os.close(file)
+            turns.value += 1
+            time.sleep(0.3)
+
+    busy, turns = start(worker), multiprocessing.Value("i", 0)
+    time.sleep(0.3), within(60, wait_in_turn), end(busy)
+    return turns.value == 5, f"in 60 s the waiter got the lock {turns.value} times of the 5 that it asked for"

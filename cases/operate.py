@@ -1,0 +1,416 @@
+"""The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
+import ctypes, errno, fcntl, glob, re, shutil, signal, socket, threading
+
+from rig import *
+
+NEW_NETWORK, NEW_MOUNTS = 0x40000000, 0x20000
+
+
+def within(seconds, work, *arguments):
+    """What work gave in another process: its result, the name of its error, or "hung"."""
+    near, far = multiprocessing.Pipe()
+
+    def attempt():
+        try:
+            far.send(work(*arguments))
+        except OSError as error:
+            far.send(errno.errorcode[error.errno])
+
+    process = multiprocessing.Process(target=attempt, daemon=True)
+    process.start()
+    outcome = near.recv() if near.poll(seconds) else "hung"
+    process.kill()
+    return outcome
+
+
+def says(cluster):
+    status = cluster.status()
+    return "nothing" if not status else sorted({warning["code"] for warning in status["warnings"]}) or "healthy"
+
+
+def save(path, data=b"x"):
+    file = create(path)
+    os.write(file, data), os.fsync(file), os.close(file)
+    return "worked"
+
+
+def pinned(cluster, mount, name, rank):
+    (mount / name).mkdir()
+    cluster.run("pin", f"/{name}", rank).check_returncode()
+    return mount / name
+
+
+def daemon(cluster, *words, folder=None, before=(), **options):
+    """It ends with this process."""
+    command = [*before, cluster.binary, "--cluster", folder or cluster.folder / "cluster", *words, "--exit-with-stdin"]
+    process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, **{"stderr": subprocess.DEVNULL, **options})
+    cluster.daemons = [*getattr(cluster, "daemons", []), process]
+    return process
+
+
+def again(cluster, server, **options):
+    """Kills a server, and starts it anew."""
+    os.kill(server["pid"], signal.SIGKILL), time.sleep(0.5)
+    process = daemon(cluster, "server", "--name", server["server"], "--listen", server["address"], **options)
+    time.sleep(2)
+    return process
+
+
+def mount_with(cluster, name, **options):
+    (path := cluster.folder / name).mkdir()
+    cluster.mounts[path] = daemon(cluster, "mount", "--foreground", path, **options)
+    while not path.is_mount() and cluster.mounts[path].poll() is None:
+        time.sleep(0.05)
+    return path
+
+
+def small_disk(cluster, path):
+    path.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "tmpfs", path], check=True)
+    cluster.undo.append(["umount", "-l", path])
+    return path
+
+
+def fill(*logs):
+    """No room is left on their disk, even in their last pages."""
+    for log in logs:
+        os.truncate(log, 4096)
+    subprocess.run(["dd", "if=/dev/zero", f"of={logs[0].parent}/filler", "bs=4096"], stderr=subprocess.DEVNULL)
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    except OSError:
+        return False
+
+
+def own_network(cluster):
+    assert ctypes.CDLL(None).unshare(NEW_NETWORK) == 0
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    return []
+
+
+def logs_on_a_small_disk(cluster):
+    (cluster.folder / "cluster").mkdir()
+    small_disk(cluster, cluster.folder / "cluster/logs")
+    return []
+
+
+@case("G5")
+@expected_to_fail
+@on(logs_on_a_small_disk)
+def full_log_disk_kills_the_cluster(cluster, a, b):
+    """The disk with the daemons' logs fills up; the store has room. Then one holder dies. A standby should take its rank."""
+    directory, status = pinned(cluster, a, "p", 1), cluster.status()
+    fill(*(cluster.folder / "cluster/logs").iterdir())
+    os.kill(status["ranks"][1]["pid"], signal.SIGKILL)
+    outcome = within(20, save, directory / "file")
+    dead = lambda daemons: f"{sum(not is_running(it['pid']) for it in daemons)} of {len(daemons)}"
+    return outcome == "worked", f"fsync {outcome}; {dead(status['monitors'])} monitors and {dead(status['standbys'])} standbys have died; status says {says(cluster)}"
+
+
+@case("G5")
+@expected_to_fail
+def full_log_disk_kills_a_mount(cluster, a, b):
+    """A node's system disk, which has the mount's log, is full. Then the mount has something to log: it is evicted, as after a pause.
+    It should go on with new sessions."""
+    cluster.run("credential", "issue", "node", "--out", kit := cluster.folder / "kit").check_returncode()
+    logs, path = small_disk(cluster, kit / "logs"), cluster.folder / "c"
+    path.mkdir(), cluster.undo.insert(0, ["umount", "-l", path])
+    subprocess.run([cluster.binary, "--cluster", kit, "mount", path], check=True)
+    save(path / "before"), fill(logs / "mount.log")
+    for client in {it["client"] for it in json.loads(cluster.run("client", "list", "--json").stdout)["found"] if it["credential"] == "node"}:
+        cluster.run("client", "evict", client).check_returncode()
+    time.sleep(2)
+    outcome = [within(10, save, path / "after") for _ in range(2)][-1]
+    subprocess.run(["umount", *cluster.undo.pop(0)[1:]]), time.sleep(1)
+    return outcome == "worked", f"afterwards a new file on that mount: {outcome}"
+
+
+@case("G6")
+@expected_to_fail
+def stalled_log_hangs_the_servers(cluster, a, b):
+    """The servers' standard error is a pipe whose reader has stopped, as when the journal daemon is stuck. A stranger with no credential, such as a
+    port scanner, talks nonsense to them. They should keep serving."""
+    status, (_reader, writer) = cluster.status(), os.pipe()
+    fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)  # So that it takes seconds, and not a minute.
+    servers = status["standbys"] + status["ranks"]
+    for server in servers:
+        again(cluster, server, stderr=writer)
+    before = within(10, save, a / "before")
+    for _ in range(60):
+        for server in servers:
+            host, port = server["address"].rsplit(":", 1)
+            with socket.create_connection((host, int(port))) as stranger:
+                stranger.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        time.sleep(0.1)
+    time.sleep(3)
+    outcome = within(20, save, a / "after")
+    return outcome == "worked", f"fsync {before} before, and {outcome} after; status says {says(cluster)}"
+
+
+def second_cluster_from_a_copy(cluster):
+    """A new file system with a store of its own, but the first one's authority: `up` and `init` keep one that they find."""
+    (cluster.folder / "other").mkdir()
+    other = Cluster(cluster.binary, cluster.folder / "other")
+    shutil.copytree(cluster.folder / "cluster/credentials", other.folder / "cluster/credentials", ignore=lambda _, names: [it for it in names if "authority" not in it])
+    other.run("up", "--ranks", 2, "--standbys", 1).check_returncode()
+    other.run("down")
+    return other
+
+
+def stale_folder(cluster, other):
+    """The other cluster's folder, whose monitors were at the addresses that this one's have now."""
+    config, monitors = other.folder / "cluster/rankfs.toml", re.compile(r"monitors = .*")
+    config.write_text(monitors.sub(monitors.search((cluster.folder / "cluster/rankfs.toml").read_text())[0], config.read_text()))
+    return config.parent
+
+
+@case("E6")
+@expected_to_fail
+def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
+    """The file system was made anew, in the same folder and at the same addresses, on other pools. One machine still has its old rankfs.toml.
+    Its server should be refused. If it is not, files that were synced should still be there through two takeovers."""
+    folder, directory = stale_folder(cluster, second_cluster_from_a_copy(cluster)), a / "results"
+    directory.mkdir(), save(directory / "first")
+    status = cluster.status()
+    standby = next(it for it in status["standbys"] if it["following"] == 0)
+    for spare in status["standbys"]:
+        os.kill(spare["pid"], signal.SIGKILL)
+    time.sleep(1)
+    stray = daemon(cluster, "server", "--name", "stray", "--listen", standby["address"], folder=folder)
+    time.sleep(5)
+    if not cluster.status()["standbys"] or says(cluster) != "healthy":
+        return True, "it was not taken for a sound standby"
+    cluster.run("rank", "handover", 0, timeout=30)
+    c = cluster.mount("c")
+    seen, saved = within(10, os.listdir, c), within(10, save, c / "second")
+    health = says(cluster)
+    cluster.run("rank", "handover", 0, timeout=30), stray.kill()
+    later = within(10, os.listdir, cluster.mount("d"))
+    return "results" in seen and "second" in later, f"while it held rank 0, status said {health}, the root had {seen} and fsync of 'second' {saved}; afterwards the root has {later}"
+
+
+@case("E6")
+@expected_to_fail
+def mount_of_an_earlier_cluster_loses_its_files(cluster, a, b):
+    """The same, but the old rankfs.toml is a compute node's. The mount should be refused, or what it syncs should be readable elsewhere."""
+    c, data = mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))), os.urandom(MIB)
+    if not c.is_mount() or (saved := within(20, save, c / "file", data)) != "worked":
+        return True, "it was refused"
+    read = within(20, lambda: (b / "file").read_bytes() == data)
+    return read is True, f"fsync {saved}; reading it on another mount gave {read}; status says {says(cluster)}; check says {cluster.run('check').stdout.strip().splitlines()[-1]!r}"
+
+
+def own_clock(cluster):
+    """The words that start a process as `rankfs chaos` does, with a wall clock that set_clock moves."""
+    [library], clock = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), cluster.folder / "clock"
+    clock.write_text("+0\n")
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={clock}", "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+
+
+def set_clock(cluster, year):
+    (cluster.folder / "clock").write_text(f"{int((year - 1970) * 365.25 * 86400 + 86400 - time.time()):+}\n"), time.sleep(2.5)
+
+
+@case("I2")
+@expected_to_fail
+def chaos_cannot_move_a_servers_clock(cluster, a, b):
+    """`rankfs chaos` moves wall clocks with libfaketime. A server that is started so, and set to 2100, should stamp files with 2100."""
+    status, before = cluster.status(), own_clock(cluster)
+    for server in status["standbys"] + status["ranks"]:
+        again(cluster, server, before=before)
+    set_clock(cluster, 2100), (a / "d").mkdir()
+    year = time.gmtime((b / "d").stat().st_mtime).tm_year
+    return year == 2100, f"a new directory is of the year {year}"
+
+
+@case("G8")
+@expected_to_fail
+def holder_at_1970_turns_clients_away(cluster, a, b):
+    """The servers' wall clocks jump to 1970. A new client should still be served."""
+    status, before = cluster.status(), own_clock(cluster)
+    for server in status["standbys"] + status["ranks"]:
+        again(cluster, server, before=before)
+    set_clock(cluster, 1970)
+    listed = subprocess.run(["timeout", "15", *cluster.command, "fs", "ls", "/"], capture_output=True, text=True)
+    return listed.returncode == 0, f"`fs ls` {'worked' if listed.returncode == 0 else 'hung for 15 s'}, and said {re.findall('cannot talk.*', listed.stderr)}"
+
+
+@case("G8")
+@expected_to_fail
+def clock_at_1970_cuts_a_node_off(cluster, a, b):
+    """A node's wall clock jumps to 1970, as after a dead battery, and a rank is handed over. "Wall clocks may jump", so its jobs should go on."""
+    log = cluster.folder / "log"
+    c, seen = mount_with(cluster, "c", before=own_clock(cluster), stderr=log.open("w")), []
+    for year in (2100, 1980, 1970):
+        set_clock(cluster, year)
+        cluster.run("rank", "handover", 0)
+        seen.append(f"in {year} fsync {within(15, save, c / str(year))}")
+    return all("worked" in it for it in seen), f"{', '.join(seen)}; its log says {log.read_text().rsplit(': ', 2)[-2:]}"
+
+
+@case("G11")
+@expected_to_fail
+def leader_can_be_revoked(cluster, a, b):
+    """Each monitor has its own credential, as in the guide. One is down for its replacement, and the administrator revokes the wrong name:
+    a running monitor's. That is meant to be refused ("would lock out you, a monitor or every server"), for the leader as for the others."""
+    for monitor in cluster.status()["monitors"]:
+        name = monitor["name"]
+        cluster.run("credential", "issue", f"monitor-{name}", "--role", "monitor", "--out", cluster.folder / f"kit-{name}").check_returncode()
+        os.kill(monitor["pid"], signal.SIGKILL), time.sleep(0.5)
+        daemon(cluster, "mon", "--name", name, folder=cluster.folder / f"kit-{name}"), time.sleep(2)
+    down, other, leader = sorted(cluster.status()["monitors"], key=lambda it: it["leader"])
+    os.kill(down["pid"], signal.SIGKILL), time.sleep(2)
+    answers = [cluster.run("credential", "revoke", f"monitor-{it['name']}").returncode == 0 for it in (other, leader)]
+    time.sleep(3), os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    outcome = within(20, save, a / "file")
+    words = ["accepted" if it else "refused" for it in answers]
+    return not any(answers), f"revoking a follower was {words[0]}, and the leader {words[1]}; after a holder's death fsync {outcome}, and status says {says(cluster)}"
+
+
+def own_names(cluster):
+    """A network, an /etc/hosts and an /etc/resolv.conf of its own."""
+    own_network(cluster)
+    assert ctypes.CDLL(None).unshare(NEW_MOUNTS) == 0
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    for line in Path("/proc/mounts").read_text().splitlines():
+        if line.split()[2].startswith("fuse."):
+            subprocess.run(["umount", "-lci", line.split()[1]], stderr=subprocess.DEVNULL)  # Only this copy, which would keep it alive.
+    for name, text in (("hosts", f"127.0.0.1 localhost {socket.gethostname()}\n"), ("resolv.conf", "nameserver 127.0.0.53\nnameserver 127.0.0.54\n")):
+        (cluster.folder / name).write_text(text)
+        subprocess.run(["mount", "--bind", cluster.folder / name, f"/etc/{name}"], check=True)
+    return []
+
+
+def name_server(address):
+    """Every name is 127.0.0.1. It falls silent once the event that it returns is set."""
+    listener, dead = socket.socket(type=socket.SOCK_DGRAM), threading.Event()
+    listener.bind((address, 53))
+
+    def serve():
+        while (received := listener.recvfrom(512)) and not dead.is_set():
+            query, asker = received
+            question = query[12:query.index(0, 12) + 5]
+            answer = bytes.fromhex("c00c 0001 0001 00000001 0004 7f000001") if question[-3] == 1 else b""
+            listener.sendto(query[:2] + bytes([0x81, 0x80, 0, 1, 0, bool(answer), 0, 0, 0, 0]) + question + answer, asker)
+
+    threading.Thread(target=serve, daemon=True).start()
+    dead.listener = listener
+    return dead
+
+
+@case("G7")
+@expected_to_fail
+@on(own_names)
+def dead_first_name_server_stops_takeovers(cluster, a, b):
+    """Daemons are known by host names. The first of two name servers dies, so each look-up takes 5 s and succeeds. Then a holder dies.
+    Jobs should go on, and a new mount should work."""
+    first_is_dead, _second = name_server("127.0.0.53"), name_server("127.0.0.54")
+    config, status = cluster.folder / "cluster/rankfs.toml", cluster.status()
+    config.write_text(re.sub(r"monitors = .*", lambda line: line[0].replace("127.0.0.1", "monitor.example"), config.read_text()))
+    for server in status["standbys"]:
+        os.kill(server["pid"], signal.SIGKILL), time.sleep(0.5)
+        daemon(cluster, "server", "--name", server["server"], "--listen", server["address"], "--advertise", server["address"].replace("127.0.0.1", "server.example"))
+    time.sleep(2)
+    before = cluster.run("fs", "ls", "/").returncode == 0 and says(cluster)
+    save(a / "before"), first_is_dead.set()
+    began = time.monotonic()
+    lookup = f"{socket.gethostbyname('monitor.example')} in {time.monotonic() - began:.0f} s"
+    os.kill(status["ranks"][0]["pid"], signal.SIGKILL)
+    (path := cluster.folder / "c").mkdir()
+    mounting = cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", path], stderr=subprocess.PIPE, text=True)
+    outcome, complaint = within(60, save, a / "after"), mounting.communicate(timeout=60)[1].strip()
+    config.write_text(config.read_text().replace("monitor.example", "127.0.0.1"))
+    evicted = cluster.status()["ranks"][0]["status"]["counters"]["evictions_total"]
+    return outcome == "worked" and not complaint, f"before: {before}; a look-up gave {lookup}; fsync {outcome}, and {evicted} live clients were evicted; a new mount said {complaint!r}"
+
+
+def ceph_by_name(cluster):
+    from outages import own_ceph
+    own_names(cluster)
+    return own_ceph()(cluster)
+
+
+@case("A19")
+@expected_to_fail
+@on(ceph_by_name)
+def name_outage_loses_a_mounts_first_write(cluster, a, b):
+    """ceph.conf names Ceph's monitor by a host name, which a node that has just booted cannot look up for five seconds. It mounts, and
+    writes a large file. That should wait, as it does through any other outage."""
+    cluster.run("credential", "issue", "node", "--out", kit := cluster.folder / "kit").check_returncode()
+    (kit / "ceph.conf").write_text(re.sub(r"mon_host = \[v2:127.0.0.1(:\d+)\]", r"mon_host = ceph.example\1", (kit / "ceph.conf").read_text()))
+    c, hosts = mount_with(cluster, "c", folder=kit, stderr=(log := cluster.folder / "log").open("w")), cluster.folder / "hosts"
+    save(c / "small")
+    threading.Timer(5, lambda: hosts.write_text(hosts.read_text() + "127.0.0.1 ceph.example\n")).start()
+    first = within(40, save, c / "first", os.urandom(MIB))
+    time.sleep(6)
+    return first == "worked", f"fsync gave {first}, and {(b / 'first').stat().st_size} bytes were kept; afterwards it {within(20, save, c / 'second', os.urandom(MIB))}"
+
+
+def ceph_of_its_own(cluster):
+    from outages import own_ceph
+    return own_ceph("osd_heartbeat_grace = 20")(cluster)
+
+
+@case("A14")
+@expected_to_fail
+@on(ceph_of_its_own)
+def umount_returns_before_changes_are_safe(cluster, a, b):
+    """An OSD is silent for a moment. A job writes small files and ends, `umount` succeeds, and the machines are switched off.
+    As on any file system, what was written before a successful `umount` should be there afterwards."""
+    (directory := a / "results").mkdir(), save(directory / "first"), save(directory / "second")
+    status, osd = cluster.status(), int((cluster.ceph / "run/osd.2.pid").read_text())
+    os.kill(osd, signal.SIGSTOP), (return_of_the_osd := threading.Timer(12, os.kill, [osd, signal.SIGCONT])).start()
+    for n in range(100):
+        (directory / f"file{n}").write_bytes(b"result")
+    began = time.monotonic()
+    subprocess.run(["umount", a], check=True, timeout=60)
+    took = time.monotonic() - began
+    time.sleep(0.5)
+    for server in status["standbys"] + status["ranks"]:
+        os.kill(server["pid"], signal.SIGKILL)
+    cluster.unmount(), return_of_the_osd.join(), cluster.run("up", "--ranks", 2, "--standbys", 2)
+    cluster.run("client", "evict", socket.gethostname())
+    c = cluster.mount("c")
+    kept = within(60, lambda: sum(file.read_bytes() == b"result" for file in (c / "results").iterdir()))
+    return kept == 100, f"umount succeeded in {took:.2f} s, and {kept} of 100 files were kept"
+
+
+@case("G10")
+@expected_to_fail
+def automount_deadlocks(cluster, a, b):
+    """With `x-systemd.automount` or autofs, whoever touches the mount point waits until it is mounted, unless it is in the automounter's process
+    group. So a mount helper must stay in its caller's group until it has mounted, or it waits for itself (in `autofs_wait`, on Debian 12).
+    Not every kernel has autofs, so this only looks at the groups, while the monitors are paused and nothing is mounted yet."""
+    (path := cluster.folder / "c").mkdir(), (helper := cluster.folder / "mount.rankfs").symlink_to(cluster.binary)
+    cluster.undo.append(["umount", "-l", path])
+    monitors = [it["pid"] for it in cluster.status()["monitors"]]
+    [os.kill(pid, signal.SIGSTOP) for pid in monitors]
+    mounting = subprocess.Popen([helper, cluster.folder / "cluster", path, "-o", "rw,_netdev"])
+    time.sleep(2)
+    children = map(int, Path(f"/proc/{mounting.pid}/task/{mounting.pid}/children").read_text().split())
+    has_left = not path.is_mount() and any(os.getpgid(child) != os.getpgid(0) for child in children)
+    [os.kill(pid, signal.SIGCONT) for pid in monitors]
+    mounting.wait(40), subprocess.run(["umount", path]), path.is_mount() or cluster.undo.pop(), time.sleep(1)
+    return not has_left, f"the process that is to mount has {'left' if has_left else 'kept'} its caller's group"
+
+
+@case("G9")
+@expected_to_fail
+@on(ceph_of_its_own)
+def thread_limit_kills_the_servers(cluster, a, b):
+    """The servers' user is at its limit on threads for a while, as under `ulimit -u` or TasksMax. Work may wait, but no server should crash."""
+    status, user = cluster.status(), {"user": 4321, "group": 4321}
+    cluster.run("credential", "issue", "limited", "--role", "server", "--out", kit := cluster.folder / "kit").check_returncode()
+    subprocess.run(["chown", "-R", "4321", kit], check=True)
+    cluster.binary = Path(shutil.copy(cluster.binary, cluster.folder))
+    with (log := cluster.folder / "log").open("w") as errors:
+        servers = [again(cluster, server, folder=kit, stderr=errors, **user) for server in status["standbys"] + status["ranks"]]
+    before = within(10, save, a / "before")
+    time.sleep(12)  # Idle threads end.
+    limit = lambda count: [subprocess.run(["prlimit", "--pid", str(it.pid), f"--nproc={count}:"], stderr=subprocess.DEVNULL, **user) for it in servers]
+    limit(1), time.sleep(30), limit(10000)
+    dead = sum(it.poll() is not None for it in servers)
+    return dead == 0, f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*', log.read_text()))}"

@@ -1,0 +1,66 @@
+"""What is wrong with `-o default_permissions`, which closes several holes of `access.py`."""
+import signal, threading
+
+from access import STRANGER, mount_with
+from rig import *
+
+
+@case("H8")
+@expected_to_fail
+def kernel_judges_by_the_old_mode(cluster, a, b):
+    """Another node opens up a file that this one is writing. Straight after that, a stranger here may read it."""
+    a = mount_with(cluster, "checked", "default_permissions")
+    (b / "log").write_text("x")
+    ours, theirs = multiprocessing.Pipe()
+
+    def try_to_open():
+        become(STRANGER)
+        while theirs.recv():
+            theirs.send(not fails(lambda: os.close(os.open(a / "log", os.O_RDONLY))))
+
+    def write():
+        file = os.open(a / "log", os.O_WRONLY)
+        while True:
+            os.pwrite(file, b"y", 0)
+
+    def may_open(mode):
+        (b / "log").chmod(mode), ours.send(True)
+        return ours.recv()
+
+    processes = [multiprocessing.Process(target=work, daemon=True) for work in (try_to_open, write)]
+    [process.start() for process in processes]
+    rounds, end = [], time.monotonic() + 8
+    while time.monotonic() < end:
+        rounds.append((not may_open(0o644), may_open(0o600)))
+    [process.kill() for process in processes]
+    refused, let_in = map(sum, zip(*rounds))
+    return not refused and not let_in, f"in {len(rounds)} rounds the stranger was wrongly refused {refused} times, and wrongly let in {let_in}"
+
+
+@case("H9")
+@expected_to_fail
+@on(lambda _: ["--ranks", 2, "--standbys", 0])
+def kernels_checks_wait_for_rank_0(cluster, a, b):
+    """A job on rank 1 goes on while rank 0 is down. A `stat` of a directory on rank 0 may wait, but is never out of date."""
+    a = mount_with(cluster, "checked", "default_permissions")
+    (b / "lab/job").mkdir(parents=True), (b / "lab/job").chmod(0o777)
+    cluster.run("pin", "/lab/job", 1).check_returncode()
+
+    def touches(name):
+        job = as_user((a / "lab/job" / name).touch)
+        job.join(5), job.kill()
+        return job.exitcode == 0
+
+    assert touches("before")
+    os.stat(a / "lab"), (b / "lab/sibling").mkdir(), sync(b / "lab")
+    true, seen, holder = os.stat(b / "lab").st_mtime_ns, [], cluster.status()["ranks"][0]["pid"]
+    os.kill(holder, signal.SIGSTOP)
+    try:
+        time.sleep(11)
+        looker = threading.Thread(target=lambda: seen.append(os.stat(a / "lab").st_mtime_ns), daemon=True)
+        looker.start()
+        went_on = touches("during")
+    finally:
+        os.kill(holder, signal.SIGCONT)
+    looker.join(30)
+    return went_on and seen == [true], f"the job {'went on' if went_on else 'still waited after 5 s'}; the stat was {'right' if seen == [true] else 'wrong, or hung'}"
