@@ -121,7 +121,6 @@ def holder_cut_from_the_data_pool(cluster, a, b):
 
 
 @case("E5")
-@expected_to_fail
 def missing_rank_map(cluster, a, b):
     """The object `rank-map` is lost while the cluster is down, after a rank was added and a credential revoked.
     The monitors should say so and wait, or rebuild the map. They should not serve from a new one."""

@@ -309,7 +309,6 @@ def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
 
 
 @case("E2")
-@expected_to_fail
 def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
     """The journal's last segment is lost, and restored from a copy that is a few seconds old. Files that were synced since should be there,
     or the rank or `journal verify` should say that some are missing. (operating.md, journal 89)"""

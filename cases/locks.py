@@ -241,7 +241,6 @@ def changes_under_a_lost_lock_land_later(cluster, a, b):
 
 
 @case("E18")
-@expected_to_fail
 def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
     """The journal's end, with one lock and one unlock in it, is lost and abandoned. The mount that made them is still there. It must not write under a lock
     that another node has too, and the lock that it gave up must be free."""

@@ -156,7 +156,6 @@ def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
 
 
 @case("E3")
-@expected_to_fail
 @on(own_ceph())
 def older_manifest_by_rados_put(cluster, a, b):
     """The manifest is saved with `rados get`, a tree is imported, and the copy is put back with `rados put`. It is older, so it should be refused, and nothing deleted."""
@@ -179,7 +178,6 @@ def older_manifest_by_rados_put(cluster, a, b):
 
 
 @case("E4")
-@expected_to_fail
 def lost_manifest_formats_the_rank(cluster, a, b):
     """A rank's manifest and its empty object `formatted` are both lost, as with one placement group. The rank should stop, and keep its tables, journal and packs."""
     (a / "p").mkdir()
@@ -201,7 +199,6 @@ def lost_manifest_formats_the_rank(cluster, a, b):
 
 
 @case("E5")
-@expected_to_fail
 def lost_rank_map_is_made_afresh(cluster, a, b):
     """A rank is added and a credential revoked. The object `rank-map` is lost while all daemons are down. The monitors should say so, and not start on a new map."""
     kit = cluster.folder / "stolen"
@@ -304,7 +301,6 @@ def imports_behind_a_damaged_table_stop_a_rank(cluster, a, b):
 
 
 @case("E7")
-@expected_to_fail
 def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
     """The journal's last segment is cut short by half. `abandon-tail` is to give up one append only, so it should refuse, or say how many records go."""
     (a / "d").mkdir()
@@ -323,7 +319,6 @@ def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
 
 
 @case("E8")
-@expected_to_fail
 def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
     """The journal's end, which reserved block ids, is lost and abandoned. Blocks had been stored under them. New files should be writable."""
     (a / "dir").mkdir(), sync(a)
@@ -342,7 +337,6 @@ def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
 
 
 @case("E1")
-@expected_to_fail
 def second_opinion_accepts_a_journal_that_went_back(cluster, a, b):
     """The last segment goes back by a few seconds under a running holder, which reports that as damage. The rank should then stop, or lose nothing that was synced."""
     (a / "d").mkdir(), sync(a)

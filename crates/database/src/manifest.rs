@@ -18,6 +18,8 @@ use crate::{
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
+    /// Rises with each one that is stored, and is never below the object's position.
+    pub version: u64,
     pub checkpoint: Checkpoint,
     /// How far the journal was durable when this was written. A journal that ends sooner has lost its end.
     pub reached: Position,
@@ -60,7 +62,19 @@ impl Manifest {
         )))
     }
 
-    /// `None` if the rank has never existed.
+    /// Checks this manifest against the version that the journal's last frame knew of.
+    pub fn ensure_version(&self, objects: &Objects, known: u64) -> Fallible<()> {
+        if self.version >= known {
+            return Ok(());
+        }
+        Err(Failure::Damaged(format!(
+            "cannot use {}: it is version {}, and there has been a version {known}. Restore the latest copy",
+            objects.name(Object::Manifest),
+            self.version,
+        )))
+    }
+
+    /// `None` if neither it nor the mark of a formatted rank is there.
     pub async fn read(objects: &Objects) -> Fallible<Option<(Manifest, Guard)>> {
         let (bytes, guard) = match objects.load(Object::Manifest).await {
             Err(Failure::Missing(_)) if objects.find(Object::Formatted).await?.is_none() => return Ok(None),
@@ -69,16 +83,41 @@ impl Manifest {
             other => other?,
         };
         let place = Place { object: &objects.name(Object::Manifest), offset: 0 };
-        Ok(Some((place.decode(&bytes, |mut body| format::take(&mut body))?, guard)))
+        let manifest: Manifest = place.decode(&bytes, |mut body| format::take(&mut body))?;
+        // A copy that is put over the object leaves its position as it was. One that is put in the place of a deleted
+        // object has its length for a position, which shows nothing.
+        if guard.position != bytes.len() as u64 {
+            manifest.ensure_version(objects, guard.position)?;
+        }
+        Ok(Some((manifest, guard)))
     }
 
-    /// Seals the manifest and then reads it, formatting the rank if need be. `first_segment` must not have
-    /// been offered before.
-    pub async fn claim(objects: &Objects, first_segment: Id) -> Fallible<(Manifest, Guard)> {
+    /// For a rank of which [`read`](Self::read) has found nothing: fails if it has left other objects. It lists the pool.
+    pub async fn ensure_not_lost(objects: &Objects) -> Fallible<()> {
+        for object in objects.list().await? {
+            // Whoever formats a rank makes an empty segment first, and may have died then.
+            let is_used = !matches!(object, Object::Segment(_))
+                || objects.find(object).await?.is_some_and(|guard| guard.position > 0);
+            if is_used {
+                // Unless it has been formatted since the caller looked.
+                return objects.guard(Object::Manifest).await.map(drop).map_err(lost);
+            }
+        }
+        Ok(())
+    }
+
+    /// Seals the manifest and then reads it, formatting the rank if nothing shows that it has served.
+    /// `first_segment` must not have been offered before.
+    pub async fn claim(
+        objects: &Objects,
+        first_segment: Id,
+        has_served: bool,
+    ) -> Fallible<(Manifest, Guard)> {
         let epoch = first_segment.epoch;
         if let Err(failure) = objects.seal(Object::Manifest, epoch).await {
             let Failure::Missing(_) = failure else { return Err(failure) };
-            if Manifest::read(objects).await?.is_none() {
+            if !has_served && Manifest::read(objects).await?.is_none() {
+                Manifest::ensure_not_lost(objects).await?;
                 Manifest::format(objects, first_segment).await?;
             }
             objects.seal(Object::Manifest, epoch).await.map_err(lost)?;

@@ -11,8 +11,7 @@ use crate::{
     pack::PackId,
 };
 
-/// Begins the name of every rank's objects.
-pub const PREFIX: &str = "rank.";
+pub const PREFIX: &str = rankfs_proto::control::RANK_OBJECTS;
 
 /// Tries within one job, so that a long compaction survives a hiccup.
 const ATTEMPTS: u32 = 4;

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::MAP_OBJECT,
+    control::{MAP_OBJECT, RANK_OBJECTS},
     machine::{Effect, Job},
     mark,
     time::Latency,
@@ -160,7 +160,13 @@ impl MapStore {
                 self.reading_since.take().into_iter().for_each(|sent| self.reads.record(now - sent));
                 self.unsure &= result.is_err();
                 self.just_answered = result.is_ok();
-                self.read_error = result.as_ref().err().cloned();
+                let error = result.as_ref().err().cloned();
+                if let Some(error) =
+                    error.as_ref().filter(|_| self.record.is_none() && error != self.read_error)
+                {
+                    tracing::error!("{error}");
+                }
+                self.read_error = error;
                 // The same version has another guard if it had to be put back.
                 if let Ok(Some(read)) = result
                     && self.record.as_ref().is_none_or(|known| known.version <= read.version)
@@ -218,6 +224,7 @@ async fn read(
         Ok(_) => {}
         // A monitor that has seen a map never starts afresh, which would issue old epochs again.
         Err(StoreError::Missing) if known.is_none() => {
+            ensure_cluster_is_new(&store).await?;
             match store.create(MAP_OBJECT, FIRST_EPOCH, first.encode()).await {
                 Ok(()) | Err(StoreError::Exists) => {}
                 Err(error) => return Err(format!("cannot create the rank map: {error}")),
@@ -229,6 +236,19 @@ async fn read(
     match known.filter(|known| known.version > stored.version) {
         Some(newer) => put_back(&store, &newer, stored.guard.0).await.map(Some),
         None => Ok(Some(stored)),
+    }
+}
+
+/// No rank stores anything before a map has given it a holder.
+async fn ensure_cluster_is_new(store: &SharedStore) -> Result<(), String> {
+    let Some(object) = store.list(RANK_OBJECTS).await.map_err(unreadable)?.pop() else { return Ok(()) };
+    // Another monitor may have made the map since this one looked.
+    match store.guard(MAP_OBJECT).await {
+        Err(StoreError::Missing) => Err(format!(
+            "the object `{MAP_OBJECT}` is missing, though the store has {object}, so the cluster is not new: \
+             restore the latest copy, or a backup"
+        )),
+        other => other.map(drop).map_err(unreadable),
     }
 }
 

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rankfs_proto::{
     RankId,
-    control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, ServerId, Service, Takeover},
+    control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, Reached, ServerId, Service, Takeover},
     ids::{Generation, MAX_RANKS},
     token::ClusterKey,
 };
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"RKMP";
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 
@@ -33,6 +33,8 @@ pub struct Record {
     pub notes: Vec<RankDetails>,
     pub follows: BTreeMap<ServerId, RankId>,
     pub takeovers: VecDeque<Takeover>,
+    /// For each rank that is known to have served. It is brought up to date only when the record changes anyway.
+    pub reached: BTreeMap<RankId, Reached>,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.
@@ -108,6 +110,7 @@ impl Record {
             hand_over: held.is_some_and(|note| note.handover == Some(Handover::Ordered)),
             witnesses: rank.map(|rank| self.witnesses_for(rank, server)).unwrap_or_default(),
             probe: Vec::new(),
+            reached: rank.and_then(|rank| self.reached.get(&rank).copied()),
         }
     }
 

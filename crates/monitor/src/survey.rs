@@ -73,6 +73,10 @@ impl<'a> Survey<'a> {
             .latest
     }
 
+    pub fn last_words(&self) -> impl Iterator<Item = &'a Beacon> {
+        self.servers.values().filter_map(|tally| tally.latest)
+    }
+
     pub fn all_living(&self) -> impl Iterator<Item = &'a Beacon> {
         self.servers.keys().filter_map(|server| self.living(server))
     }

@@ -4,7 +4,7 @@ use rankfs_proto::witness::Records;
 
 use super::Database;
 use crate::{
-    Key, Ledger, Value,
+    Halt, Key, Ledger, Value,
     journal::frame::{self, Item},
 };
 
@@ -28,9 +28,15 @@ impl<L: Ledger> Database<L> {
     }
 
     /// Commits those of a predecessor's records that lie beyond the journal's end, under the numbers that they had, and
-    /// returns how many. Nothing else may have been committed since the takeover. On an error it commits none.
+    /// returns how many. Nothing else may have been committed since the takeover. On an error it commits none, and
+    /// a gap halts the database.
     pub fn adopt(&mut self, tail: &Records) -> Result<usize, UnusableTail> {
-        let known = self.submitted().checked_sub(tail.after).ok_or(UnusableTail::Gap)?;
+        let Some(known) = self.submitted().checked_sub(tail.after) else {
+            self.witnessed = tail.after;
+            let loss = self.journal.durable.falls_short(&self.objects, tail.after);
+            self.halt = Some(Halt::Damaged(loss.to_string()));
+            return Err(UnusableTail::Gap);
+        };
         let (mut records, mut rows, mut edits) = (Vec::new(), Vec::new(), Vec::new());
         let decoded = frame::visit::<L::Edit>(&tail.bytes, |item| match item {
             Item::Row(row) => rows.push((Key::from(row.key), row.value.map(Value::from))),

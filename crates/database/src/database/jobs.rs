@@ -100,9 +100,10 @@ impl<L: Ledger> Database<L> {
         let jobs = &mut Jobs { owner: self.owner.clone(), out };
         let pauses = self.backoffs.each_ref().map(|backoff| backoff.pending(now));
         let is_open = |lane: Lane| pauses[lane as usize].is_none();
-        let upkeep = !self.handing_over;
-        if is_open(Lane::Append) {
-            let framed = self.journal.frame(now, self.publisher.guard.position, self.handover(now));
+        let upkeep = self.handover.is_none();
+        let may_append = is_open(Lane::Append) && self.handover.is_none_or(|it| !it.is_journaled);
+        if may_append {
+            let framed = self.journal.frame(now, self.publisher.version, self.handover(now));
             jobs.run(self.journal.send(), Finished::Append);
             if framed && upkeep && is_open(Lane::Checkpoint) {
                 self.begin_checkpoint(jobs);
@@ -129,7 +130,7 @@ impl<L: Ledger> Database<L> {
         if is_open(Lane::Spare) {
             jobs.run(self.journal.create_spare(now), |(id, result)| Finished::Spare(id, result));
         }
-        if upkeep && is_open(Lane::Manifest) {
+        if is_open(Lane::Manifest) {
             self.publish(now, jobs);
         }
         if upkeep && is_open(Lane::Garbage) {
@@ -153,7 +154,7 @@ impl<L: Ledger> Database<L> {
         self.packs.cache.maintain(now, self.rows.tables.tick);
         // A piece can turn out to need no read, and then no job comes back to say so.
         let newly_warmed = (self.has_warmed() && !had_warmed).then_some(now);
-        let append = is_open(Lane::Append).then(|| self.journal.wake());
+        let append = may_append.then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         let fences = upkeep.then(|| self.fences.next_read_at(&self.journal));
         pauses
@@ -202,6 +203,16 @@ impl<L: Ledger> Database<L> {
             Ok(()) => self.backoffs[lane as usize].succeed(),
             Err(failure) => self.fail(now, lane, failure),
         }
+        self.end_handover();
+    }
+
+    /// A manifest that the store will not take, as when it is full, does not hold a handover up.
+    fn end_handover(&mut self) {
+        let Some(handover) = self.handover.filter(|it| it.is_journaled) else { return };
+        let has_failed = self.backoffs[Lane::Manifest as usize].error().is_some();
+        if has_failed || self.publisher.vouches_for(handover.acknowledged) {
+            self.halt.get_or_insert(Halt::HandedOver);
+        }
     }
 
     fn has_warmed(&self) -> bool {
@@ -210,7 +221,7 @@ impl<L: Ledger> Database<L> {
 
     fn handover(&self, now: Instant) -> Option<Handover> {
         let outwaited = self.sealed_at.is_none_or(|sealed| now >= sealed + outwait(HOLDER_LEASE));
-        self.handing_over.then_some(if outwaited {
+        self.handover.is_some().then_some(if outwaited {
             Handover::NoLeaseLeft
         } else {
             Handover::OlderLeaseMayRun
@@ -219,7 +230,7 @@ impl<L: Ledger> Database<L> {
 
     fn appended(&mut self, now: Instant, result: Fallible<()>) -> Fallible<()> {
         if self.journal.sent(now, result)? {
-            self.halt = Some(Halt::HandedOver);
+            self.handover.iter_mut().for_each(|handover| handover.is_journaled = true);
         }
         self.install_checkpoint();
         Ok(())

@@ -28,6 +28,7 @@ use packs::Packs;
 use publish::Publisher;
 use rankfs_proto::{
     Instant,
+    control::Reached,
     time::{HOLDER_LEASE, Latency},
 };
 use rankfs_store::Guard;
@@ -79,13 +80,23 @@ pub struct Database<L: Ledger> {
     /// Of the layer or ledger that was begun last.
     last_id: Id,
     sealed_at: Option<Instant>,
-    handing_over: bool,
+    handover: Option<Leaving>,
+    /// The journal once had this record, by a witness's account.
+    witnessed: Seq,
     largest_record: usize,
     /// One for each lane of jobs.
     backoffs: [Backoff; Lane::ALL.len()],
     throttled_since: Option<Instant>,
     last_poll: Instant,
     halt: Option<Halt>,
+}
+
+/// A handover that has begun.
+#[derive(Clone, Copy)]
+struct Leaving {
+    /// The last record that was durable when the lease was given up, and so the last that anybody can have been told of.
+    acknowledged: Seq,
+    is_journaled: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -115,8 +126,9 @@ pub struct Inheritance<L: Ledger> {
     pub ledger: L,
     pub chain: Chain<L::Edit>,
     pub checkpoint: Checkpoint,
-    /// The manifest's, as is the guard.
+    /// The manifest's, as are the version and the guard.
     pub reached: Position,
+    pub version: u64,
     pub guard: Guard,
     /// Every fence was sealed by then.
     pub fenced_at: Instant,
@@ -139,6 +151,7 @@ impl<L: Ledger> Database<L> {
             chain,
             checkpoint,
             reached,
+            version,
             guard,
             fenced_at,
             claim,
@@ -156,7 +169,10 @@ impl<L: Ledger> Database<L> {
         let no_lease = !torn
             && (at.volume == 0
                 || chain.label.is_some_and(|label| label.handover == Some(Handover::NoLeaseLeft)));
+        let abandoned = chain.label.map_or(0, |label| label.abandoned)
+            + if end.is_abandoned { end.offset - at.offset } else { 0 };
         Database {
+            witnessed: 0,
             owner: Owner::default(),
             ledger,
             row_cache,
@@ -164,18 +180,18 @@ impl<L: Ledger> Database<L> {
             rows,
             packs: Packs::new(packing, &objects, catalog, &snapshots, &tuning),
             snapshots: SnapshotKeeper::new(snapshots),
-            journal: Writer::new(objects.clone(), claim, at, end, chain.segments, &tuning),
+            journal: Writer::new(objects.clone(), claim, at, end, chain.segments, abandoned, &tuning),
             fences: Fences::default(),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),
             scrub: Scrub::new(scrubbed, end.sealed_at + tuning.tidy_after),
             loading: BTreeMap::new(),
-            publisher: Publisher::new(guard, reached, end.sealed_at + tuning.tidy_after),
+            publisher: Publisher::new(guard, version, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             last_id: Id { epoch: guard.epoch, number: 0 },
             sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
-            handing_over: false,
+            handover: None,
             largest_record: 0,
             backoffs: Default::default(),
             throttled_since: None,
@@ -257,9 +273,19 @@ impl<L: Ledger> Database<L> {
         self.journal.durable.seq
     }
 
+    pub fn reached(&self) -> Reached {
+        Reached { epoch: self.last_id.epoch, seq: self.durable().max(self.witnessed) }
+    }
+
+    /// How much of the journal an administrator has given up since its last record. It is not forgotten until another
+    /// record is durable, so a new holder's first one should deal with the loss.
+    pub fn abandoned_bytes(&self) -> u64 {
+        self.journal.abandoned
+    }
+
     /// It lies in the past until the first append is back, and from the moment of a handover or a halt.
     pub fn lease_end(&self) -> Instant {
-        if self.handing_over || self.halt.is_some() {
+        if self.handover.is_some() || self.halt.is_some() {
             Instant(0)
         } else {
             self.journal.lease_end.max(self.fences.lease_end())
@@ -276,9 +302,10 @@ impl<L: Ledger> Database<L> {
         self.sealed_at
     }
 
-    /// Ends the lease now, journals all that was committed and a handover, and then halts.
+    /// Ends the lease now, journals all that was committed and a handover, and then halts. Meanwhile it tells the
+    /// manifest how far the journal has come, since the whole cluster may be stopping, and then nobody else will know.
     pub fn hand_over(&mut self) {
-        self.handing_over = true;
+        self.handover.get_or_insert(Leaving { acknowledged: self.durable(), is_journaled: false });
     }
 
     /// Evicts nothing that is in use until this piece has come. For an operation that keeps missing: a try

@@ -5,10 +5,14 @@ use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
 use rankfs_store::Guard;
 
 use super::{Database, Finished};
-use crate::{Ledger, failure::Fallible, journal::Position, manifest::Manifest, objects::Object, work::Jobs};
+use crate::{
+    Ledger, Seq, failure::Fallible, journal::Position, manifest::Manifest, objects::Object, work::Jobs,
+};
 
 pub struct Publisher {
-    pub guard: Guard,
+    guard: Guard,
+    /// Of the stored manifest.
+    pub version: u64,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -23,6 +27,7 @@ pub struct Publisher {
 /// Repeated unchanged until it succeeds, since an earlier try may yet land.
 struct Swap {
     bytes: Bytes,
+    version: u64,
     /// It names other layers, or another checkpoint, than the stored one.
     has_changes: bool,
     volume: u64,
@@ -32,9 +37,10 @@ struct Swap {
 }
 
 impl Publisher {
-    pub fn new(guard: Guard, reached: Position, refresh_at: Instant) -> Publisher {
+    pub fn new(guard: Guard, version: u64, reached: Position, refresh_at: Instant) -> Publisher {
         Publisher {
             guard,
+            version,
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -58,6 +64,11 @@ impl Publisher {
         !self.changed && self.swap.as_ref().is_none_or(|swap| !swap.has_changes)
     }
 
+    /// The stored manifest says that the journal has this record.
+    pub fn vouches_for(&self, seq: Seq) -> bool {
+        self.swap.is_none() && self.reached.seq >= seq
+    }
+
     pub fn may_still_name(&self, object: Object) -> bool {
         self.dropped.contains(&object)
             || self.swap.as_ref().is_some_and(|swap| swap.dropped.contains(&object))
@@ -68,10 +79,16 @@ impl<L: Ledger> Database<L> {
     pub(super) fn publish(&mut self, now: Instant, jobs: &mut Jobs<L>) {
         let (publisher, reached) = (&mut self.publisher, self.journal.durable);
         let is_stale = publisher.cache_changed || reached.seq > publisher.reached.seq;
-        let is_urgent = publisher.changed || reached.segment != publisher.reached.segment;
+        let is_urgent = match self.handover {
+            None => publisher.changed || reached.segment != publisher.reached.segment,
+            Some(handover) => publisher.reached.seq < handover.acknowledged,
+        };
+        let is_stale = is_stale && self.handover.is_none();
         if publisher.swap.is_none() && (is_urgent || (is_stale && now >= publisher.refresh_at)) {
             let (checkpoint, tables) = (self.checkpoints.latest, &self.rows.tables);
+            let version = publisher.version.max(publisher.guard.position) + 1;
             let bytes = Manifest {
+                version,
                 checkpoint,
                 reached,
                 tables: tables.stored(),
@@ -85,6 +102,7 @@ impl<L: Ledger> Database<L> {
             let dropped = std::mem::take(&mut publisher.dropped);
             publisher.swap = Some(Swap {
                 bytes,
+                version,
                 has_changes: publisher.changed,
                 volume: checkpoint.position.volume,
                 newest_snapshot: self.snapshots.stored.all.keys().copied().max().unwrap_or(0),
@@ -108,6 +126,7 @@ impl<L: Ledger> Database<L> {
         let swap = self.publisher.swap.as_mut().expect("a swap was running");
         swap.running = false;
         result?;
+        self.publisher.version = swap.version;
         self.checkpoints.note_published(swap.volume);
         self.snapshots.published = self.snapshots.published.max(swap.newest_snapshot);
         for object in swap.dropped.drain(..) {

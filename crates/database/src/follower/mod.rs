@@ -6,7 +6,7 @@
 mod replay;
 
 use futures::future::join;
-use rankfs_proto::{Epoch, Instant, RankId, machine::Job, mark};
+use rankfs_proto::{Epoch, Instant, RankId, control::Reached, ids::Generation, machine::Job, mark};
 use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
 
@@ -18,7 +18,7 @@ use crate::{
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
     memory::{Merged, RowCache},
-    objects::{Id, Object, Objects},
+    objects::{Id, Objects},
     rows::Rows,
     table::Fetched,
     work::{Jobs, Outcome, Owner},
@@ -40,6 +40,8 @@ pub struct Follower<L: Ledger> {
     row_cache: RowCache,
     /// What was last found missing. If a fresh manifest leads to it again, it was not trimmed but lost.
     missing: Option<String>,
+    /// The furthest that it has seen the journal come, or has been told of.
+    reached: Option<Reached>,
     backoff: Backoff,
     rest_until: Instant,
     halt: Option<Halt>,
@@ -87,10 +89,20 @@ impl<L: Ledger> Follower<L> {
             reading_manifest: None,
             replay: None,
             missing: None,
+            reached: None,
             backoff: Backoff::default(),
             rest_until: Instant(0),
             halt: None,
         }
+    }
+
+    /// Takes another's word for how far the journal has come. A takeover halts if it finds less.
+    pub fn hear_of(&mut self, reached: Option<Reached>) {
+        self.reached = self.reached.max(reached);
+    }
+
+    pub fn reached(&self) -> Option<Reached> {
+        self.reached
     }
 
     /// Seals the rank and replays the rest, or formats it if it has never existed. No other follower may
@@ -101,6 +113,8 @@ impl<L: Ledger> Follower<L> {
             Some(_) => self.start_afresh(),
             None => self.replay.iter_mut().for_each(|replay| replay.chain.hurry()),
         }
+        // A restore from a backup has made the rank go back on purpose.
+        self.reached.take_if(|reached| Generation::of(reached.epoch) != Generation::of(epoch));
         self.claim = Some(Id { epoch, number: 0 });
         self.rest_until = Instant(0);
     }
@@ -189,6 +203,7 @@ impl<L: Ledger> Follower<L> {
             chain,
             checkpoint: contents.checkpoint,
             reached: contents.reached,
+            version: contents.version,
             guard,
             fenced_at: read_at,
             claim: self.claim.expect("it is ready"),
@@ -202,10 +217,11 @@ impl<L: Ledger> Follower<L> {
             if ![self.reading_manifest, known.map(|known| known.access)].contains(&Some(Access::Sealed)) {
                 self.reading_manifest = Some(Access::Sealed);
                 *claim = claim.next();
-                let first_segment = *claim;
+                let (first_segment, has_served) = (*claim, self.reached.is_some());
                 let job = Job::light(async move {
                     let fenced = fences::seal_all(&objects, first_segment.epoch);
-                    let (claimed, fenced) = join(Manifest::claim(&objects, first_segment), fenced).await;
+                    let (claimed, fenced) =
+                        join(Manifest::claim(&objects, first_segment, has_served), fenced).await;
                     claimed.and_then(|claimed| fenced.map(|()| Some(claimed)))
                 });
                 jobs.run(job, |result| Finished::Manifest(Access::Sealed, result));
@@ -214,7 +230,7 @@ impl<L: Ledger> Follower<L> {
         }
         let announced =
             self.replay.as_ref().and_then(|replay| replay.chain.label).map_or(0, |label| label.manifest);
-        if self.reading_manifest.is_none() && known.is_none_or(|known| known.guard.position < announced) {
+        if self.reading_manifest.is_none() && known.is_none_or(|known| known.contents.version < announced) {
             self.reading_manifest = Some(Access::Tailed);
             let job = Job::light(async move { Manifest::read(&objects).await });
             jobs.run(job, |result| Finished::Manifest(Access::Tailed, result));
@@ -255,15 +271,19 @@ impl<L: Ledger> Follower<L> {
         let sealed = self.manifest.as_ref().filter(|manifest| manifest.access == Access::Sealed);
         let Some((manifest, Replay { chain, .. })) = sealed.zip(self.replay.as_ref()) else { return Ok(()) };
         let Some(volume) = chain.sealed_volume() else { return Ok(()) };
-        if let Some(label) = chain.label.filter(|label| label.manifest > manifest.guard.position) {
-            return Err(Failure::Damaged(format!(
-                "cannot use {}: it is version {}, and the journal knows of version {}. Restore the latest copy",
-                self.objects.name(Object::Manifest),
-                manifest.guard.position,
-                label.manifest
-            )));
+        manifest.contents.ensure_version(&self.objects, chain.label.map_or(0, |label| label.manifest))?;
+        manifest.contents.ensure_reached(&self.objects, chain.at.segment, volume)?;
+        // The numbers of abandoned records are given again. So a server's word is void once an administrator has given
+        // up the tail, and stays void once the holder that cut it, or any later one, has written.
+        let checkpointed_by = manifest.contents.checkpoint.ledger.id.epoch;
+        let last_writer = chain.label.map_or(0, |label| label.epoch).max(checkpointed_by);
+        let is_abandoned = chain.end.is_some_and(|end| end.is_abandoned);
+        match self.reached {
+            Some(Reached { epoch, seq }) if seq > chain.at.seq && epoch >= last_writer && !is_abandoned => {
+                Err(chain.at.falls_short(&self.objects, seq))
+            }
+            _ => Ok(()),
         }
-        manifest.contents.ensure_reached(&self.objects, chain.at.segment, volume)
     }
 
     fn apply_stretches(&mut self, now: Instant) -> Fallible<()> {
@@ -276,6 +296,9 @@ impl<L: Ledger> Follower<L> {
                 // It sealed after we did, and wrote before we read.
                 return Err(Failure::Fenced);
             }
+            let seen =
+                replay.chain.label.map(|label| Reached { epoch: label.epoch, seq: replay.chain.at.seq });
+            self.reached = self.reached.max(seen);
             if stretch.cuts_earlier {
                 self.start_afresh();
             } else {

@@ -7,7 +7,7 @@ use crc32c::{crc32c, crc32c_append};
 
 use crate::failure::{Fallible, Flaw};
 
-pub const VERSION: u8 = 9;
+pub const VERSION: u8 = 10;
 pub const HEADER_BYTES: usize = 13;
 
 #[derive(Clone, Copy)]
@@ -60,6 +60,14 @@ impl Place<'_> {
     pub fn decode<T>(self, bytes: &[u8], decode: impl FnOnce(&[u8]) -> Result<T, Flaw>) -> Fallible<T> {
         self.open(bytes).and_then(decode).map_err(|flaw| flaw.at(self.object, self.offset))
     }
+}
+
+/// Whether these bytes, which are damaged, were once exactly one envelope. Its length shows that, and so does the
+/// checksum of its body, so one of the two may be among what is damaged.
+pub fn was_one_envelope(bytes: &[u8], length: u64) -> bool {
+    let by_length = bytes.len() >= 5 && HEADER_BYTES as u64 + u64::from(word(bytes, 1)) == length;
+    let is_whole = bytes.len() as u64 == length && bytes.len() > HEADER_BYTES;
+    by_length || (is_whole && crc32c(&bytes[HEADER_BYTES..]) == word(bytes, 5))
 }
 
 fn word(bytes: &[u8], at: usize) -> u32 {

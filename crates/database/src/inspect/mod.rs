@@ -5,7 +5,7 @@
 mod backup;
 mod packs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use backup::{RankImage, erase_ranks};
 pub use packs::{LostTail, PackReport};
@@ -16,14 +16,14 @@ use serde::de::DeserializeOwned;
 use crate::{
     Failure, Key, Ledger, Seq, Value,
     failure::Flaw,
-    format::row::Row,
+    format::{envelope::was_one_envelope, row::Row},
     journal::{
         ensure_last,
         frame::{Frame, Item, Span},
         stretch,
     },
     manifest::Manifest,
-    objects::{Object, Objects},
+    objects::{Object, Objects, PREFIX},
     pack::{PackId, Pointer},
     table::{
         StoredTable, Table,
@@ -35,8 +35,6 @@ pub struct Inspector {
     objects: Objects,
     manifest: Manifest,
     epoch: Epoch,
-    /// The manifest's.
-    version: u64,
 }
 
 #[derive(Debug)]
@@ -57,6 +55,13 @@ pub struct Record<N> {
     pub edits: Vec<N>,
 }
 
+/// How much of a journal an administrator is willing to lose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consent {
+    OneAppend,
+    AnyLength,
+}
+
 #[derive(Debug)]
 pub struct JournalEnd {
     pub seq: Seq,
@@ -71,12 +76,22 @@ impl Inspector {
     pub async fn open(store: SharedStore, rank: RankId) -> Result<Option<Inspector>, Failure> {
         let objects = Objects { store, rank };
         let found = Manifest::read(&objects).await?;
-        Ok(found.map(|(manifest, guard)| Inspector {
-            objects,
-            manifest,
-            epoch: guard.epoch,
-            version: guard.position,
-        }))
+        Ok(found.map(|(manifest, guard)| Inspector { objects, manifest, epoch: guard.epoch }))
+    }
+
+    /// Those that have any object in the store, with or without a manifest. It lists the pool.
+    pub async fn ranks(store: &SharedStore) -> Result<BTreeSet<RankId>, Failure> {
+        let names = store.list(PREFIX).await.map_err(Failure::Store)?;
+        Ok(names.iter().filter_map(|name| name[PREFIX.len()..].split('.').next()?.parse().ok()).collect())
+    }
+
+    /// Like [`open`](Self::open), but it lists the pool before it takes a rank for one that has never existed.
+    pub async fn open_unless_lost(store: SharedStore, rank: RankId) -> Result<Option<Inspector>, Failure> {
+        let opened = Inspector::open(store.clone(), rank).await?;
+        if opened.is_none() {
+            Manifest::ensure_not_lost(&Objects { store, rank }).await?;
+        }
+        Ok(opened)
     }
 
     pub fn summary(&self) -> Summary {
@@ -144,6 +159,7 @@ impl Inspector {
         let start = self.manifest.checkpoint.position;
         let (mut segment, mut offset, mut seq, mut volume) =
             (start.segment, start.offset, start.seq, start.volume);
+        let mut announced = 0;
         loop {
             let object = self.objects.name(Object::Segment(segment));
             let (bytes, position) = stretch::fetch(&self.objects, segment, offset).await?;
@@ -153,26 +169,42 @@ impl Inspector {
                 visit_records(frame, &mut seq, &mut visit).map_err(|flaw| flaw.at(&object, frame.offset))?;
             }
             volume += position - offset;
+            announced = frames.sound.last().map_or(announced, |frame| frame.label.manifest);
             match frames.sound.last().and_then(|frame| frame.label.next) {
                 Some(next) => (segment, offset) = (next, 0),
                 None => {
                     let offset = frames.end;
                     ensure_last(&self.objects, segment, offset, position).await?;
                     self.manifest.ensure_reached(&self.objects, segment, volume)?;
+                    if announced > self.manifest.version {
+                        // A holder may have written another since this one was read.
+                        let latest = Manifest::read(&self.objects).await?;
+                        let latest = latest.as_ref().map_or(&self.manifest, |(manifest, _)| manifest);
+                        latest.ensure_version(&self.objects, announced)?;
+                    }
                     return Ok(JournalEnd { seq, object, offset, torn_bytes: position - offset });
                 }
             }
         }
     }
 
-    /// Lets the next takeover cut a last append that has rotted. Returns its length, or `None` if there is none.
-    pub async fn abandon_tail<N: DeserializeOwned>(&self) -> Result<Option<u64>, Failure> {
-        match self.journal::<N>(|_| {}).await {
-            Err(Failure::RottenTail(tail, _)) => {
-                tail.abandon(&self.objects).await.map(|()| Some(tail.end - tail.offset))
-            }
-            other => other.map(|_| None),
+    /// Lets the next takeover cut an end of the journal that has rotted. Returns its length, or `None` if there is none.
+    pub async fn abandon_tail<N: DeserializeOwned>(&self, consent: Consent) -> Result<Option<u64>, Failure> {
+        let mut last_sound = self.manifest.checkpoint.position.seq;
+        let tail = match self.journal::<N>(|record| last_sound = record.seq).await {
+            Err(Failure::RottenTail(tail, _)) => tail,
+            other => return other.map(|_| None),
+        };
+        let length = tail.end - tail.offset;
+        let (bytes, _) = stretch::fetch(&self.objects, tail.segment, tail.offset).await?;
+        if consent == Consent::OneAppend && !was_one_envelope(&bytes, length) {
+            return Err(Failure::Damaged(format!(
+                "the journal's last {length} bytes are damaged, and may be many appends. They had at least {} records, \
+                 and perhaps many more. To give them all up, add --any-length",
+                self.manifest.reached.seq.saturating_sub(last_sound)
+            )));
         }
+        tail.abandon(&self.objects).await.map(|()| Some(length))
     }
 }
 

@@ -46,7 +46,7 @@ impl Inspector {
         let mut report = PackReport::default();
         while let Err(failure) = self.verify_the_rest::<N>(&data_pool, &mut report).await {
             let latest = self.reopen().await?;
-            if !failure.is_missing() || latest.version == self.version {
+            if !failure.is_missing() || latest.manifest.version == self.manifest.version {
                 return Err(failure);
             }
             self = latest;

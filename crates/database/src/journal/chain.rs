@@ -44,6 +44,8 @@ pub struct Chain<N> {
 pub struct End {
     /// Beyond the last sound frame if the tail is torn.
     pub offset: u64,
+    /// The tail is not torn but rotten, and an administrator has given it up.
+    pub is_abandoned: bool,
     pub sealed_at: Instant,
 }
 
@@ -144,7 +146,8 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
             }
             Ok(stretch) if !complete && request.seal.is_some() => {
                 // Not when this read came back: a guess can be sealed before the append that names it.
-                self.end = Some(End { offset: stretch.position, sealed_at: now });
+                self.end =
+                    Some(End { offset: stretch.position, is_abandoned: stretch.has_rot, sealed_at: now });
             }
             Ok(_) if !complete && !claimed => self.rest_until = now + tuning.tail_every,
             _ => {}

@@ -23,10 +23,12 @@ pub struct Label {
     pub epoch: Epoch,
     /// The last record before this frame.
     pub after: Seq,
-    /// The manifest's position, so that followers need not poll it.
+    /// The manifest's version, so that followers need not poll it.
     pub manifest: u64,
     /// The bytes from this offset up to this frame were a torn or abandoned tail, and are void.
     pub cut: Option<u64>,
+    /// So many bytes have been abandoned since the last record. It is zero in a frame that has records.
+    pub abandoned: u64,
     /// This frame ends its segment.
     pub next: Option<Id>,
     /// The holder gave up its lease before it sent this.

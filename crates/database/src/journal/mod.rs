@@ -16,7 +16,10 @@ use serde::{Deserialize, Serialize};
 pub use tail::{Tail, ensure_last};
 pub use writer::Writer;
 
-use crate::{Seq, objects::Id};
+use crate::{
+    Failure, Seq,
+    objects::{Id, Object, Objects},
+};
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,16 @@ pub struct Position {
 }
 
 impl Position {
+    /// The journal ends here, though a server has seen it durable as far as `reached`.
+    pub fn falls_short(&self, objects: &Objects, reached: Seq) -> Failure {
+        Failure::Damaged(format!(
+            "cannot use {}: it is an older copy, for the journal ends in it with record {}, and a server has seen it \
+             durable as far as record {reached}. Restore the latest copy",
+            objects.name(Object::Segment(self.segment)),
+            self.seq
+        ))
+    }
+
     /// Moves to `offset` in the same segment, and from there to the start of `next` if there is one.
     fn advance(&mut self, offset: u64, next: Option<Id>) {
         self.volume += offset - self.offset;

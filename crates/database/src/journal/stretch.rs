@@ -32,6 +32,7 @@ pub struct Stretch<N> {
     /// Where the sound frames end, and where the segment does. A tail that is to be cut lies between.
     pub end: u64,
     pub position: u64,
+    pub has_rot: bool,
     pub cuts_earlier: bool,
 }
 
@@ -81,7 +82,7 @@ pub fn digest<N: DeserializeOwned>(
     position: u64,
     block_bytes: usize,
 ) -> Fallible<Stretch<N>> {
-    let Frames { sound, end, cuts_earlier, .. } = frames;
+    let Frames { sound, end, rot, cuts_earlier } = frames;
     let labels = sound.first().zip(sound.last()).map(|(first, last)| (first.label, last.label));
     let first: Seq = labels.map_or(0, |(first, _)| first.after);
     let (mut rows, mut edits, mut records) = (Vec::new(), Vec::new(), 0);
@@ -99,5 +100,5 @@ pub fn digest<N: DeserializeOwned>(
         visited.map_err(|flaw| flaw.at(name, frame.offset))?;
     }
     let rows = (!rows.is_empty()).then(|| Run::from_history(&rows, block_bytes));
-    Ok(Stretch { labels, records, rows, edits, end, position, cuts_earlier })
+    Ok(Stretch { labels, records, rows, edits, end, position, has_rot: rot.is_some(), cuts_earlier })
 }

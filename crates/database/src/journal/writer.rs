@@ -55,6 +55,8 @@ pub struct Writer {
     /// Those that the latest checkpoint needs, in order.
     segments: Vec<Id>,
     torn_from: Option<u64>,
+    /// For [`Label::abandoned`].
+    pub abandoned: u64,
     append: Option<Append>,
     renew_at: Instant,
     /// When the unsent records have lingered long enough.
@@ -86,6 +88,7 @@ impl Writer {
         at: Position,
         end: End,
         segments: Vec<Id>,
+        abandoned: u64,
         tuning: &Tuning,
     ) -> Writer {
         let mut framed = at;
@@ -102,6 +105,7 @@ impl Writer {
             latency: Latency::default(),
             segments,
             torn_from: (at.offset < end.offset).then_some(at.offset),
+            abandoned,
             append: None,
             renew_at: Instant(0),
             send_at: Instant::NEVER,
@@ -134,7 +138,13 @@ impl Writer {
         if now < self.wake() {
             return false;
         }
-        let mut label = Label { epoch: self.epoch, after: self.framed.seq, manifest, ..Label::default() };
+        let mut label = Label {
+            epoch: self.epoch,
+            after: self.framed.seq,
+            manifest,
+            abandoned: self.abandoned,
+            ..Label::default()
+        };
         // A cut goes alone: if it rotted, it could pass for more of the torn append, and be cut in its turn.
         label.cut = self.torn_from.take();
         if label.cut.is_some() || self.awaits_a_segment() {
@@ -143,6 +153,9 @@ impl Writer {
         }
         let (records, last) = self.unsent.first_batch();
         let takes_all = last == self.unsent.last();
+        if !records.is_empty() {
+            (label.abandoned, self.abandoned) = (0, 0);
+        }
         label.handover = handover.filter(|_| takes_all);
         if self.framed.offset + records.len() as u64 >= self.segment_bytes {
             label.next = self.spares.take();

@@ -49,8 +49,12 @@ fn nothing_is_taken_from_a_tail_that_does_not_fit() {
     let later = Records { after: tail.after + 1, last: tail.last + 1, ..tail.clone() };
     let cut_short = Records { bytes: tail.bytes.slice(..tail.bytes.len() - 1), ..tail.clone() };
     let miscounted = Records { last: tail.last + 1, ..tail.clone() };
-    assert_eq!(world.adopt(successor, &later), Err(UnusableTail::Gap));
     assert_eq!(world.adopt(successor, &cut_short), Err(UnusableTail::Malformed));
     assert_eq!(world.adopt(successor, &miscounted), Err(UnusableTail::Malformed));
+    assert_eq!(world.halted(successor), None);
+    assert_eq!(world.adopt(successor, &later), Err(UnusableTail::Gap));
     assert_eq!(world.database(successor).submitted(), tail.after);
+    // The witness was told that a record was durable, and the journal lacks it.
+    assert!(matches!(world.halted(successor), Some(rankfs_database::Halt::Damaged(_))));
+    assert_eq!(world.database(successor).reached().seq, later.after);
 }

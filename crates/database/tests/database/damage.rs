@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rankfs_database::{Failure, Halt, Key, Tuning, inspect::Inspector};
+use rankfs_database::{
+    Failure, Halt, Key, Tuning,
+    inspect::{Consent, Inspector},
+};
 use rankfs_store::{Guard, Store};
 
 use crate::world::{World, key};
@@ -70,7 +73,7 @@ fn tear(world: &World, name: &str, length: usize) {
 
 fn abandon_tail(world: &World) -> Result<Option<u64>, Failure> {
     let inspector = Inspector::open(Arc::new(world.store.clone()), 3).now_or_never().unwrap()?.unwrap();
-    inspector.abandon_tail::<usize>().now_or_never().unwrap()
+    inspector.abandon_tail::<usize>(Consent::OneAppend).now_or_never().unwrap()
 }
 
 fn the_last_record_is_cut_and_stays_cut(world: &mut World) {
@@ -293,4 +296,70 @@ fn a_later_segment_is_found_however_many_names_were_used_up() {
     assert!(first.ends_with("01") && second.ends_with("10"));
     flip(&world, first, length(&world, first) - 1);
     assert!(abandon_tail(&world).unwrap_err().to_string().contains(second));
+}
+
+/// As `rados put` does it, which leaves the object's guard as it was.
+#[test]
+fn an_older_manifest_under_the_latest_guard_is_noticed() {
+    let mut world = World::new(5, journal_only());
+    let holder = world.cold_takeover();
+    world.write(holder, 10);
+    let name = "rank.3.manifest";
+    let older = world.copy(name).0;
+    world.write(holder, 30);
+    world.kill(holder);
+    world.run(20);
+    world.store.tamper(name, |bytes| *bytes = older.to_vec()).unwrap();
+    assert!(verify_journal(&world).is_err());
+    let message = damage_found(&mut world);
+    assert!(message.contains(name) && message.contains("latest copy"), "{message}");
+
+    // Deleted first, it has its length for a position. Then only the journal knows better.
+    world.kill(world.nodes.len() - 1);
+    world.store.put_back(name, (older.clone(), Guard { epoch: 0, position: older.len() as u64 }));
+    assert!(verify_journal(&world).is_err());
+    assert!(damage_found(&mut world).contains("latest copy"));
+}
+
+#[test]
+fn a_rank_is_not_formatted_beside_its_own_objects() {
+    for tuning in [Tuning::tiny(), journal_only()] {
+        let mut world = abandoned(tuning, 80);
+        for name in ["rank.3.manifest", "rank.3.formatted"] {
+            world.store.delete(name).now_or_never().unwrap().unwrap();
+        }
+        let left = world.objects("");
+        assert!(damage_found(&mut world).contains("rank.3.manifest is missing"));
+        assert!(
+            Inspector::open_unless_lost(Arc::new(world.store.clone()), 3).now_or_never().unwrap().is_err()
+        );
+        assert_eq!(world.objects(""), left);
+    }
+}
+
+#[test]
+fn consent_to_lose_one_append_loses_no_more() {
+    let mut world = one_segment();
+    let tail = written_segments(&world).pop().unwrap();
+    world.store.tamper(&tail, |bytes| bytes.truncate(bytes.len() / 2)).unwrap();
+    assert!(abandon_tail(&world).unwrap_err().to_string().contains("may be many appends"));
+    assert!(damage_found(&mut world).contains(&tail));
+}
+
+/// The first successor dies once it has cut the tail, before it could do anything about the loss.
+#[test]
+fn an_abandoned_tail_is_remembered_until_a_record_follows_it() {
+    let mut world = one_segment();
+    let tail = written_segments(&world).pop().unwrap();
+    flip(&world, &tail, length(&world, &tail) - 5);
+    let bytes = abandon_tail(&world).unwrap().unwrap();
+    let mut holder = 0;
+    for _ in 0..3 {
+        holder = world.cold_takeover();
+        world.run(300);
+        assert_eq!(world.database(holder).abandoned_bytes(), bytes);
+    }
+    world.write(holder, 1);
+    let holder = world.cold_takeover();
+    assert_eq!(world.database(holder).abandoned_bytes(), 0);
 }

@@ -46,9 +46,10 @@ fn unreadable(world: &mut World, holder: usize) -> usize {
 #[test]
 fn no_damage_to_any_table_gives_a_wrong_answer_stops_changes_or_outlasts_the_restore() {
     let (mut cases, mut failed) = (0, 0);
-    for place in 0..abandoned(1).objects("table").len() {
+    let places = |seed| (0..abandoned(seed).objects("table").len()).map(move |place| (seed, place));
+    for (seed, place) in places(1).chain(places(2)) {
         for harm in ["flip early", "flip late", "cut", "delete", "swap"] {
-            let mut world = abandoned(1);
+            let mut world = abandoned(seed);
             let names = world.objects("table");
             let (name, other) = (&names[place], world.copy(&names[(place + 1) % names.len()]).0);
             let (sound, guard) = world.copy(name);

@@ -4,6 +4,7 @@
 mod action;
 mod follow;
 mod handover;
+mod reached;
 mod takeover;
 
 use std::sync::Arc;
@@ -45,8 +46,9 @@ impl<'a> Draft<'a> {
             self.map_mut().standbys = standbys.cloned().collect();
         }
         if self.record.map != self.before.map {
-            self.map_mut().version += 1;
+            self.map_mut().version = self.before.map.version.saturating_add(1);
         }
+        self.note_reached();
         self.record
     }
 

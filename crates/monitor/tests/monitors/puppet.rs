@@ -98,6 +98,7 @@ impl Puppet {
             status,
             progress: String::new(),
             trouble: None,
+            reached: None,
         })
     }
 }

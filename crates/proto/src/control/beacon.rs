@@ -12,6 +12,8 @@ pub const BEACON_EVERY: Duration = Duration::from_millis(200);
 pub const REPEAT_ORDERS_EVERY: Duration = Duration::from_millis(500);
 /// The monitors' object in the store. Servers probe it too, so that their reports can be compared.
 pub const MAP_OBJECT: &str = "rank-map";
+/// Begins the name of every object that a rank has in the store.
+pub const RANK_OBJECTS: &str = "rank.";
 /// How many other objects the monitors may ask a server to probe.
 pub const MAX_PROBED: usize = 16;
 /// Monitors pass every server's beacon on in one message, so a beacon has a bound of its own.
@@ -33,6 +35,18 @@ pub struct Beacon {
     /// From a standby: how far it has read.
     pub progress: String,
     pub trouble: Option<String>,
+    /// For the rank that it last held or followed.
+    pub reached: Option<(RankId, Reached)>,
+}
+
+/// A server has seen a rank's journal durable as far as the record `seq`, and no later epoch had written to it.
+///
+/// An older copy of a journal's last segment looks just like a crash, so the store alone cannot show that loss. Servers
+/// therefore tell the monitors what they have seen, and those tell the rank's next holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reached {
+    pub epoch: Epoch,
+    pub seq: u64,
 }
 
 impl Beacon {
@@ -160,4 +174,6 @@ pub struct Orders {
     pub witnesses: Vec<String>,
     /// Objects that some server cannot reach, as this monitor has heard. They count whatever the version.
     pub probe: Vec<String>,
+    /// For the rank that `map` gives it. None unless that is known to have served.
+    pub reached: Option<Reached>,
 }

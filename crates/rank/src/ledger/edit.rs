@@ -130,6 +130,10 @@ pub enum Edit {
     NewerSnapshots(u64),
     /// The first record of a rank that was restored, or added after a restore. It ends every session.
     Generation(Generation, Timestamp),
+    /// The first record after so many bytes of the journal were given up. It expels every session.
+    Lost {
+        bytes: u64,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -178,6 +182,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.snapshots = catalog;
             }
             Edit::Generation(generation, time) => self.begin_generation(generation, time),
+            Edit::Lost { bytes } => self.step_over_loss(bytes),
             Edit::NewerSnapshots(version) => self.newest_snapshots = version,
             Edit::Cover(cover) => self.cover = cover,
             Edit::TailAdopted => {

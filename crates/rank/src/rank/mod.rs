@@ -193,6 +193,10 @@ impl Rank {
         }
     }
 
+    pub fn reached(&self) -> rankfs_proto::control::Reached {
+        self.cx.db.reached()
+    }
+
     pub fn halted(&self) -> Option<&Halt> {
         self.cx.db.halted()
     }

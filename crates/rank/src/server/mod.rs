@@ -146,6 +146,7 @@ impl Server {
             status: self.post.status(self.last_poll),
             progress: self.post.progress(),
             trouble: trouble.or_else(|| self.unanswered.clone()),
+            reached: self.post.reached(),
         };
         beacon.fit();
         beacon

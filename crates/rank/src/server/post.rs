@@ -7,7 +7,7 @@ use rankfs_database::{Follower, Halt, Packing, Tuning};
 use rankfs_namespace::rows::head_length;
 use rankfs_proto::{
     Epoch, Instant, Now, RankId,
-    control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Release, ServerId, Service},
+    control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Reached, Release, ServerId, Service},
     machine::{Effect, Event, Machine},
     mark,
     token::ClusterKey,
@@ -56,6 +56,8 @@ pub struct Post {
     map: Arc<RankMap>,
     key: ClusterKey,
     state: State,
+    /// What earlier jobs have seen, kept when they end so that the monitors still hear of it.
+    reached: Option<(RankId, Reached)>,
     /// Counts the ranks that it has built, to tell their jobs and connections apart.
     term: u64,
     effects: Vec<Effect<RankDone>>,
@@ -80,6 +82,7 @@ impl Post {
             map: Arc::default(),
             key: ClusterKey::default(),
             state: State::Idle,
+            reached: None,
             term: 0,
             effects: vec![],
         }
@@ -100,7 +103,7 @@ impl Post {
                 Some(given),
                 State::Replaying { seat, .. } | State::Adopting { seat, .. } | State::Released { seat, .. },
             ) if given == *seat => {}
-            (Some(given), _) => self.take_over(now, given, out),
+            (Some(given), _) => self.take_over(now, given, orders.reached, out),
             (None, _) => self.stand_by(now, orders.follow, out),
         }
         if orders.hand_over {
@@ -113,10 +116,17 @@ impl Post {
         Box::new(Follower::new(self.metadata.clone(), packing, rank, self.tuning.clone()))
     }
 
-    fn take_over(&mut self, now: Instant, seat @ (rank, epoch): Seat, out: &mut Out) {
+    fn take_over(
+        &mut self,
+        now: Instant,
+        seat @ (rank, epoch): Seat,
+        reached: Option<Reached>,
+        out: &mut Out,
+    ) {
         let warm = self.leave(out).filter(|old| old.rank == rank && old.follower.halted().is_none());
         tracing::info!(rank, epoch, warm = warm.is_some(), "taking over");
         let mut follower = warm.map_or_else(|| self.new_follower(rank), |warm| warm.follower);
+        follower.hear_of(reached.max(self.reached_earlier(rank)));
         follower.take_over(epoch);
         mark!("rank: enters replay");
         self.state = State::Replaying { seat, follower, since: now };
@@ -136,12 +146,14 @@ impl Post {
     }
 
     fn follow(&mut self, now: Instant, rank: RankId) {
+        self.reached = self.reached();
         self.state =
             State::Following(Following { rank, follower: self.new_follower(rank), since: now, warm: false });
     }
 
     /// Drops the present job, and returns it if it was to follow.
     fn leave(&mut self, out: &mut Out) -> Option<Following> {
+        self.reached = self.reached();
         match mem::replace(&mut self.state, State::Idle) {
             State::Following(following) => return Some(following),
             State::Replaying { .. } => mark!("server: left a rank during replay"),
@@ -304,6 +316,22 @@ impl Post {
             State::Holding { seat, rank, .. } => Some((seat.0, seat.1, rank.phase())),
             _ => None,
         }
+    }
+
+    /// How far it has seen the journal come, of the rank that it has or had last.
+    pub fn reached(&self) -> Option<(RankId, Reached)> {
+        let (rank, reached) = match &self.state {
+            State::Idle | State::Released { .. } => return self.reached,
+            State::Following(Following { rank, follower, .. })
+            | State::Replaying { seat: (rank, _), follower, .. } => (*rank, follower.reached()),
+            State::Adopting { seat, adoption, .. } => (seat.0, Some(adoption.reached())),
+            State::Holding { seat, rank, .. } => (seat.0, Some(rank.reached())),
+        };
+        reached.max(self.reached_earlier(rank)).map(|reached| (rank, reached)).or(self.reached)
+    }
+
+    fn reached_earlier(&self, rank: RankId) -> Option<Reached> {
+        self.reached.filter(|(its, _)| *its == rank).map(|(_, reached)| reached)
     }
 
     pub fn seat(&self) -> Option<Seat> {

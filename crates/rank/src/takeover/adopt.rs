@@ -4,10 +4,11 @@
 //! otherwise, or find a longer tail at another witness, so there is no rank yet to answer anybody. A tail may hold a
 //! decision to commit, which a participant would be told had never been made.
 
-use rankfs_database::{Database, Halt};
+use rankfs_database::{Database, Halt, UnusableTail};
 use rankfs_namespace::rows::Key;
 use rankfs_proto::{
     Epoch, Instant, Message, Now, RankId,
+    control::Reached,
     ids::Generation,
     machine::{Effect, Event},
     mark,
@@ -36,13 +37,20 @@ impl Adoption {
         first_dial: u64,
         out: &mut Vec<Effect<T>>,
     ) -> Adoption {
+        let (mut rows, mut edits) = (Vec::new(), Vec::new());
         if Generation::of(epoch) > db.ledger().generation {
             tracing::info!(
                 "the cluster has been restored from a backup, so the rank starts with no sessions"
             );
-            let sessions: Vec<_> =
-                db.ledger().sessions.keys().map(|&no| (Key::Session(rank, no).encode(), None)).collect();
-            db.commit(sessions, [Edit::Generation(Generation::of(epoch), wall)]);
+            rows.extend(db.ledger().sessions.keys().map(|&no| (Key::Session(rank, no).encode(), None)));
+            edits.push(Edit::Generation(Generation::of(epoch), wall));
+        }
+        if let bytes @ 1.. = db.abandoned_bytes() {
+            tracing::warn!("the journal's last {bytes} bytes were given up, so every client is evicted");
+            edits.push(Edit::Lost { bytes });
+        }
+        if !edits.is_empty() {
+            db.commit(rows, edits);
         }
         let cover = &db.ledger().cover;
         let recovery =
@@ -84,6 +92,8 @@ impl Adoption {
                     tracing::info!(records, "adopted the last holder's tail from a witness");
                     return Some(Edit::TailAdopted);
                 }
+                // The database has halted.
+                Err(UnusableTail::Gap) => return None,
                 Err(why) => tracing::warn!("cannot use a witness's tail: {why}"),
             }
         }
@@ -100,6 +110,10 @@ impl Adoption {
 
     pub fn halted(&self) -> Option<&Halt> {
         self.db.halted()
+    }
+
+    pub fn reached(&self) -> Reached {
+        self.db.reached()
     }
 
     pub fn trouble(&self) -> Option<String> {

@@ -116,6 +116,7 @@ impl Rig {
         let ranks = vec![RankSlot { epoch, holder: Some(id(holder)), service: Service::Serving }];
         let map = Arc::new(RankMap { version: self.version, ranks, ..RankMap::default() });
         let mut orders = Orders {
+            reached: None,
             version: self.version,
             map,
             key: Default::default(),

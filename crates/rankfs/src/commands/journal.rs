@@ -7,11 +7,11 @@ use futures::future::join_all;
 use rankfs_admin::output::say;
 use rankfs_database::{
     Failure,
-    inspect::{Inspector, Record},
+    inspect::{Consent, Inspector, Record},
 };
 use rankfs_namespace::rows::Key;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{RankId, ids::MAX_RANKS};
+use rankfs_proto::RankId;
 use rankfs_rank::{Edit, Ledger};
 use rankfs_store::SharedStore;
 
@@ -30,6 +30,9 @@ pub enum Args {
         /// Accept that changes which clients were told are safe may be lost
         #[arg(long)]
         lose_safe_changes: bool,
+        /// Go on even if the damaged end may be more than one append
+        #[arg(long)]
+        any_length: bool,
     },
 }
 
@@ -38,27 +41,27 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     match args {
         Args::Inspect { rank } => inspect(store, rank).await,
         Args::Verify { rank: Some(rank) } => verify(&store, rank..=rank).await,
-        Args::Verify { rank: None } => verify(&store, 0..MAX_RANKS).await,
-        Args::AbandonTail { rank, lose_safe_changes } => {
+        Args::Verify { rank: None } => verify(&store, Inspector::ranks(&store).await?.into_iter()).await,
+        Args::AbandonTail { rank, lose_safe_changes, any_length } => {
             ensure!(
                 lose_safe_changes,
                 "this may lose changes that were called safe. Try `ceph pg repair` first; to go on, add --lose-safe-changes"
             );
-            abandon_tail(store, rank).await
+            abandon_tail(store, rank, if any_length { Consent::AnyLength } else { Consent::OneAppend }).await
         }
     }
 }
 
 async fn open(store: SharedStore, rank: RankId) -> Result<Inspector> {
-    Inspector::open(store, rank).await?.context("that rank has stored nothing")
+    Inspector::open_unless_lost(store, rank).await?.context("that rank has stored nothing")
 }
 
-async fn abandon_tail(store: SharedStore, rank: RankId) -> Result<()> {
-    let abandoned = open(store, rank).await?.abandon_tail::<Edit>().await;
+async fn abandon_tail(store: SharedStore, rank: RankId, consent: Consent) -> Result<()> {
+    let abandoned = open(store, rank).await?.abandon_tail::<Edit>(consent).await;
     let bytes =
         abandoned.context("nothing was abandoned")?.context("that journal has no damaged tail left")?;
     say(format_args!(
-        "The next holder will cut {bytes} bytes. Run `rankfs rank fail {rank}`, then `rankfs check`, and mount again."
+        "The next holder will cut {bytes} bytes, and evict every client. Run `rankfs rank fail {rank}`, then `rankfs check`, and mount again."
     ))
 }
 
@@ -91,8 +94,8 @@ fn print_record(record: Record<Edit>) -> Result<()> {
 }
 
 async fn verify(store: &SharedStore, ranks: impl Iterator<Item = RankId>) -> Result<()> {
-    let opened =
-        ranks.map(async |rank| Some((rank, Inspector::open(store.clone(), rank).await.transpose()?)));
+    let opened = ranks
+        .map(async |rank| Some((rank, Inspector::open_unless_lost(store.clone(), rank).await.transpose()?)));
     let opened: Vec<_> = join_all(opened).await.into_iter().flatten().collect();
     ensure!(!opened.is_empty(), "there is no such rank in the store");
     let mut sound = true;

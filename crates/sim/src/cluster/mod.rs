@@ -241,6 +241,11 @@ impl Cluster {
         }
     }
 
+    /// For a script whose harm to the store must cost the client its session.
+    pub fn excuse_eviction(&mut self, client: ClientId, rank: RankId) {
+        self.faults.expelled.push((self.clients[client], rank));
+    }
+
     /// Asks a server to exit, as an upgrade would.
     pub fn ask_to_stop(&mut self, node: NodeId) {
         if self.world.is_up(node) && !self.world.is_paused(node) {

@@ -17,6 +17,7 @@ mod file_locks;
 mod garbage;
 mod handles;
 mod health;
+mod lost_history;
 mod monitors;
 mod outages;
 mod packs;

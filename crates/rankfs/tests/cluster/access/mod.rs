@@ -188,6 +188,7 @@ async fn nobody_takes_anothers_session_or_role(cluster: &mut Harness) {
 fn beacon() -> Control {
     let duty = Duty::Standby { following: Some(0), warm: true };
     Control::Beacon(Box::new(Beacon {
+        reached: None,
         server: ServerId { name: "impostor".into(), incarnation: 1, address: "127.0.0.1:1".into() },
         pid: 1,
         serial: 1,

@@ -1,0 +1,199 @@
+//! The store has lost something that was durable. Whoever has evidence of that stops, and deletes nothing.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use rankfs_database::{
+    Tuning,
+    inspect::{Consent, Inspector},
+};
+use rankfs_monitor::Monitor;
+use rankfs_proto::{
+    Kind,
+    control::{Action, MAP_OBJECT},
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Change, Outcome},
+};
+use rankfs_rank::Edit;
+use rankfs_sim::{
+    cluster::{Fault, FaultId, Shape},
+    dice::{millis, seconds},
+    world::NodeId,
+};
+use rankfs_store::Store;
+
+use crate::scene::*;
+
+/// Its journal stays in one segment, and its manifest does not hear how far that has come.
+fn one_segment(standbys: usize, witnesses: usize) -> Scene {
+    let mut scene = Scene::with(Shape { witnesses, tuning: Tuning::default(), ..Shape::new(1, standbys) }, 0);
+    scene.run_for(seconds(1));
+    scene
+}
+
+fn segment(scene: &Scene) -> String {
+    scene.objects("rank.0.journal").remove(0)
+}
+
+/// Returns the fault that would take the journal back to before a safe change.
+fn move_on(scene: &mut Scene) -> Fault {
+    let (object, dir) = (segment(scene), scene.dirs[0]);
+    let copy = scene.copy_of(&object).unwrap();
+    let call = scene.begin(A, create(dir, "safe"));
+    scene.finish(call);
+    Fault::Older { object, copy, readers: scene.servers.clone() }
+}
+
+fn kill_all(scene: &mut Scene, nodes: Vec<NodeId>) -> Vec<FaultId> {
+    nodes.into_iter().map(|node| scene.inflict(Fault::Kill(node))).collect()
+}
+
+fn restart(scene: &mut Scene, killed: Vec<FaultId>) {
+    killed.into_iter().for_each(|fault| scene.lift(fault));
+}
+
+fn damage(scene: &mut Scene) -> String {
+    scene.run_for(seconds(10));
+    scene.status().ranks[0].damage.clone().expect("the rank serves")
+}
+
+fn try_again(scene: &mut Scene) {
+    let epoch = scene.epoch(0);
+    scene.order(Action::Fail { rank: 0, epoch });
+}
+
+/// It stays stopped however often it is tried, and loses nothing once the latest copy is back.
+fn stops_until_restored(mut scene: Scene, older: FaultId) {
+    for _ in 0..2 {
+        let damage = damage(&mut scene);
+        assert!(damage.contains(&segment(&scene)) && damage.contains("older copy"), "{damage}");
+        try_again(&mut scene);
+    }
+    damage(&mut scene);
+    scene.lift(older);
+    try_again(&mut scene);
+    let dir = scene.dirs[0];
+    assert!(scene.exists(B, dir, "safe"));
+}
+
+#[test]
+fn a_journal_that_goes_back_under_its_holder_stops_the_rank() {
+    for standbys in [0, 2] {
+        let mut scene = one_segment(standbys, 0);
+        let older = move_on(&mut scene);
+        let older = scene.inflict(older);
+        stops_until_restored(scene, older);
+    }
+}
+
+#[test]
+fn the_monitors_remember_how_far_dead_servers_had_come() {
+    let mut scene = one_segment(1, 0);
+    let older = move_on(&mut scene);
+    scene.run_for(millis(500));
+    let servers = scene.servers.clone();
+    let killed = kill_all(&mut scene, servers);
+    let older = scene.inflict(older);
+    restart(&mut scene, killed);
+    stops_until_restored(scene, older);
+}
+
+#[test]
+fn a_standby_remembers_how_far_it_had_read() {
+    let mut scene = one_segment(1, 0);
+    let (holder, monitors) = (scene.server(0), scene.monitors.clone());
+    let killed = kill_all(&mut scene, monitors);
+    let older = move_on(&mut scene);
+    scene.run_for(millis(500));
+    scene.inflict(Fault::Kill(holder));
+    let older = scene.inflict(older);
+    restart(&mut scene, killed);
+    stops_until_restored(scene, older);
+}
+
+#[test]
+fn a_holder_that_stops_leaves_word_in_the_manifest() {
+    let mut scene = one_segment(0, 0);
+    let (holder, monitors) = (scene.server(0), scene.monitors.clone());
+    let mut killed = kill_all(&mut scene, monitors);
+    let older = move_on(&mut scene);
+    scene.ask_to_stop(holder);
+    scene.run_for(seconds(1));
+    killed.push(scene.inflict(Fault::Kill(holder)));
+    let older = scene.inflict(older);
+    restart(&mut scene, killed);
+    stops_until_restored(scene, older);
+}
+
+fn lose_while_down(scene: &mut Scene, prefix: &str) {
+    let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
+    let killed = kill_all(scene, everybody);
+    scene.run_for(seconds(1));
+    for object in scene.objects(prefix) {
+        scene.metadata.delete(&object).now_or_never().unwrap().unwrap();
+    }
+    restart(scene, killed);
+}
+
+#[test]
+fn a_rank_that_has_served_is_not_formatted_even_if_nothing_of_it_is_left() {
+    let mut scene = one_segment(1, 0);
+    lose_while_down(&mut scene, "rank.0.");
+    assert!(damage(&mut scene).contains("rank.0.manifest is missing"));
+    assert!(scene.objects("rank.0.manifest").is_empty());
+}
+
+#[test]
+fn a_lost_rank_map_is_not_made_afresh() {
+    let mut scene = one_segment(1, 0);
+    lose_while_down(&mut scene, MAP_OBJECT);
+    scene.run_for(seconds(5));
+    assert!(scene.objects(MAP_OBJECT).is_empty());
+    let node = scene.monitors[0];
+    let status = scene.world.machine::<Monitor>(node).unwrap().status(scene.world.clock(node).instant);
+    assert!(status.monitors[0].trouble.as_ref().is_some_and(|it| it.contains("`rank-map` is missing")));
+}
+
+/// The tail, which takes a lock and reserves blocks, is given up. The monitors have heard of it, and so has a witness.
+#[test]
+fn after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again() {
+    let mut scene = one_segment(1, 1);
+    let dir = scene.dirs[0];
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    scene.exists(B, dir, "so that it has a session");
+    scene.run_for(seconds(1));
+    let (name, holder) = (segment(&scene), scene.server(0));
+    let sound = scene.copy_of(&name).unwrap().0.len();
+    let lock = FileLock {
+        family: LockFamily::Fcntl,
+        mode: LockMode::Exclusive,
+        owner: 1,
+        pid: 1,
+        first: 0,
+        last: 9,
+    };
+    assert_eq!(scene.by(A).change(Change::Lock { file, lock }), Outcome::Done);
+    let issue = |scene: &mut Scene, client, name| {
+        let reserve = Change::ReserveBlocks { rank: 0, count: 10 };
+        let Outcome::Blocks { first, .. } = scene.by(client).change(reserve) else { panic!() };
+        (first, scene.by(client).make(dir, name, Kind::File).ino)
+    };
+    let lost = issue(&mut scene, B, "lost");
+    scene.run_for(seconds(1));
+
+    let servers = scene.servers.clone();
+    let readers = scene.inflict(Fault::Rot { object: String::new(), readers: servers });
+    scene.inflict(Fault::Kill(holder));
+    scene.metadata.tamper(&name, |bytes| bytes.truncate(sound + 5)).unwrap();
+    assert!(damage(&mut scene).contains("abandon-tail"));
+    let inspector = Inspector::open(Arc::new(scene.metadata.clone()), 0).now_or_never().unwrap().unwrap();
+    inspector.unwrap().abandon_tail::<Edit>(Consent::AnyLength).now_or_never().unwrap().unwrap();
+    scene.lift(readers);
+    [A, B].into_iter().for_each(|client| scene.excuse_eviction(client, 0));
+    try_again(&mut scene);
+    scene.run_for(seconds(5));
+
+    assert_eq!(scene.status().ranks[0].status.as_ref().unwrap().counters.evictions_total, 2);
+    let new = issue(&mut scene, C, "new");
+    assert!(new.0 > lost.0 && new.1 > lost.1, "{lost:?} and then {new:?}");
+}
