@@ -72,7 +72,24 @@ def outcome(call, *arguments):
 
 
 @case("A10")
-@expected_to_fail
+@on(own_network)
+def killed_jobs_mv_publishes_the_reruns_half(cluster, a, b):
+    """The same with `mv part out`, and a rerun that writes `part` anew in place. The dead job's rename must not take the half-written file."""
+    c = mount_in_group(cluster, "c", 7001)
+    (b / "part").write_text("whole\n"), sync(b), time.sleep(2)
+    for _ in range(20):
+        os.stat(c / "part"), (c / "out").exists(), time.sleep(0.05)
+    (c / "absent").exists()  # It renews the node's cache lease.
+    cut(7001)
+    job = start(lambda: os.rename(c / "part", c / "out"))
+    time.sleep(0.3), kill(job)
+    (b / "part").write_text("ha"), sync(b / "part")
+    mend(7001), time.sleep(6)
+    names = sorted(os.listdir(a))
+    return names == ["part"], f"the names are {names}"
+
+
+@case("A10")
 @on(own_network)
 def killed_jobs_rm_takes_the_reruns_output(cluster, a, b):
     """A node's link drops packets for a few seconds. Its job waits in `rm out`, and is killed and reaped. The rerun, on another node, makes

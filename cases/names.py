@@ -73,7 +73,6 @@ def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
 
 
 @case("C1")
-@expected_to_fail
 def two_nodes_claim_one_task(cluster, a, b):
     """Workers on two nodes take tasks by renaming queue/N to running/N. Just one rename of each task may succeed."""
     twice, never = claim_all(a, b, Path.touch)
@@ -81,7 +80,6 @@ def two_nodes_claim_one_task(cluster, a, b):
 
 
 @case("C1")
-@expected_to_fail
 def exchange_does_nothing(cluster, a, b):
     """Two nodes each exchange the same two names 20 times. After an even number of exchanges the files must be back where they were."""
     (a / "x").write_text("x"), (a / "y").write_text("y")
@@ -97,7 +95,6 @@ def exchange_does_nothing(cluster, a, b):
 
 
 @case("C2")
-@expected_to_fail
 def published_directory_kills_the_old_one(cluster, a, b):
     """A job works in `current`. Another node moves that aside, just as this node renames a new directory to `current`.
     The old one still exists, with its files, so the job must go on working."""
@@ -116,7 +113,6 @@ def published_directory_kills_the_old_one(cluster, a, b):
 
 
 @case("C2")
-@expected_to_fail
 def living_directory_is_dead_on_one_mount(cluster, a, b):
     """A job works in the directory `out`. Another node moves that aside, makes an empty `out`, removes it and moves the first back, while this node
     tries `rmdir out`, which may remove only the empty one. Afterwards the job's directory must work, on both nodes."""
@@ -154,7 +150,6 @@ def getcwd_fails_after_a_rename_on_its_own_node(cluster, a, b):
 
 
 @case("C7")
-@expected_to_fail
 def strangers_killed_rmdir_breaks_getcwd(cluster, a, b):
     """A user with no right to it calls rmdir on root's working directory, and is killed while the holder is slow. Nothing has changed, so getcwd must work."""
     (a / "job").mkdir(), os.chdir(a / "job")
@@ -170,7 +165,6 @@ def strangers_killed_rmdir_breaks_getcwd(cluster, a, b):
 
 
 @case("C4")
-@expected_to_fail
 def open_with_o_creat_finds_nothing(cluster, a, b):
     """One node opens a name with O_CREAT, while another makes it a link to a file that exists, and removes it. Every open must succeed."""
     (a / "target").touch()
@@ -199,7 +193,6 @@ def library_open_with_o_creat_finds_nothing(cluster, a, b):
 
 
 @case("C8")
-@expected_to_fail
 def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
     """Another node removed the working directory a while ago. Making a name in it must give ENOENT."""
     (a / "d").mkdir(), (a / "f").touch(), os.chdir(a / "d"), (b / "d").rmdir()

@@ -138,7 +138,6 @@ def double_claims(one, other, make, rounds=3000):
 
 
 @case("C1")
-@expected_to_fail
 def two_mounts_both_win_one_rename(cluster, a, b):
     """Workers on two mounts claim each of 3,000 jobs by `rename(job, job.taken)`. One of them should get ENOENT each time."""
     files, directories, control = double_claims(a, b, Path.touch), double_claims(a, b, Path.mkdir), double_claims(cluster.folder, cluster.folder, Path.touch)

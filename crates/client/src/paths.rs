@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Attr, Caller, Entry, Errno, Handle, Ino, Kind,
+    Attr, Caller, Entry, Errno, Handle, Ino, Kind, Name,
     name::first_component,
-    ops::{NewNode, RenameMode, SetAttr},
+    ops::{Change, NewNode, RenameMode, SetAttr},
 };
 
 use crate::{Client, PageEntry, Reply, Result};
@@ -136,7 +136,7 @@ impl Paths {
             directory(self.enter(place.dir, place.name).await?)?;
             return Err(Errno::IsDirectory.into());
         }
-        self.client.unlink(&self.caller, place.dir, place.name).await
+        self.client.change_as_found(&self.caller, Change::unlink(place.dir, Name::new(place.name))).await
     }
 
     pub async fn rmdir(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {
@@ -145,7 +145,9 @@ impl Paths {
             b"" => Err(Errno::Busy.into()),
             b"." => Err(Errno::Invalid.into()),
             b".." => Err(Errno::NotEmpty.into()),
-            name => self.client.rmdir(&self.caller, place.dir, name).await,
+            name => {
+                self.client.change_as_found(&self.caller, Change::rmdir(place.dir, Name::new(name))).await
+            }
         }
     }
 
@@ -162,7 +164,8 @@ impl Paths {
         if from.slash || to.slash {
             directory(self.enter(from.dir, from.name).await?)?;
         }
-        self.client.rename(&self.caller, (from.dir, from.name), (to.dir, to.name), mode).await
+        let [from, to] = [from, to].map(|place| (place.dir, Name::new(place.name)));
+        self.client.change_as_found(&self.caller, Change::rename(from, to, mode)).await
     }
 
     /// Follows a symbolic link. For the link itself, use [`resolve`](Paths::resolve) and its handle.

@@ -160,13 +160,13 @@ impl Inventor {
             }),
             Verb::Make => change(Change::Make { dir, name, node: self.new_node() }),
             Verb::Remove => change(match self.known_name(dir, name) {
-                (dir, name, Kind::Directory) => Change::Rmdir { dir, name },
-                (dir, name, _) => Change::Unlink { dir, name },
+                (dir, name, Kind::Directory) => Change::rmdir(dir, name),
+                (dir, name, _) => Change::unlink(dir, name),
             }),
             Verb::Rename => {
                 let (from_dir, from_name, _) = self.known_name(dir, name);
                 let mode = self.one_of(&[RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange]);
-                change(Change::Rename { from_dir, from_name, to_dir: self.dir(), to_name: self.name(), mode })
+                change(Change::rename((from_dir, from_name), (self.dir(), self.name()), mode))
             }
             Verb::Link => change(Change::Link { file: node, dir, name }),
             Verb::SetAttr => change(Change::SetAttr { node, set: self.attributes() }),

@@ -233,8 +233,8 @@ impl Session {
         let about = match &change {
             Change::Make { dir, name, .. }
             | Change::Link { dir, name, .. }
-            | Change::Unlink { dir, name }
-            | Change::Rmdir { dir, name } => Some((*dir, name.clone())),
+            | Change::Unlink { dir, name, .. }
+            | Change::Rmdir { dir, name, .. } => Some((*dir, name.clone())),
             _ => None,
         };
         let forbidden = env

@@ -45,6 +45,10 @@ can_fail!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
 can_fail!(ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
 
 pub trait Answer<T>: Fail {
+    /// What lets a killed caller go. It never sees this, but the kernel does, and after any other error of a look-up
+    /// it drops the name.
+    const IF_KILLED: fuser::Errno = fuser::Errno::EINTR;
+
     fn answer(self, mount: &Shared, value: T);
 }
 
@@ -66,6 +70,9 @@ impl Answer<()> for Answered {
 }
 
 impl Answer<Unlinked> for ReplyEmpty {
+    /// Here it is after EINTR that the kernel drops the name, with whatever is mounted below it. Anybody could cause that.
+    const IF_KILLED: fuser::Errno = fuser::Errno::EIO;
+
     fn answer(self, _: &Shared, unlinked: Unlinked) {
         match unlinked {
             Unlinked::Yes => self.ok(),

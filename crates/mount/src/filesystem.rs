@@ -156,6 +156,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |_| ready(Ok(node))),
             None => self.0.serve(req, reply, |call| call.getattr(id, file.is_some())),
@@ -169,6 +170,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn access(&self, req: &Request, id: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        self.0.kernel.note_no_rename(req.pid());
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.access(id, mask.bits() as u16));
     }
 
@@ -199,10 +201,11 @@ impl fuser::Filesystem for Filesystem {
     fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
               _: Owner, _: &[SecurityContext], reply: ReplyCreate) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, mode.bits()));
-        self.0.serve_checked(req, reply, groups, move |call| call.create(dir, name.clone(), mode.bits(), flags.0));
+        self.0.serve_checked(req, reply, groups, move |call| call.create_or_follow(dir, name.clone(), mode.bits(), flags.0));
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.0.kernel.note_no_rename(req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
@@ -267,6 +270,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.0.kernel.note_no_rename(req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir_sealed(node.clone())),

@@ -194,11 +194,11 @@ impl Shared {
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make
     /// the change again. A killed process is let go.
-    async fn wait<T>(
+    async fn wait<T, R: Answer<T>>(
         self: Arc<Self>,
         pid: u32,
         if_killed: IfKilled,
-        reply: impl Answer<T>,
+        reply: R,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
         tokio::select! {
@@ -208,7 +208,7 @@ impl Shared {
         }
         // First, because the job may be run again as soon as it has gone.
         drop(work);
-        reply.fail(fuser::Errno::EINTR);
+        reply.fail(R::IF_KILLED);
     }
 
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {

@@ -221,10 +221,12 @@ pub enum Change {
     Unlink {
         dir: Handle,
         name: Name,
+        expected: Expected,
     },
     Rmdir {
         dir: Handle,
         name: Name,
+        expected: Expected,
     },
     Rename {
         from_dir: Handle,
@@ -232,6 +234,8 @@ pub enum Change {
         to_dir: Handle,
         to_name: Name,
         mode: RenameMode,
+        /// At the old name, and at the new.
+        expected: [Expected; 2],
     },
     /// The outcome is a `Node`.
     Link {
@@ -293,6 +297,20 @@ pub enum Change {
 }
 
 impl Change {
+    /// It takes whatever has the name, as do the next two.
+    pub fn unlink(dir: Handle, name: Name) -> Change {
+        Change::Unlink { dir, name, expected: Expected::Anything }
+    }
+
+    pub fn rmdir(dir: Handle, name: Name) -> Change {
+        Change::Rmdir { dir, name, expected: Expected::Anything }
+    }
+
+    pub fn rename(from: (Handle, Name), to: (Handle, Name), mode: RenameMode) -> Change {
+        let ((from_dir, from_name), (to_dir, to_name)) = (from, to);
+        Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected: [Expected::Anything; 2] }
+    }
+
     /// The inode whose rank should run the change.
     pub fn home(&self) -> Handle {
         match *self {
@@ -317,6 +335,26 @@ impl Change {
             Change::Rename { to_dir: other, .. } | Change::Link { file: other, .. } => Some(other),
             _ => None,
         }
+    }
+}
+
+/// What a name must hold for a change to take it. Otherwise a change that has no other fault fails with `Again`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expected {
+    Anything,
+    Nothing,
+    /// This inode, with this [`Core::version`] of its contents.
+    Node(Ino, u64),
+}
+
+impl Expected {
+    /// Just what was found.
+    pub fn exactly(found: Option<(Ino, &Core)>) -> Expected {
+        found.map_or(Expected::Nothing, |(ino, core)| Expected::Node(ino, core.version))
+    }
+
+    pub fn is_met_by(self, found: Option<(Ino, &Core)>) -> bool {
+        self == Expected::Anything || self == Expected::exactly(found)
     }
 }
 

@@ -7,11 +7,14 @@ use rankfs_proto::{
     Attr, Caller, Errno, Handle, Kind, Name, RankId,
     block::{BlockId, BlockName},
     lock::FileLock,
-    ops::{Change, NewNode, Outcome, RenameMode, SetAttr, Write, XattrMode},
+    ops::{Change, Expected, NewNode, Outcome, RenameMode, SetAttr, Write, XattrMode},
 };
 
 use super::{Client, Reply};
 use crate::{Result, SessionId, Value, machine::Call};
+
+/// A name that changes hands this often during one call holds nobody's final result, and the call must not starve.
+const TRIES_AS_FOUND: usize = 8;
 
 impl Client {
     /// Any change. The file system's own errors come as the reply's outcome.
@@ -67,11 +70,11 @@ impl Client {
     }
 
     pub async fn unlink(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Reply<()>> {
-        self.change(caller, Change::Unlink { dir, name: Name::new(name) }).await?.done()
+        self.change(caller, Change::unlink(dir, Name::new(name))).await?.done()
     }
 
     pub async fn rmdir(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<Reply<()>> {
-        self.change(caller, Change::Rmdir { dir, name: Name::new(name) }).await?.done()
+        self.change(caller, Change::rmdir(dir, Name::new(name))).await?.done()
     }
 
     /// `from` and `to` are each a directory and a name in it.
@@ -83,8 +86,45 @@ impl Client {
         mode: RenameMode,
     ) -> Result<Reply<()>> {
         let (from_name, to_name) = (Name::new(from.1), Name::new(to.1));
-        let change = Change::Rename { from_dir: from.0, from_name, to_dir: to.0, to_name, mode };
+        let change = Change::rename((from.0, from_name), (to.0, to_name), mode);
         self.change(caller, change).await?.done()
+    }
+
+    /// Makes a removal or a rename apply only to what its names hold now, and looks again if the rank finds anything
+    /// else. So once its caller has been killed, a request that is still on its way cannot take what a rerun has made.
+    ///
+    /// If `change` itself says what the name that it removes or replaces must hold, it is tried once, and may fail with `Again`.
+    pub async fn change_as_found(&self, caller: &Caller, change: Change) -> Result<Reply<()>> {
+        for _ in 0..TRIES_AS_FOUND {
+            let mut guarded = change.clone();
+            let (dir, name, expected) = match &mut guarded {
+                Change::Unlink { dir, name, expected } | Change::Rmdir { dir, name, expected } => {
+                    (dir, name, expected)
+                }
+                Change::Rename {
+                    from_dir, from_name, to_dir, to_name, expected: [source, target], ..
+                } => {
+                    *source = self.found_at(caller, *from_dir, from_name).await;
+                    (to_dir, to_name, target)
+                }
+                _ => break,
+            };
+            let may_look_again = *expected == Expected::Anything;
+            if may_look_again {
+                *expected = self.found_at(caller, *dir, name).await;
+            }
+            match self.change(caller, guarded).await?.done() {
+                Err(error) if error.errno() == Errno::Again && may_look_again => {}
+                outcome => return outcome,
+            }
+        }
+        self.change(caller, change).await?.done()
+    }
+
+    /// Whatever fails the look-up will fail the change too, and the rank knows which error comes first.
+    async fn found_at(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Expected {
+        let step = self.step(caller, dir, name).await.ok();
+        Expected::exactly(step.as_ref().map(|step| (step.entry.handle.ino, &step.core)))
     }
 
     pub async fn link(&self, caller: &Caller, file: Handle, dir: Handle, name: &[u8]) -> Result<Reply<Attr>> {

@@ -64,7 +64,7 @@ fn a_loss_is_reported_to_each_directory_that_it_touched_whoever_else_has_been_to
     let [made_in, from_dir, to_dir, untouched] = [5, 6, 7, 8].map(|ino| handle(ino, 0));
     let (from_name, to_name, mode) = (Name::new("a"), Name::new("b"), RenameMode::Replace);
     stage.change(create(made_in, "a"));
-    stage.change(Change::Rename { from_dir, from_name, to_dir, to_name, mode });
+    stage.change(Change::rename((from_dir, from_name), (to_dir, to_name), mode));
     stage.reply_early(0, 0, Outcome::Node(file(9, 0)));
     stage.reply_early(0, 1, Outcome::Done);
     stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });

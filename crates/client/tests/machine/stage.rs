@@ -331,5 +331,5 @@ pub fn create(dir: Handle, name: &str) -> Change {
 }
 
 pub fn unlink(name: &str) -> Change {
-    Change::Unlink { dir: ROOT, name: Name::new(name) }
+    Change::unlink(ROOT, Name::new(name))
 }

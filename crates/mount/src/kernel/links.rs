@@ -8,94 +8,32 @@
 //! - The count was 1, and then another client linked the file. The look-up would mend that, but the kernel drops
 //!   its answer if another thread is busy with the file. Then the unlink gets a [stand-in](super::stand_ins).
 
-use std::{
-    hash::BuildHasher,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
-use parking_lot::Mutex;
-use rankfs_proto::{Counts, Entry, Errno, Kind};
-use rustc_hash::FxBuildHasher;
+use rankfs_proto::{Counts, Entry, Errno, Ino, Kind};
 
-use super::{
-    Kernel, Node, Place,
-    stand_ins::{self, Walk},
-};
+use super::{Kernel, Place};
 use crate::process::{self, UNSEEN};
 
-const SLOTS: usize = 4096;
 /// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
 const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 
-/// What each thread last looked up. An unlink names no inode, but comes right after the lookup of its victim.
-pub(super) struct LastLookups(Box<[Mutex<Option<LastLookup>>]>);
-
-#[derive(Clone, Copy)]
-struct LastLookup {
-    pid: u32,
-    /// A hash of the directory and the name.
-    place: u64,
-    /// The file whose count an unlink of that name would lower.
-    victim: Option<INodeNo>,
-    asked_at: Instant,
-    /// The thread has since asked to remove the name.
-    is_removed: bool,
-}
-
-impl LastLookups {
-    pub fn new() -> LastLookups {
-        LastLookups((0..SLOTS).map(|_| Mutex::default()).collect())
-    }
-
-    /// Returns the file that the thread unlinked after its previous look-up, if it did.
-    fn set(&self, pid: u32, place: Place, victim: Option<INodeNo>, asked_at: Instant) -> Option<INodeNo> {
-        let lookup =
-            LastLookup { pid, place: FxBuildHasher.hash_one(place), victim, asked_at, is_removed: false };
-        let previous = self.0[pid as usize % SLOTS].lock().replace(lookup)?;
-        previous.victim.filter(|_| previous.pid == pid && previous.is_removed)
-    }
-
-    /// The look-up that came before a removal. None if another thread has taken the slot since.
-    fn before_removal(&self, pid: u32, place: Place) -> Option<LastLookup> {
-        let mut slot = self.0[pid as usize % SLOTS].lock();
-        let last =
-            slot.as_mut().filter(|last| (last.pid, last.place) == (pid, FxBuildHasher.hash_one(place)))?;
-        last.is_removed = true;
-        Some(*last)
-    }
-}
-
-/// One unlink, or a rename that may replace a file, from the kernel's request to our answer.
+/// One removal, or a rename that may replace something, from the kernel's request to our answer.
 pub struct Removal<'a> {
     kernel: &'a Kernel,
     pid: u32,
     place: Place<'a>,
+    /// The file whose count the kernel will lower.
     victim: Option<INodeNo>,
+    /// The directory that it will mark as dead.
+    pub directory: Option<Ino>,
     /// When the victim's look-up came, if that is known.
     asked_at: Option<Instant>,
     is_second_walk: bool,
 }
 
 impl Kernel {
-    /// Notes the outcome of a look-up that came at `asked_at`, and says which inode the name is to lead to.
-    pub fn answer_lookup(
-        &self,
-        pid: u32,
-        place: Place,
-        asked_at: Instant,
-        found: Result<Entry, Errno>,
-    ) -> Result<Node, Errno> {
-        let walk = self.stand_ins.walk(pid, place);
-        let file = found.ok().filter(|entry| entry.kind != Kind::Directory);
-        let node = if file.is_some() && walk == Walk::AtTheName { Node::StandIn } else { Node::Shared };
-        let victim = file.filter(|_| node == Node::Shared).map(|entry| self.id(entry.handle.ino));
-        if let Some(unlinked) = self.last_lookups.set(pid, place, victim, asked_at) {
-            self.inodes.with(unlinked, |known| known.links.note_request(pid));
-        }
-        found.map(|_| node).map_err(|errno| stand_ins::errno(errno, walk != Walk::First))
-    }
-
     /// `look_up` finds what has the name. It is run only if the kernel's own look-up has been forgotten.
     pub async fn begin_removal<'a>(
         &'a self,
@@ -104,11 +42,15 @@ impl Kernel {
         look_up: impl Future<Output = Option<Entry>>,
     ) -> Removal<'a> {
         let is_second_walk = self.stand_ins.end(pid);
-        let (victim, asked_at) = match self.last_lookups.before_removal(pid, place) {
-            Some(last) => (last.victim, Some(last.asked_at)),
-            None => (look_up.await.map(|entry| self.id(entry.handle.ino)), None),
+        let (found, asked_at) = match self.last_lookups.before_removal(pid, place) {
+            Some((found, asked_at)) => (found, Some(asked_at)),
+            None => (look_up.await, None),
         };
-        Removal { kernel: self, pid, place, victim, asked_at, is_second_walk }
+        let (victim, directory) = match found {
+            Some(Entry { handle, kind: Kind::Directory }) => (None, Some(handle.ino)),
+            file => (file.map(|file| self.id(file.handle.ino)), None),
+        };
+        Removal { kernel: self, pid, place, victim, directory, asked_at, is_second_walk }
     }
 
     /// For a `stat` that is about to show one link.
@@ -140,17 +82,19 @@ impl Removal<'_> {
 
     /// The request must now be refused with ESTALE.
     pub fn repeat_with_stand_in(self) {
-        self.kernel.stand_ins.expect(self.pid, self.place);
+        if self.pid != UNSEEN {
+            self.kernel.stand_ins.expect(self.pid, self.place);
+        }
     }
 
-    pub async fn run<T>(self, change: impl Future<Output = Result<T, Errno>>) -> Result<T, Errno> {
+    pub async fn run<T>(&self, change: impl Future<Output = Result<T, Errno>>) -> Result<T, Errno> {
         self.with_links(|links| links.uncounted = Some(Uncounted { pid: self.pid, is_touched: false }));
         let outcome = change.await;
         self.with_links(|links| match outcome {
             Ok(_) => links.note_lowering(self.pid),
             Err(_) => links.note_request(self.pid),
         });
-        outcome.map_err(|errno| stand_ins::errno(errno, self.is_second_walk))
+        outcome
     }
 
     fn with_links(&self, act: impl FnOnce(&mut Links)) {
@@ -179,7 +123,7 @@ struct Uncounted {
 
 impl Links {
     /// A thread that asks anything else has finished its unlink.
-    fn note_request(&mut self, pid: u32) {
+    pub fn note_request(&mut self, pid: u32) {
         self.uncounted.take_if(|unlink| unlink.pid == pid && pid != UNSEEN);
     }
 
@@ -246,14 +190,5 @@ mod tests {
         links.note_lowering(2);
         assert!(links.may_be_one(2, before) && links.may_be_one(2, None));
         assert!(!links.may_be_one(2, Some(Instant::now() + 2 * TAKEN_IN_WITHIN)));
-    }
-
-    #[test]
-    fn a_lookup_is_not_taken_for_that_of_another_thread() {
-        let (lookups, place, victim) = (LastLookups::new(), (INodeNo(1), &b"name"[..]), Some(INodeNo(8)));
-        lookups.set(5, place, victim, Instant::now());
-        assert_eq!(lookups.before_removal(5, place).unwrap().victim, victim);
-        assert_eq!(lookups.set(5 + SLOTS as u32, place, None, Instant::now()), None);
-        assert!(lookups.before_removal(5, place).is_none());
     }
 }

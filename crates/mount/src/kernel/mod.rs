@@ -8,6 +8,7 @@
 //! | A file's pages | Old contents after an `open`, a lock or an append | [`pages`] |
 //! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
+//! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
 //! | One place for each directory | ESTALE from `rename` | [`directories`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
 //! | The names of a sealed tree | Space that its removal does not free | [`sealed`] |
@@ -18,6 +19,7 @@ mod directories;
 mod helper;
 mod inodes;
 mod links;
+mod lookups;
 mod pages;
 mod sealed;
 mod sizes;
@@ -35,7 +37,13 @@ use std::{
 use fuser::{INodeNo, InitFlags, Notifier};
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
-use self::{helper::Helper, inodes::Inodes, links::LastLookups, stale::ToldStale, stand_ins::StandIns};
+use self::{
+    helper::Helper,
+    inodes::Inodes,
+    lookups::LastLookups,
+    stale::{Obstacles, ToldStale},
+    stand_ins::StandIns,
+};
 pub use self::{
     helper::{HELPER_COMMAND, HelperLookup, run_helper},
     pages::Version,
@@ -47,6 +55,7 @@ pub struct Kernel {
     last_lookups: LastLookups,
     stand_ins: StandIns,
     told_stale: ToldStale,
+    obstacles: Obstacles,
     helper: Helper,
     notifier: OnceLock<Notifier>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
@@ -72,6 +81,7 @@ pub enum Node {
     /// The one that every caller shares.
     Shared,
     /// A new one with the same attributes. The kernel connects pipes and sockets by inode, so this reaches nobody.
+    /// For a directory, it is the stand-in.
     Private,
     /// One for this name in a sealed tree, whose attributes no change through the file's other names can reach.
     Sealed,
@@ -95,6 +105,7 @@ impl Kernel {
             last_lookups: LastLookups::new(),
             stand_ins: StandIns::default(),
             told_stale: ToldStale::default(),
+            obstacles: Obstacles::default(),
             helper: Helper::new(mount_point),
             notifier: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),

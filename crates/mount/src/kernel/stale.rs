@@ -2,19 +2,22 @@
 //!
 //! If the kernel has just found it by a path, ESTALE makes it walk that path again, and so find whatever has the
 //! name now. It does that only once, and not at all for a descriptor.
+//!
+//! The same error makes it follow a link that another client has put in the way of an `open` with `O_CREAT`.
 
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::{Attr, Counts, Errno, Kind};
+use rankfs_client::{Held, Step};
+use rankfs_proto::{Attr, Counts, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
 
-use super::Kernel;
-use crate::convert;
+use super::{Kernel, Place};
+use crate::{convert, process::UNSEEN};
 
 /// The kernel goes on from one request of a call to the next well within this.
-const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
 
 /// The threads that were just told ESTALE.
 #[derive(Default)]
@@ -26,16 +29,42 @@ impl ToldStale {
     }
 }
 
+/// By thread, what its CREATE has just found at the name, which was no file.
+#[derive(Default)]
+pub(super) struct Obstacles(Mutex<FxHashMap<u32, Obstacle>>);
+
+struct Obstacle {
+    place: (INodeNo, Name),
+    found: Step,
+    found_at: Instant,
+    _held: Held,
+}
+
 impl Kernel {
+    /// For a CREATE that is about to fail with ESTALE.
+    pub fn note_obstacle(&self, pid: u32, place: (INodeNo, Name), found: Step, _held: Held) {
+        let mut obstacles = self.obstacles.0.lock();
+        obstacles.retain(|_, obstacle| obstacle.found_at.elapsed() < NEXT_REQUEST_WITHIN);
+        if pid != UNSEEN {
+            obstacles.insert(pid, Obstacle { place, found, found_at: Instant::now(), _held });
+        }
+    }
+
+    /// What to answer a look-up with if the name has gone again. It was there during this very call. If the kernel
+    /// found nothing it would ask to create once more, and could meet another link with no walk left.
+    pub fn take_obstacle(&self, pid: u32, place: Place, asked_at: Instant) -> Option<Step> {
+        let mut obstacles = self.obstacles.0.lock();
+        obstacles.get(&pid).filter(|obstacle| (obstacle.place.0, &*obstacle.place.1) == place)?;
+        obstacles.remove(&pid).filter(|it| asked_at < it.found_at + NEXT_REQUEST_WITHIN).map(|it| it.found)
+    }
+
     /// The error with which to fail a request of this thread.
     pub fn answer_error(&self, pid: u32, errno: Errno) -> fuser::Errno {
         self.stand_ins.note_error(pid);
         if errno == Errno::Stale {
+            self.note_no_rename(pid);
             let mut told = self.told_stale.0.lock();
             told.retain(|_, at| at.elapsed() < NEXT_REQUEST_WITHIN);
-            if told.remove(&pid).is_some() {
-                return fuser::Errno::ENOENT;
-            }
             told.insert(pid, Instant::now());
         }
         convert::errno(errno)

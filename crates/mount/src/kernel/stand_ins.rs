@@ -1,31 +1,28 @@
-//! Lets the kernel remove a name without counting that against its file.
+//! Lets the kernel remove a name without holding that against the inode that it has looked up.
 //!
-//! No notice sets the kernel's link count, so one that [may be too low](super::links) cannot be raised. Instead
-//! the removal is refused with ESTALE, at which the kernel walks the path again. This time it is given a *stand-in*
-//! for the file: a node id that is good for nothing else, and whose count does not matter.
+//! After a removal it takes one from a file's link count, which [may be too low](super::links) already. And it marks a
+//! directory as dead for good, even if another client has moved that away and the rank has removed its successor. No
+//! notice undoes either. So such a removal is refused with ESTALE, at which the kernel walks the path again. This time
+//! it is given a *stand-in*: a node id of its own, to which it may do what it likes.
+//!
+//! A file's stand-in is good for nothing else. If some other call gets one, it fails with ESTALE and walks again.
+//! A directory's works, since the path may also lead through it.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::{Errno, Name};
+use rankfs_proto::{Kind, Name};
 use rustc_hash::FxHashMap;
 
-use super::Place;
+use super::{Place, stale::NEXT_REQUEST_WITHIN};
 use crate::process;
 
 /// Each time that this many removals have been refused, threads that have gone are forgotten.
 const SWEEP_EVERY: usize = 4096;
-
-/// How far a thread is with the paths of its call.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Walk {
-    First,
-    /// It may be walking again, after its removal was refused.
-    Second,
-    /// It is walking again, and has come to the name that it means to remove.
-    AtTheName,
-}
 
 #[derive(Default)]
 pub(super) struct StandIns {
@@ -34,11 +31,13 @@ pub(super) struct StandIns {
     refusals: AtomicUsize,
 }
 
-enum Refusal {
-    /// The thread is walking its path again, to remove this name.
-    Retrying(INodeNo, Name),
-    /// It has had an error since, so it may be in another call by now.
-    MayHaveEnded,
+struct Refusal {
+    dir: INodeNo,
+    name: Name,
+    /// The thread has had an error since, so it may be in another call by now.
+    has_failed: bool,
+    /// When it first had an error or a stand-in. After either, its call can end with no word to us.
+    in_doubt_since: Option<Instant>,
 }
 
 impl StandIns {
@@ -47,31 +46,32 @@ impl StandIns {
         if self.refusals.fetch_add(1, Relaxed).is_multiple_of(SWEEP_EVERY) {
             refused.retain(|&pid, _| process::exists(pid));
         }
-        refused.insert(pid, Refusal::Retrying(dir, Name::new(name)));
+        refused.insert(pid, Refusal { dir, name: Name::new(name), has_failed: false, in_doubt_since: None });
     }
 
-    pub fn walk(&self, pid: u32, place: Place) -> Walk {
-        match self.refused.lock().get(&pid) {
-            None => Walk::First,
-            Some(Refusal::Retrying(dir, name)) if (*dir, &**name) == place => Walk::AtTheName,
-            Some(_) => Walk::Second,
-        }
+    /// Whether the thread is walking again, and has come to the name that it means to remove.
+    pub fn is_due(&self, pid: u32, place: Place, kind: Kind) -> bool {
+        let mut refused = self.refused.lock();
+        let Some(refusal) = refused.get_mut(&pid).filter(|it| (it.dir, &*it.name) == place) else {
+            return false;
+        };
+        let is_recent =
+            refusal.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < NEXT_REQUEST_WITHIN;
+        if kind == Kind::Directory { is_recent } else { !refusal.has_failed }
     }
 
-    /// After an error we no longer know where the thread is. Its call may have ended, and then a stand-in would go to
-    /// some later call that needs the real file, so it gets none. Or the kernel may still be on its second walk, as it
+    /// After an error we no longer know where the thread is. Its call may have ended, and then a file's stand-in would go
+    /// to some later call that needs the real file, so it gets none. Or the kernel may still be on its second walk, as it
     /// is when a name that it had cached fails. It would not walk a third time, so we must not refuse it again either.
     pub fn note_error(&self, pid: u32) {
-        self.refused.lock().entry(pid).and_modify(|refusal| *refusal = Refusal::MayHaveEnded);
+        if let Some(refusal) = self.refused.lock().get_mut(&pid) {
+            refusal.has_failed = true;
+            refusal.in_doubt_since.get_or_insert_with(Instant::now);
+        }
     }
 
     /// The thread's removal has come. Says whether this may be its second walk.
     pub fn end(&self, pid: u32) -> bool {
         self.refused.lock().remove(&pid).is_some()
     }
-}
-
-/// The kernel walks no third time, so on a second walk a directory that has been purged is simply gone.
-pub(super) fn errno(errno: Errno, is_second_walk: bool) -> Errno {
-    if errno == Errno::Stale && is_second_walk { Errno::NotFound } else { errno }
 }

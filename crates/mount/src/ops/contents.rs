@@ -112,8 +112,6 @@ impl Call {
                 }
                 Ok((Found::new(dir, name, attr), open))
             }
-            // The kernel must look the name up again, and follow it.
-            Err(Errno::Again) => Err(Errno::Stale),
             Err(errno) => Err(errno),
         }
     }

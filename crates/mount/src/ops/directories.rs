@@ -25,7 +25,8 @@ impl ListingShares {
 
 impl Call {
     pub async fn opendir(self, id: INodeNo) -> Result<OpenDirectory> {
-        let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await?;
+        let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
+        let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         Ok(OpenDirectory::new(directory.sharing(self.mount.listing_shares.of(self.caller.uid))))
     }
 

@@ -11,10 +11,11 @@ use rankfs_proto::{
     ops::NewNode,
 };
 
+use super::OpenFile;
 use crate::{
-    kernel::{Found, HelperLookup, Node},
+    kernel::{Found, HelperLookup, Node, Place},
     process,
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 impl Call {
@@ -24,8 +25,20 @@ impl Call {
         if let Some(wanted) = kernel.helper_lookup(self.caller.uid, (dir, &name)) {
             return self.lookup_for_helper(wanted, dir, name).await;
         }
-        let step = self.mount.client.step(&self.caller, self.handle(dir)?, &name).await.map_err(Errno::from);
-        let mut node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, step.map(|step| step.entry))?;
+        let mut step =
+            self.mount.client.step(&self.caller, self.handle(dir)?, &name).await.map_err(Errno::from);
+        if let (Some(obstacle), Err(Errno::NotFound)) =
+            (kernel.take_obstacle(self.pid, (dir, &name), asked_at), step)
+        {
+            step = Ok(obstacle);
+        }
+        let entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
+        let has_moved = match entry.ok().and_then(|entry| kernel.same_inode_at(self.pid, (dir, &name), entry))
+        {
+            Some((other_dir, other_name)) => !self.are_links([(other_dir, &other_name), (dir, &name)]).await,
+            None => false,
+        };
+        let mut node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, has_moved)?;
         let (handle, mut core) = step.map(|step| (step.entry.handle, step.core))?;
         match core.kind {
             Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
@@ -35,6 +48,26 @@ impl Call {
             _ => {}
         }
         Ok(Found { dir, name, handle, core, counts: None, node })
+    }
+
+    /// Whether one file has both names at once. A rename between the two looks would have changed its ctime.
+    async fn are_links(&self, [one, other]: [Place<'_>; 2]) -> bool {
+        let look = async |(dir, name): Place<'_>| {
+            let attr = self.mount.client.lookup(&self.caller, self.handle(dir).ok()?, name).await.ok()?;
+            (attr.core.kind != Kind::Directory && attr.counts.links > 1)
+                .then_some((attr.handle.ino, attr.counts.ctime))
+        };
+        let first = look(one).await;
+        first.is_some() && first == look(other).await
+    }
+
+    /// For the error of a request about a name. Only what has been removed is ever purged, and a disk finds nothing in
+    /// a removed directory. Nothing is removed from a snapshot, so there the error means something else.
+    pub(super) fn gone_if_stale(&self, error: impl Into<Errno>) -> Errno {
+        match error.into() {
+            Errno::Stale if self.mount.client.snapshot().is_none() => Errno::NotFound,
+            errno => errno,
+        }
     }
 
     async fn lookup_for_helper(&self, wanted: HelperLookup, dir: INodeNo, name: Name) -> Result<Found> {
@@ -75,15 +108,40 @@ impl Call {
     }
 
     pub async fn make(self, dir: INodeNo, name: Name, node: NewNode) -> Result<Found> {
-        let attr = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await?.outcome;
-        Ok(Found::new(dir, name, attr))
+        let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
+        Ok(Found::new(dir, name, made.map_err(|error| self.gone_if_stale(error))?.outcome))
+    }
+
+    /// A CREATE can be answered only with a file. If another client has given the name to something else since the
+    /// kernel looked, the kernel must look again.
+    pub async fn create_or_follow(
+        self,
+        dir: INodeNo,
+        name: Name,
+        mode: u16,
+        flags: i32,
+    ) -> Result<(Found, OpenFile)> {
+        let Shared { client, kernel, .. } = &*self.mount;
+        loop {
+            match self.clone().create(dir, name.clone(), mode, flags).await {
+                Err(Errno::Again) => {}
+                created => return created.map_err(|errno| self.gone_if_stale(errno)),
+            }
+            if let Ok(step) = client.step(&self.caller, self.handle(dir)?, &name).await
+                && step.entry.kind != Kind::File
+            {
+                kernel.note_obstacle(self.pid, (dir, name), step, client.hold(step.entry.handle.ino));
+                return Err(Errno::Stale);
+            }
+        }
     }
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
         let file = self.handle(id)?;
-        self.check_protected_link(file).await?;
+        self.check_protected_link(file).await.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.files.commit(file.ino).await;
-        let attr = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await?.outcome;
+        let linked = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await;
+        let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
         Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr).await))
     }
 

@@ -1,8 +1,11 @@
 //! Removing and replacing names.
 
 use fuser::{INodeNo, RenameFlags};
-use rankfs_client::Reply;
-use rankfs_proto::{Errno, Name, access::WRITE, ops::RenameMode};
+use rankfs_proto::{
+    Errno, Name,
+    access::WRITE,
+    ops::{Change, Expected, RenameMode},
+};
 
 use crate::{
     kernel::Place,
@@ -12,18 +15,21 @@ use crate::{
 #[derive(PartialEq, Eq)]
 pub enum Unlinked {
     Yes,
-    /// Nothing was done. The kernel is to come again, with a stand-in for the file.
+    /// Nothing was done. The kernel is to come again, and be given a stand-in.
     NotYet,
 }
 
 impl Call {
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
-        self.unlinking((dir, &name), self.mount.client.unlink(&self.caller, self.handle(dir)?, &name)).await
+        let handle = self.handle(dir)?;
+        self.unlinking((dir, &name), |expected| Change::Unlink { dir: handle, name: name.clone(), expected })
+            .await
     }
 
-    pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<()> {
-        self.mount.client.rmdir(&self.caller, self.handle(dir)?, &name).await?;
-        Ok(())
+    pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
+        let handle = self.handle(dir)?;
+        self.unlinking((dir, &name), |expected| Change::Rmdir { dir: handle, name: name.clone(), expected })
+            .await
     }
 
     pub async fn rename(
@@ -40,10 +46,20 @@ impl Call {
         };
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
         self.mount.files.commit_named(&self.caller, source).await;
-        let rename = self.mount.client.rename(&self.caller, source, target, mode);
+        let rename = |replaced| Change::Rename {
+            from_dir: source.0,
+            from_name: from.1.clone(),
+            to_dir: target.0,
+            to_name: to.1.clone(),
+            mode,
+            expected: [Expected::Anything, replaced],
+        };
         let unlinked = match mode {
             RenameMode::Replace => self.unlinking((to.0, &to.1), rename).await?,
-            _ => rename.await.map(|_| Unlinked::Yes)?,
+            _ => {
+                self.mount.kernel.note_no_rename(self.pid);
+                self.change_names(rename(Expected::Anything)).await.map(|()| Unlinked::Yes)?
+            }
         };
         if unlinked == Unlinked::Yes {
             self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
@@ -51,12 +67,13 @@ impl Call {
         Ok(unlinked)
     }
 
-    /// Runs a change that takes this name from the file that has it, if any.
-    async fn unlinking(
-        &self,
-        place: Place<'_>,
-        change: impl Future<Output = rankfs_client::Result<Reply<()>>>,
-    ) -> Result<Unlinked> {
+    async fn change_names(&self, change: Change) -> Result<()> {
+        let changed = self.mount.client.change_as_found(&self.caller, change).await;
+        changed.map(drop).map_err(|error| self.gone_if_stale(error))
+    }
+
+    /// Runs a change that takes this name from whatever has it. `change` is told what that must be.
+    async fn unlinking(&self, place: Place<'_>, change: impl FnOnce(Expected) -> Change) -> Result<Unlinked> {
         let look_up = async {
             Some(self.mount.client.step(&self.caller, self.handle(place.0).ok()?, place.1).await.ok()?.entry)
         };
@@ -67,7 +84,15 @@ impl Call {
             removal.repeat_with_stand_in();
             return Ok(Unlinked::NotYet);
         }
-        removal.run(async { Ok(change.await?) }).await.map(|_| Unlinked::Yes)
+        // A directory has no contents, so its version never rises.
+        let expected = removal.directory.map_or(Expected::Anything, |ino| Expected::Node(ino, 0));
+        match removal.run(self.change_names(change(expected))).await {
+            Err(Errno::Again) => {
+                removal.repeat_with_stand_in();
+                Ok(Unlinked::NotYet)
+            }
+            outcome => outcome.map(|()| Unlinked::Yes),
+        }
     }
 
     /// A stand-in makes the kernel drop the file's own entry, and whatever is mounted on it. Not everyone may do that.

@@ -9,7 +9,7 @@ use super::FOR_GOOD;
 use crate::{
     answer::{Answer, GENERATION, NO_CACHING, remember},
     convert,
-    kernel::{Found, Role, SealedNode},
+    kernel::{Found, Node, Role, SealedNode},
     serve::{Call, Result, Shared},
 };
 
@@ -34,6 +34,7 @@ impl Call {
         }
         let found = self.clone().lookup(dir, name).await?;
         Ok(match found.core.seal {
+            _ if found.node != Node::Shared => Lookup::Ordinary(found),
             Seal::Permanent => Lookup::Permanent(found),
             Seal::Top => Lookup::Sealed(dir, found.name, self.top_node(found.handle, found.core).await?),
             _ => Lookup::Ordinary(found),

@@ -14,12 +14,16 @@ mod write;
 mod xattr;
 
 use rankfs_proto::{
-    Caller, Ino,
+    Caller, Errno, Ino,
     block::Place,
-    ops::{Change, Outcome},
+    ops::{Change, Expected, Outcome},
 };
 
-use crate::{rows::SessionNo, stop::Step, view::View};
+use crate::{
+    rows::SessionNo,
+    stop::{Step, require},
+    view::{Node, View},
+};
 pub use xattr::{Xattrs, check_namespace};
 
 /// Who asks for a change.
@@ -37,10 +41,10 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
     let caller = author.caller;
     match change {
         Change::Make { dir, name, node } => make::make(view, author, dir.ino, name, node),
-        Change::Unlink { dir, name } => unlink::unlink(view, caller, dir.ino, name),
-        Change::Rmdir { dir, name } => rmdir::rmdir(view, caller, dir.ino, name),
-        Change::Rename { from_dir, from_name, to_dir, to_name, mode } => {
-            rename::rename(view, caller, (from_dir.ino, from_name), (*to_dir, to_name), *mode)
+        Change::Unlink { dir, name, expected } => unlink::unlink(view, caller, dir.ino, name, *expected),
+        Change::Rmdir { dir, name, expected } => rmdir::rmdir(view, caller, dir.ino, name, *expected),
+        Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected } => {
+            rename::rename(view, caller, (from_dir.ino, from_name), (*to_dir, to_name), *mode, *expected)
         }
         Change::Link { file, dir, name } => link::link(view, caller, *file, dir.ino, name),
         Change::SetAttr { node, set } => setattr::setattr(view, author, node.ino, set),
@@ -55,4 +59,9 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
         Change::Seal { node, step } => seal::seal(view, author, node.ino, step),
         Change::Spread { dir, on } => placement::spread(view, dir.ino, *on),
     }
+}
+
+/// To be returned last. Any other refusal is true of whatever has the name, and spares the client a second try.
+fn check_expected(expected: Expected, found: Option<&Node>) -> Step<()> {
+    require(expected.is_met_by(found.map(|node| (node.ino, node.core()))), Errno::Again)
 }

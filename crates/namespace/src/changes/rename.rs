@@ -4,10 +4,10 @@ use rankfs_proto::{
     Caller, Errno, Handle, Ino, Name,
     access::WRITE,
     mark,
-    ops::{Outcome, RenameMode},
+    ops::{Expected, Outcome, RenameMode},
 };
 
-use super::rmdir::remove_empty;
+use super::{check_expected, rmdir::remove_empty};
 use crate::{
     rows::Key,
     stop::{Step, require},
@@ -20,6 +20,7 @@ pub fn rename(
     (from_dir, from_name): (Ino, &Name),
     (to_dir, to_name): (Handle, &Name),
     mode: RenameMode,
+    expected: [Expected; 2],
 ) -> Step<Outcome> {
     let from = view.home(from_dir)?;
     from.check_search(caller, from_name)?;
@@ -32,6 +33,8 @@ pub fn rename(
     to.check_search(caller, to_name)?;
     let source = view.child(&from, from_name)?.ok_or(Errno::NotFound)?;
     let target = view.child(&to, to_name)?;
+    let as_expected =
+        check_expected(expected[0], Some(&source)).and(check_expected(expected[1], target.as_ref()));
     let exchange = mode == RenameMode::Exchange;
     require(target.is_none() || mode != RenameMode::NoReplace, Errno::Exists)?;
     require(target.is_some() || !exchange, Errno::NotFound)?;
@@ -40,7 +43,7 @@ pub fn rename(
     if let Some(target) = &target {
         check_not_above(view, target, &to, &from, if exchange { Errno::Invalid } else { Errno::NotEmpty })?;
         if target.ino == source.ino {
-            return Ok(Outcome::Done);
+            return as_expected.map(|()| Outcome::Done);
         }
     }
     check_permissions(caller, (&from, &source), (&to, target.as_ref()), exchange)?;
@@ -49,7 +52,7 @@ pub fn rename(
         Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
         target => replace(view, (&from, from_name, source), (&to, to_name, target))?,
     }
-    Ok(Outcome::Done)
+    as_expected.map(|()| Outcome::Done)
 }
 
 fn swap(

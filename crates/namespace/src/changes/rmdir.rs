@@ -1,22 +1,27 @@
 //! rmdir.
 
-use rankfs_proto::{Caller, Errno, Ino, Name, ops::Outcome};
+use rankfs_proto::{
+    Caller, Errno, Ino, Name,
+    ops::{Expected, Outcome},
+};
 
+use super::check_expected;
 use crate::{
     stop::{Step, require},
     view::{Node, View},
 };
 
-pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Outcome> {
+pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected: Expected) -> Step<Outcome> {
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     let victim = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
     dir.check_remove(caller, &victim)?;
+    let as_expected = check_expected(expected, Some(&victim));
 
     remove_empty(view, victim)?;
     view.set_entry(&dir, name, None)?;
     view.count_entries(&dir, -1, -1)?;
-    Ok(Outcome::Done)
+    as_expected.map(|()| Outcome::Done)
 }
 
 /// Ends a directory that is about to lose its name.

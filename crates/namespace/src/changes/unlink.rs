@@ -1,13 +1,17 @@
 //! unlink. The inode stays until a census finds that nobody has it open.
 
-use rankfs_proto::{Caller, Errno, Ino, Name, ops::Outcome};
+use rankfs_proto::{
+    Caller, Errno, Ino, Name,
+    ops::{Expected, Outcome},
+};
 
+use super::check_expected;
 use crate::{
     stop::{Step, require},
     view::View,
 };
 
-pub fn unlink(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<Outcome> {
+pub fn unlink(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected: Expected) -> Step<Outcome> {
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     let file = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
@@ -17,5 +21,5 @@ pub fn unlink(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<O
     view.count_links(&file, -1)?;
     view.set_entry(&dir, name, None)?;
     view.count_entries(&dir, -1, 0)?;
-    Ok(Outcome::Done)
+    check_expected(expected, Some(&file)).map(|()| Outcome::Done)
 }

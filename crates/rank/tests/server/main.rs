@@ -193,7 +193,7 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only
     let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
     for expected_seconds in [45..66, 0..18] {
         let make = Change::Make { dir, name: name.clone(), node: node.clone() };
-        for (change, id) in [make, Change::Unlink { dir, name: name.clone() }].into_iter().zip(&mut ids) {
+        for (change, id) in [make, Change::unlink(dir, name.clone())].into_iter().zip(&mut ids) {
             let (acked, released) = Default::default();
             rig.say(
                 honest,

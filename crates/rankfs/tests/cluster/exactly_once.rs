@@ -15,7 +15,7 @@ pub async fn a_retry_gets_the_original_result_after_takeovers_and_a_checkpoint(c
     fs.client().close().await.unwrap();
 
     // Run again, each of these would end differently.
-    let unlink = |name| Change::Unlink { dir, name: Name::new(name) };
+    let unlink = |name| Change::unlink(dir, Name::new(name));
     let changes = [unlink("kept"), make(dir, "kept"), make(dir, "gone"), make(dir, "gone"), unlink("gone")];
     let token = rand::random();
     let run_all = async |cluster: &Harness, attempt| {

@@ -118,12 +118,12 @@ impl Upheavals {
             }
             (Kind::MoveFile, Some(from_dir)) => {
                 let (from_name, to_name, mode) = (name.clone(), name, RenameMode::Replace);
-                let rename = change(Change::Rename { from_dir, from_name, to_dir, to_name, mode });
+                let rename = change(Change::rename((from_dir, from_name), (to_dir, to_name), mode));
                 self.rename = Some((cluster.submit(self.administrator, rename), file, to_dir));
             }
             (Kind::RemoveFile, Some(dir)) => {
                 files.all[file].directory = None;
-                cluster.submit(self.administrator, change(Change::Unlink { dir, name }));
+                cluster.submit(self.administrator, change(Change::unlink(dir, name)));
             }
             (Kind::MoveFile | Kind::RemoveFile, None) => {}
             (Kind::CutOffFromStore, _) => {

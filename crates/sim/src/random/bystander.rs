@@ -46,7 +46,7 @@ impl Bystander {
             );
         }
         let (dir, name) = (self.dir, Name::new("job"));
-        let next = if self.exists { Change::Unlink { dir, name } } else { make(dir, &*name, Kind::File) };
+        let next = if self.exists { Change::unlink(dir, name) } else { make(dir, &*name, Kind::File) };
         (self.last, self.exists) = (Some(cluster.submit(self.client, change(next))), !self.exists);
     }
 }

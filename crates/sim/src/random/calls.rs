@@ -84,16 +84,16 @@ impl Choices<'_> {
             Kind::Mkdir => make(self.dir(), &*self.name(), NodeKind::Directory),
             Kind::Unlink => {
                 let (dir, name) = self.taken_name(false);
-                Change::Unlink { dir, name }
+                Change::unlink(dir, name)
             }
             Kind::Rmdir => {
                 let (dir, name) = self.taken_name(true);
-                Change::Rmdir { dir, name }
+                Change::rmdir(dir, name)
             }
             Kind::Rename | Kind::MoveDirectory => self.rename(kind == Kind::MoveDirectory),
             Kind::SwapDirectories => {
                 let [(from_dir, from_name), (to_dir, to_name)] = [true; 2].map(|it| self.taken_name(it));
-                Change::Rename { from_dir, from_name, to_dir, to_name, mode: RenameMode::Exchange }
+                Change::rename((from_dir, from_name), (to_dir, to_name), RenameMode::Exchange)
             }
             Kind::Link => Change::Link { file: self.file(), dir: self.dir(), name: self.name() },
             Kind::ChmodDirectory => {
@@ -170,7 +170,7 @@ impl Choices<'_> {
             RenameMode::NoReplace,
             RenameMode::Exchange,
         ];
-        Change::Rename { from_dir, from_name, to_dir, to_name, mode: self.dice.one_of(&modes) }
+        Change::rename((from_dir, from_name), (to_dir, to_name), self.dice.one_of(&modes))
     }
 
     fn attributes(&mut self) -> SetAttr {

@@ -119,13 +119,7 @@ fn set_scene(cluster: &mut Cluster) -> (Targets, Handle) {
 /// Moves two of the hostile client's directories out of its path, while it works in them.
 fn expel(cluster: &mut Cluster, targets: &Targets) -> CallId {
     let (from_dir, to_dir, name) = (targets.homes[0], Handle::ROOT, Name::new("leaving"));
-    let rename = Change::Rename {
-        from_dir,
-        from_name: name.clone(),
-        to_dir,
-        to_name: name,
-        mode: RenameMode::NoReplace,
-    };
+    let rename = Change::rename((from_dir, name.clone()), (to_dir, name), RenameMode::NoReplace);
     cluster.submit(ADMIN, change(rename))
 }
 

@@ -101,7 +101,7 @@ impl Known {
                 self.meet(*dir, name, attr.handle, attr.core.kind, dice);
             }
             (
-                Change::Unlink { dir, name } | Change::Rmdir { dir, name },
+                Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. },
                 Outcome::Done | Outcome::Error(Errno::NotFound),
             ) => {
                 self.unname(*dir, name);

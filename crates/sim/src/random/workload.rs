@@ -303,7 +303,7 @@ impl Workload {
 fn look_at_an_exchange(cluster: &mut Cluster, call: CallId) {
     let record = &cluster.history.records[call];
     let (client, Call::Change { change, .. }) = (record.client, record.call.clone()) else { return };
-    if let Change::Rename { from_dir, from_name, to_dir, to_name, mode: RenameMode::Exchange } = change {
+    if let Change::Rename { from_dir, from_name, to_dir, to_name, mode: RenameMode::Exchange, .. } = change {
         for (dir, name) in [(from_dir, from_name), (to_dir, to_name)] {
             cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::Step { dir, name } });
         }

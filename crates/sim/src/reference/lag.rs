@@ -39,8 +39,8 @@ pub fn names_in(change: &Change) -> Vec<(Ino, Name)> {
     match change {
         Change::Make { dir, name, .. }
         | Change::Link { dir, name, .. }
-        | Change::Unlink { dir, name }
-        | Change::Rmdir { dir, name } => vec![(dir.ino, name.clone())],
+        | Change::Unlink { dir, name, .. }
+        | Change::Rmdir { dir, name, .. } => vec![(dir.ino, name.clone())],
         Change::Rename { from_dir, from_name, to_dir, to_name, .. } => {
             vec![(from_dir.ino, from_name.clone()), (to_dir.ino, to_name.clone())]
         }

@@ -169,11 +169,21 @@ impl FileSystem {
             Change::Link { file, dir, name } => {
                 self.object_to_link(objections, caller, file.ino, dir.ino, name)
             }
-            Change::Unlink { dir, name } => self.object_to_removal(objections, caller, dir.ino, name, false),
-            Change::Rmdir { dir, name } => self.object_to_removal(objections, caller, dir.ino, name, true),
-            Change::Rename { from_dir, from_name, to_dir, to_name, mode } => {
+            Change::Unlink { dir, name, expected } | Change::Rmdir { dir, name, expected } => {
+                self.object_to_removal(
+                    objections,
+                    caller,
+                    dir.ino,
+                    name,
+                    matches!(change, Change::Rmdir { .. }),
+                );
+                self.object_to_surprise(objections, (dir.ino, name), *expected);
+            }
+            Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected } => {
                 let (from, to) = ((from_dir.ino, from_name), (to_dir.ino, to_name));
                 self.object_to_rename(objections, caller, from, to, *mode);
+                self.object_to_surprise(objections, from, expected[0]);
+                self.object_to_surprise(objections, to, expected[1]);
             }
             Change::SetAttr { node, .. }
             | Change::SetXattr { node, .. }
@@ -208,11 +218,11 @@ impl FileSystem {
                 self.attach(dir.ino, name, file.ino);
                 Some(file.ino)
             }
-            Change::Unlink { dir, name } | Change::Rmdir { dir, name } => {
+            Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. } => {
                 self.remove(dir.ino, name);
                 None
             }
-            Change::Rename { from_dir, from_name, to_dir, to_name, mode } => {
+            Change::Rename { from_dir, from_name, to_dir, to_name, mode, .. } => {
                 self.rename((from_dir.ino, from_name), (to_dir.ino, to_name), *mode);
                 None
             }

@@ -4,7 +4,7 @@ use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, Name,
     access::{EXECUTE, WRITE},
     attr::STICKY,
-    ops::{NewNode, RenameMode},
+    ops::{Expected, NewNode, RenameMode},
 };
 
 use super::{FileSystem, Node, Objections};
@@ -79,6 +79,17 @@ impl FileSystem {
             Some((_, node)) => object_to_replacing(objections, node, rmdir),
             None => objections.raise(true, Errno::NotFound),
         }
+    }
+
+    pub(super) fn object_to_surprise(
+        &self,
+        objections: &mut Objections,
+        (dir, name): Place,
+        expected: Expected,
+    ) {
+        let ino = self.get(dir).and_then(|dir| dir.entries.get(name));
+        let found = ino.and_then(|&ino| Some((ino, &self.get(ino)?.core)));
+        objections.raise(!expected.is_met_by(found), Errno::Again);
     }
 
     pub(super) fn object_to_rename(

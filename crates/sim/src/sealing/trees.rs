@@ -209,14 +209,14 @@ impl Trees {
         let (mode, byte) = (0o700 | dice.below(0o100) as u16, Bytes::from(vec![dice.any() as u8]));
         Some(match dice.below(12) {
             0 => make(dir, &*name, dice.one_of(&[Kind::File, Kind::Directory])),
-            1 => Change::Unlink { dir, name },
-            2 => Change::Rmdir { dir, name },
+            1 => Change::unlink(dir, name),
+            2 => Change::rmdir(dir, name),
             3 => {
                 let mode = dice.one_of(&[RenameMode::Replace, RenameMode::Exchange]);
-                Change::Rename { from_dir: dir, from_name: name, to_dir, to_name, mode }
+                Change::rename((dir, name), (to_dir, to_name), mode)
             }
             4 => Change::Link { file: file?, dir: dice.one_of(&[dir, self.outside, self.outside]), name },
-            5 => Change::Unlink { dir: self.outside, name },
+            5 => Change::unlink(self.outside, name),
             6 => Change::SetAttr { node, set: SetAttr { mode: Some(mode), ..SetAttr::default() } },
             7 => Change::SetAttr {
                 node: file?,

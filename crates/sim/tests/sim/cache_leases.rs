@@ -158,7 +158,7 @@ fn a_dead_client_holds_up_no_change_of_a_directory_for_long() {
         let changes = [
             chmod(dir, 0o700),
             rename((parent, "dir"), (elsewhere, "dir")),
-            Change::Rmdir { dir: parent, name: Name::new("dir") },
+            Change::rmdir(parent, Name::new("dir")),
         ];
         let change = scene.begin(B, changes[kind].clone());
         assert!(read_throughout(&mut scene, &read, change) < millis(1300));

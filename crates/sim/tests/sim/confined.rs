@@ -47,7 +47,7 @@ fn an_open_file_stays_writable_when_its_directory_has_been_purged() {
     let file = scene.by(tenant).make(dir, "scratch", Kind::File);
     scene.by(tenant).open(file);
     scene.by(tenant).change(unlink(dir, "scratch"));
-    scene.by(tenant).change(Change::Rmdir { dir: inside, name: Name::new("tmp") });
+    scene.by(tenant).change(Change::rmdir(inside, Name::new("tmp")));
     scene.run_for(seconds(30));
     assert_writable(&mut scene, tenant, file);
     scene.end();

@@ -214,7 +214,7 @@ fn an_rmdir_at_a_boundary_and_a_link_into_that_directory_do_not_both_succeed() {
     let prepare = |scene: &mut Scene| {
         let (d1, d2) = (scene.dirs[1], scene.dirs[2]);
         let file = scene.by(B).make(d2, "f", Kind::File);
-        [Change::Rmdir { dir: Handle::ROOT, name: Name::new("d1") }, link(file, d1, "f")]
+        [Change::rmdir(Handle::ROOT, Name::new("d1")), link(file, d1, "f")]
     };
     race(prepare, |outcomes| {
         assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Outcome::Error(_))).count(), 1)

@@ -2,9 +2,9 @@
 
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
-    Handle, Kind, Name, RankId,
+    Errno, Handle, Kind, Name, RankId,
     control::Action,
-    ops::{Change, Outcome},
+    ops::{Change, Expected, Outcome, RenameMode, SetAttr},
 };
 use rankfs_sim::dice::seconds;
 
@@ -110,7 +110,7 @@ fn an_open_directory_outlives_a_migration_and_its_name() {
     scene.by(B).change(Change::Move { dir, to: 1, pinned: true });
     scene.by(B).await_move(dir, 1);
     let parent = scene.dirs[0];
-    assert_eq!(scene.by(B).change(Change::Rmdir { dir: parent, name: Name::new("own1") }), Outcome::Done);
+    assert_eq!(scene.by(B).change(Change::rmdir(parent, Name::new("own1"))), Outcome::Done);
     stays_open(scene, open);
 }
 
@@ -151,4 +151,36 @@ fn a_census_from_before_a_drain_does_not_purge_an_inherited_stub() {
 fn retire(scene: &mut Scene, rank: RankId, heir: RankId) {
     scene.order(Action::Drain { rank, heir });
     scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&rank));
+}
+
+/// As a killed job's would, each arrives after its rerun has made, rewritten or replaced what it had looked up.
+#[test]
+fn a_removal_or_a_rename_takes_only_what_it_expects() {
+    let mut scene = Scene::new(2, 0);
+    let (dir, far) = (scene.dirs[0], scene.dirs[1]);
+    let [old, new] = ["old", "new"].map(|name| scene.by(B).make(dir, name, Kind::File));
+    let (sub, there) =
+        (scene.by(B).make(dir, "sub", Kind::Directory), scene.by(B).make(far, "there", Kind::File));
+    scene.by(B).change(Change::SetAttr { node: new, set: SetAttr { size: Some(1), ..SetAttr::default() } });
+    let as_made = |node: Handle| Expected::Node(node.ino, 0);
+    let unlink = |expected| Change::Unlink { dir, name: Name::new("new"), expected };
+    let rmdir = |expected| Change::Rmdir { dir, name: Name::new("sub"), expected };
+    let rename = |expected| {
+        let (from_name, to_name, mode) = (Name::new("old"), Name::new("there"), RenameMode::Replace);
+        Change::Rename { from_dir: dir, from_name, to_dir: far, to_name, mode, expected }
+    };
+    for late in [
+        unlink(as_made(old)),
+        unlink(as_made(new)),
+        rmdir(as_made(old)),
+        rename([as_made(new), as_made(there)]),
+        rename([as_made(old), as_made(new)]),
+        rename([as_made(old), Expected::Nothing]),
+    ] {
+        assert_eq!(scene.by(A).change(late), Outcome::Error(Errno::Again));
+    }
+    for timely in [unlink(Expected::Node(new.ino, 1)), rmdir(as_made(sub)), rename([old, there].map(as_made))]
+    {
+        assert_eq!(scene.by(A).change(timely), Outcome::Done);
+    }
 }

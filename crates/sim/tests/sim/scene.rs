@@ -63,13 +63,7 @@ impl Drop for Scene {
 }
 
 pub fn rename((from_dir, from): (Handle, &str), (to_dir, to): (Handle, &str)) -> Change {
-    Change::Rename {
-        from_dir,
-        from_name: Name::new(from),
-        to_dir,
-        to_name: Name::new(to),
-        mode: RenameMode::Replace,
-    }
+    Change::rename((from_dir, Name::new(from)), (to_dir, Name::new(to)), RenameMode::Replace)
 }
 
 pub fn link(file: Handle, dir: Handle, name: &str) -> Change {
@@ -77,7 +71,7 @@ pub fn link(file: Handle, dir: Handle, name: &str) -> Change {
 }
 
 pub fn unlink(dir: Handle, name: &str) -> Change {
-    Change::Unlink { dir, name: Name::new(name) }
+    Change::unlink(dir, Name::new(name))
 }
 
 pub fn create(dir: Handle, name: &str) -> Change {

@@ -142,7 +142,7 @@ fn assert_immutable(scene: &mut Scene, &Tree { top, lib, file, shared }: &Tree) 
         rename((lib, "file"), (d1, "out")),
         rename((d1, "shared"), (lib, "file")),
         rename((top, "lib"), (d0, "lib")),
-        Change::Rmdir { dir: d0, name: Name::new("env") },
+        Change::rmdir(d0, Name::new("env")),
         chmod(top, 0o700),
         chmod(shared, 0o600),
         Change::SetAttr { node: file, set: truncate },
@@ -540,7 +540,7 @@ fn a_permanent_directory_keeps_its_name_owner_and_mode_and_nothing_else() {
     for change in [
         rename((d0, "env"), (d0, "moved")),
         rename((d0, "spare"), (d0, "env")),
-        Change::Rmdir { dir: d0, name: Name::new("env") },
+        Change::rmdir(d0, Name::new("env")),
         chmod(tree.top, 0o755),
         chown(tree.top, 7),
     ] {

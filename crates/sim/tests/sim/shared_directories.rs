@@ -223,7 +223,7 @@ pub fn lose_a_change_below_a_prepared_move() {
         scene.by(A).make(branch, "f", Kind::File);
     }
     let (from_name, to_name, mode) = (Name::new("other"), Name::new("4"), RenameMode::Exchange);
-    scene.begin(C, Change::Rename { from_dir: far, from_name, to_dir: top, to_name, mode });
+    scene.begin(C, Change::rename((far, from_name), (top, to_name), mode));
     let [participant, coordinator] = [0, 1].map(|rank| scene.server(rank));
     scene.expect("it is being prepared", seconds(1), |cluster| {
         cluster.cues().iter().any(|cue| cue.kind == CueKind::PrepareArrives && cue.to == participant)
@@ -278,7 +278,7 @@ fn a_confined_client_keeps_no_intent_on_a_directory_that_has_left_its_path() {
     scene.by(tenant).change(link(file, inside, "kept"));
     scene.by(C).change(rename((inside, "results"), (Handle::ROOT, "published")));
     for _ in 0..5 {
-        let refusal = scene.by(tenant).change(Change::Rmdir { dir: inside, name: Name::new("kept") });
+        let refusal = scene.by(tenant).change(Change::rmdir(inside, Name::new("kept")));
         assert_eq!(refusal, Outcome::Error(Errno::NotDirectory));
         scene.run_for(seconds(1));
     }

@@ -28,9 +28,9 @@ impl Table {
 
     fn strike_out(&mut self, change: &Change, touched: &mut Touched) {
         let (name, file) = match change {
-            Change::Make { dir, name, .. } | Change::Unlink { dir, name } | Change::Rmdir { dir, name } => {
-                (Some((dir.ino, name)), None)
-            }
+            Change::Make { dir, name, .. }
+            | Change::Unlink { dir, name, .. }
+            | Change::Rmdir { dir, name, .. } => (Some((dir.ino, name)), None),
             Change::Link { file, dir, name } => (Some((dir.ino, name)), Some(file.ino)),
             Change::SetAttr { node, .. }
             | Change::SetXattr { node, .. }
@@ -94,7 +94,7 @@ impl Table {
         }
         match change {
             Change::Make { dir, name, .. } => resources.extend(name_resources(dir.ino, name)),
-            Change::Unlink { dir, name } | Change::Rmdir { dir, name } => {
+            Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. } => {
                 self.removal(dir.ino, name, &mut resources)
             }
             Change::Rename { from_dir, from_name, to_dir, to_name, .. } => {

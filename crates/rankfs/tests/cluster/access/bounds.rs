@@ -53,6 +53,6 @@ async fn an_enormous_name_goes_no_further_than_the_door(cluster: &mut Harness) {
     let mut raw = join(cluster, "client").await;
     let (from_name, to_name) = (Name::new("x"), Name::new(vec![b'x'; 1 << 20]));
     let mode = RenameMode::Replace;
-    raw.send_change(0, Change::Rename { from_dir: Handle::ROOT, from_name, to_dir: NOWHERE, to_name, mode });
+    raw.send_change(0, Change::rename((Handle::ROOT, from_name), (NOWHERE, to_name), mode));
     assert_eq!(raw.until(Some).await, None);
 }

@@ -38,8 +38,8 @@ fn changes_to(dir: Handle, file: Handle) -> Vec<Change> {
     let name = Name::new;
     let mut changes = vec![
         make(dir, "new"),
-        Change::Unlink { dir, name: name("f") },
-        Change::Rmdir { dir, name: name("d") },
+        Change::unlink(dir, name("f")),
+        Change::rmdir(dir, name("d")),
         rename((dir, "f"), (dir, "g"), RenameMode::Replace),
         Change::Link { file, dir, name: name("g") },
         scribble(file),
@@ -58,7 +58,7 @@ fn changes_to(dir: Handle, file: Handle) -> Vec<Change> {
 }
 
 fn rename((from_dir, from): (Handle, &str), (to_dir, to): (Handle, &str), mode: RenameMode) -> Change {
-    Change::Rename { from_dir, from_name: Name::new(from), to_dir, to_name: Name::new(to), mode }
+    Change::rename((from_dir, Name::new(from)), (to_dir, Name::new(to)), mode)
 }
 
 /// Makes the directory that [`changes_to`] expects, and returns it and its file.

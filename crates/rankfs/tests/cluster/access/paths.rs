@@ -242,7 +242,7 @@ async fn no_forged_replay_leads_out() {
         let mut raw = Raw::hello(&scene.cluster, "lab", rank, 1, 0).await.ready().await;
         raw.caller = with(scene.token("lab", own, "shared").await);
         let relink = Change::Link { file: shared, dir: own, name: Name::new("x") };
-        let baits = [scribble(shared), relink, Change::Unlink { dir: own, name: Name::new("x") }];
+        let baits = [scribble(shared), relink, Change::unlink(own, Name::new("x"))];
         for change in forged.iter().chain(baits.iter().cycle().take(9)) {
             raw.change(ids.next().unwrap(), change.clone()).await;
         }

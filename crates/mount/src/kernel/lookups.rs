@@ -1,0 +1,171 @@
+//! What each thread last looked up. A removal or a rename names no inode, but comes right after its look-ups, and the
+//! kernel acts on what those found.
+//!
+//! It even answers a rename by itself, with success, if it finds one inode at both names. It looks them up in turn, so
+//! that is also what it finds if another client makes the same rename in between. Then both would be told that they
+//! had made it. So the second name gets a [stand-in](super::stand_ins), and the rank decides.
+
+use std::time::Instant;
+
+use fuser::INodeNo;
+use parking_lot::{Mutex, MutexGuard};
+use rankfs_proto::{Entry, Errno, Kind, Name};
+use rustc_hash::FxHashMap;
+
+use super::{Kernel, Node, Place};
+use crate::process::{self, UNSEEN};
+
+const SHARDS: usize = 64;
+/// Threads that have gone are forgotten when a shard has this many more than twice what the last sweep left.
+const SWEEP_AFTER: usize = 32;
+
+pub(super) struct LastLookups([Mutex<Shard>; SHARDS]);
+
+#[derive(Default)]
+struct Shard {
+    by_thread: FxHashMap<u32, LastLookup>,
+    left_by_sweep: usize,
+}
+
+struct LastLookup {
+    place: (INodeNo, Name),
+    /// None if the kernel was given nothing, or a stand-in.
+    found: Option<Entry>,
+    asked_at: Instant,
+    since: Since,
+}
+
+/// What a thread has asked since its last look-up.
+enum Since {
+    /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
+    Nothing(Option<((INodeNo, Name), Entry)>),
+    Removal,
+    Other,
+}
+
+impl LastLookup {
+    fn is_at(&self, place: Place) -> bool {
+        (self.place.0, &*self.place.1) == place
+    }
+
+    /// The old name and its inode, if a look-up of `place` is the second half of a rename. The kernel looks a name up
+    /// twice if the first answer is not what it had.
+    fn source_for(&self, place: Place) -> Option<((INodeNo, Name), Entry)> {
+        match &self.since {
+            Since::Nothing(source) if self.is_at(place) => source.clone(),
+            Since::Nothing(_) => Some((self.place.clone(), self.found?)),
+            Since::Removal | Since::Other => None,
+        }
+    }
+}
+
+impl LastLookups {
+    pub fn new() -> LastLookups {
+        LastLookups(std::array::from_fn(|_| Mutex::default()))
+    }
+
+    fn shard(&self, pid: u32) -> MutexGuard<'_, Shard> {
+        self.0[pid as usize % SHARDS].lock()
+    }
+
+    /// Returns what the thread removed after its previous look-up, if it did.
+    fn set(
+        &self,
+        pid: u32,
+        place: (INodeNo, &Name),
+        found: Option<Entry>,
+        asked_at: Instant,
+    ) -> Option<Entry> {
+        let mut shard = self.shard(pid);
+        if shard.by_thread.len() > 2 * shard.left_by_sweep + SWEEP_AFTER {
+            shard.by_thread.retain(|&pid, _| pid == UNSEEN || process::exists(pid));
+            shard.left_by_sweep = shard.by_thread.len();
+        }
+        let source = shard.by_thread.get(&pid).and_then(|last| last.source_for((place.0, place.1)));
+        let lookup =
+            LastLookup { place: (place.0, place.1.clone()), found, asked_at, since: Since::Nothing(source) };
+        let previous = shard.by_thread.insert(pid, lookup)?;
+        previous.found.filter(|_| matches!(previous.since, Since::Removal))
+    }
+
+    /// What the look-up before a removal found, and when it came. The threads of another namespace all have one
+    /// number, so theirs may have been forgotten.
+    pub fn before_removal(&self, pid: u32, place: Place) -> Option<(Option<Entry>, Instant)> {
+        let mut shard = self.shard(pid);
+        let last = shard.by_thread.get_mut(&pid).filter(|last| last.is_at(place))?;
+        last.since = Since::Removal;
+        Some((last.found, last.asked_at))
+    }
+}
+
+impl Kernel {
+    /// The name at which the thread has just found the same inode, if the kernel would now take both for one.
+    pub fn same_inode_at(&self, pid: u32, place: Place, found: Entry) -> Option<(INodeNo, Name)> {
+        let (source, there) = self.last_lookups.shard(pid).by_thread.get(&pid)?.source_for(place)?;
+        // A directory has another node id under each parent.
+        let has_one_id = found.kind != Kind::Directory || source.0 == place.0;
+        (there.handle.ino == found.handle.ino && has_one_id).then_some(source)
+    }
+
+    /// Notes the outcome of a look-up that came at `asked_at`, and says which inode the name is to lead to.
+    /// `has_moved`: it has come here from the [name](Kernel::same_inode_at) that the thread looked up before.
+    pub fn answer_lookup(
+        &self,
+        pid: u32,
+        place: (INodeNo, &Name),
+        asked_at: Instant,
+        found: Result<Entry, Errno>,
+        has_moved: bool,
+    ) -> Result<Node, Errno> {
+        let node = found.map(|Entry { kind, .. }| match kind {
+            _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind) && !has_moved => Node::Shared,
+            Kind::Directory => Node::Private,
+            _ => Node::StandIn,
+        });
+        let given = found.ok().filter(|_| node == Ok(Node::Shared));
+        if let Some(removed) = self.last_lookups.set(pid, place, given, asked_at) {
+            self.inodes.with(self.id(removed.handle.ino), |known| known.links.note_request(pid));
+        }
+        node
+    }
+
+    /// For a request that never comes between the two look-ups of a rename.
+    pub fn note_no_rename(&self, pid: u32) {
+        let mut shard = self.last_lookups.shard(pid);
+        if let Some(LastLookup { since: since @ Since::Nothing(_), .. }) = shard.by_thread.get_mut(&pid) {
+            *since = Since::Other;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankfs_proto::{Handle, Ino};
+
+    use super::*;
+
+    const DIR: INodeNo = INodeNo::ROOT;
+    const FILE: Entry = Entry { handle: Handle { ino: Ino(8), rank: 0 }, kind: Kind::File };
+
+    #[test]
+    fn a_lookup_is_not_taken_for_that_of_another_thread() {
+        let (lookups, name, other) = (LastLookups::new(), Name::new("name"), 5 + SHARDS as u32);
+        lookups.set(5, (DIR, &name), Some(FILE), Instant::now());
+        assert!(lookups.before_removal(other, (DIR, &name)).is_none());
+        assert_eq!(lookups.set(other, (DIR, &name), None, Instant::now()), None);
+        assert_eq!(lookups.before_removal(5, (DIR, &name)).unwrap().0, Some(FILE));
+    }
+
+    #[test]
+    fn a_renames_old_name_is_remembered_through_two_lookups_of_the_new_and_through_nothing_else() {
+        let kernel = Kernel::new(Handle::ROOT, "/".into());
+        let look_up = |name: &str| {
+            let has_moved = kernel.same_inode_at(5, (DIR, name.as_bytes()), FILE).is_some();
+            kernel.answer_lookup(5, (DIR, &Name::new(name)), Instant::now(), Ok(FILE), has_moved)
+                == Ok(Node::StandIn)
+        };
+        assert_eq!(["old", "old", "new", "new"].map(look_up), [false, false, true, true]);
+        kernel.note_no_rename(5);
+        assert!(!look_up("new"));
+    }
+}

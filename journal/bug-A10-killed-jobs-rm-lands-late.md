@@ -1,0 +1,15 @@
+# A10. A killed job's delayed `rm` deletes its rerun's synced output
+
+State: mended
+
+**How it showed.** A job was killed while its `rm out` waited on a slow link. The rerun, on another node, made `out` anew and synced it. Then the request arrived.
+
+**Cause.** A removal or a rename named only a name, and took whatever had it on arrival.
+
+**Mend.** `Unlink`, `Rmdir` and `Rename` say what each name is expected to hold: nothing, or an inode at a version of its contents, since a rerun may also write in place. If that is the change's only fault, the rank answers `Again`. `Client::change_as_found`, which the mount and the C library use, then looks again, but only while its caller lives. After eight such refusals in one call it drops the condition, so that a name which changes all the time cannot starve it.
+
+**Test.** `a_removal_or_a_rename_takes_only_what_it_expects` in the simulator, and the cases `killed_jobs_rm_takes_the_reruns_output` and `killed_jobs_mv_publishes_the_reruns_half`.
+
+**Cost.** The three messages are longer, which changes the protocol. Each name is looked up first: from the cache on a mount, unless the name is contended, and by one more request in the library if it is not cached. Not measured.
+
+**What is left.** A late change still applies if the rerun has left the name and its contents just as they were, as when it has made nothing yet in the directory that a late `rmdir` takes.

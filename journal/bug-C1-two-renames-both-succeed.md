@@ -1,0 +1,15 @@
+# C1. Two nodes' renames of one file both succeed
+
+State: mended
+
+**How it showed.** Workers on two mounts claimed tasks by `rename`, and both were told that they had won 5 to 23% of them. An exchange could succeed and do nothing.
+
+**Cause.** The kernel looks up the old name and then the new. If the other node's rename lands in between, it finds one inode at both, takes them for hard links, and returns 0 without asking the mount.
+
+**Mend.** `mount/src/kernel/lookups.rs` remembers each thread's last look-ups. If a thread finds an inode that it has just found at another name, with no other request in between, it gets a stand-in, unless the file really has both names. The kernel then sends the rename, and the rank decides. ESTALE would not do, since the kernel walks again only once and the race can recur. The table no longer lets two threads share a slot.
+
+**Test.** The cases `two_nodes_claim_one_task`, `two_mounts_both_win_one_rename` and `exchange_does_nothing`, and the tests in `lookups.rs`.
+
+**Cost.** One more table look-up for each GETATTR and OPEN; not measured.
+
+**What is left.** The loser of a `RENAME_NOREPLACE` can get EEXIST where a disk gives ENOENT, since the kernel refuses that by itself. Callers in a PID namespace that the mount cannot see all have one number, so they are protected only while one of them calls at a time.
