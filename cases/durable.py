@@ -89,7 +89,6 @@ def read(path):
 
 
 @case("A2")
-@expected_to_fail
 def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
     """A job has written 8 MiB to a file that it keeps open, and its mount is evicted, which loses them. Then `sync FILE` is run, as the documents advise
     and as a database's checkpointer does. Nobody has heard of the loss yet, so that must fail, as it does on Linux's own file systems."""
@@ -116,7 +115,6 @@ def small_data_pool(cluster):
 
 
 @case("A2")
-@expected_to_fail
 @on(small_data_pool)
 def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
     """The data pool is full. A script runs `program > new; sync new; mv new result; sync .`, and stops at any error. The program checks each write, and
@@ -130,7 +128,6 @@ def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
 
 
 @case("A7")
-@expected_to_fail
 def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     """Three jobs each replace a file that has long been safe, in two steps which never leave less than one whole version on a local disk. The first steps
     are lost with an eviction. The mount comes back, and the jobs go on. Each second step must fail, or a whole version must be left."""
@@ -184,7 +181,6 @@ def down_loses_closed_files(cluster, a, b):
 
 
 @case("A16")
-@expected_to_fail
 def sync_mount_changes_names_early(cluster, a, b):
     """On a mount with `-o sync`, as on ext4, a change must be safe when its call returns. The journal stalls, some changes are made, and the power fails."""
     node = mount_with(cluster, "node", "sync")
@@ -200,7 +196,6 @@ def sync_mount_changes_names_early(cluster, a, b):
 
 
 @case("A5")
-@expected_to_fail
 def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
     """A job makes a file, and is killed while its `fsync` of the directory waits for a stalled journal. The file is then lost with an eviction. Nobody has
     been told, so the next `fsync` of that directory must fail "however much later that comes", as it does where no job was killed."""
@@ -221,7 +216,6 @@ def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
 
 
 @case("A1")
-@expected_to_fail
 def fsync_of_a_directory_misses_a_loss_at_its_former_rank(cluster, a, b):
     """A job's new file is lost at rank 1 with an eviction. Before the node is back, the directory moves to rank 0, and rank 1 goes silent. The job's `fsync`
     of the directory must wait or fail: its mount still has an unsettled change there."""
@@ -245,7 +239,6 @@ def fsync_of_a_directory_misses_a_loss_at_its_former_rank(cluster, a, b):
 
 
 @case("A1")
-@expected_to_fail
 def fsync_asks_a_rank_that_has_retired(cluster, a, b):
     """A file has two names, and its rank is drained. Later the journal of rank 0 stalls. A job rewrites the file, closes it, and runs `sync FILE`. Then
     the power fails. The sync must wait, or the new bytes be there."""
@@ -367,7 +360,6 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
 
 
 @case("A1")
-@expected_to_fail
 def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
     """git, with `core.fsync=all`, syncs each object, names it, and then syncs a new head. On ext4 that last sync also saves the names. Here the journal of the
     objects' rank stalls just after the commit's object was named, and then the power fails. The repository must be sound, as it is when all is on one rank."""
@@ -392,3 +384,29 @@ def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
         well &= checked.returncode == 0
         seen.append(f"objects on rank {rank}, try {attempt}: the commit gave {status}, and fsck said {(checked.stderr.splitlines() or ['nothing'])[0]!r}")
     return well, "; ".join(seen)
+
+
+@case("A1")
+def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
+    """The journal of rank 1 stalls with a job's new directory in it. That job's sync of a file on rank 0 must wait. Another job of the same user must not."""
+    (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
+    mend = jam(cluster, 1)
+    user = subprocess.Popen(["sh", "-ec", "mkdir one/made; touch begun; sync begun"], cwd=a, process_group=0)
+    while not (a / "begun").exists() and user.poll() is None:
+        time.sleep(0.05)
+    bystander = shell("echo data > other; sync other .", a, 30)
+    waits = user.poll() is None
+    mend()
+    return bystander == 0 and waits and user.wait(60) == 0, f"the bystander ended with {bystander}, and the other job {'waited' if waits else 'did not wait'}"
+
+
+@case("A16")
+def fallocate_under_o_sync_waits(cluster, a, b):
+    """While the journal stalls, `fallocate` through a descriptor with O_SYNC must not return."""
+    (a / "job").mkdir()
+    file = os.open(a / "job/file", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+    earn_early_replies(a / "job")
+    mend = jam(cluster, 0)
+    said = outcome(os.posix_fallocate, file, 0, MIB, within=2)
+    mend()
+    return said == "waits", f"fallocate: {said}"

@@ -408,7 +408,6 @@ def library_close_takes_a_later_capability(cluster, a, b):
 
 
 @case("A3")
-@expected_to_fail
 def library_sync_hides_a_loss(cluster, a, b):
     """A program writes 8 MiB through the library, is evicted, and calls rankfs_sync. That must give -EIO unless the bytes are there."""
     library, fs = connect(cluster)

@@ -184,7 +184,6 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
 
 
 @case("A30")
-@expected_to_fail
 @on(small_data_pool)
 def later_appends_land_after_a_lost_one(cluster, a, b):
     """A job appends a large record, which the full store refuses, and then small ones, while its log is read. What is kept must be a prefix of what it wrote."""

@@ -54,7 +54,6 @@ def outcome(call, *arguments, within):
 
 
 @case("A1")
-@expected_to_fail
 def fsync_asks_the_rank_that_the_file_has_left(cluster, a, b):
     """An open file is renamed into another rank's directory, or its directory migrates. That rank's journal stalls. The file is given an
     extended attribute and is synced, and then every server and the node lose power. `fsync` must wait, as it does for a file that has not moved."""
@@ -81,7 +80,6 @@ def fsync_asks_the_rank_that_the_file_has_left(cluster, a, b):
 
 
 @case("A1")
-@expected_to_fail
 def fsync_of_a_linked_file_skips_its_bytes(cluster, a, b):
     """A file has three names, and the directory where it was made has moved to rank 1. That rank's journal stalls. A job rewrites the file by
     another name, closes it, and runs `sync FILE`. Then every server and the node lose power. The sync must wait, as it does by the first name."""
@@ -107,7 +105,6 @@ def fsync_of_a_linked_file_skips_its_bytes(cluster, a, b):
 
 
 @case("A6")
-@expected_to_fail
 def lost_rename_is_not_told_to_its_file(cluster, a, b):
     """A job renames its open file, and the mount is evicted with that rename lost. A neighbour on the node syncs a file of its own. The job's
     `fsync` must then fail: docs/compatibility.md says that a lost change fails the next `fsync` of each directory and file that it touched."""

@@ -63,7 +63,8 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;
-        let caller = current_user();
+        // All that goes through one client is one job's.
+        let caller = Caller { process_group: Some(std::process::id()), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         let (descriptors, process) = (Descriptors::default(), std::process::id());
         Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))
@@ -92,7 +93,10 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_sync(fs: Fs) -> i32 {
-    status(async { Ok(connected(fs)?.files.sync().await?) })
+    status(async {
+        let fs = connected(fs)?;
+        Ok(fs.files.sync_as(&fs.caller, std::future::ready(true)).await?)
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -20,7 +20,7 @@ pub enum Error {
     /// The file system's answer.
     #[error(transparent)]
     Errno(#[from] Errno),
-    /// From a change: its own fate. From a sync: the fate of some change that was answered early.
+    /// From a change: its own fate, or that of one which it may build on. From a sync: the fate of some change that was answered early.
     #[error(transparent)]
     Lost(#[from] Lost),
     /// The change was not sent. It named blocks or a version of a file that went with a session.

@@ -239,6 +239,7 @@ impl Inventor {
             gid: self.one_of(&[0, 1000]),
             groups: (0..groups as u32).collect(),
             token: self.one_of(&[own, own.or(altered), other, None]),
+            process_group: None,
         }
     }
 

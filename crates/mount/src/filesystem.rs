@@ -248,7 +248,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| async move { call.mount.files.sync().await });
+        self.0.serve(req, reply, |call| async move { call.mount.files.sync_as(&call.caller, call.is_listening()).await });
     }
 
     fn getlk(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
@@ -292,8 +292,8 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn fsyncdir(&self, req: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.fsyncdir(id));
+    fn fsyncdir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.0.serve(req, reply, |call| call.fsyncdir(id, dir));
     }
 
     fn releasedir(&self, req: &Request, _: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

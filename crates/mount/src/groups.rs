@@ -119,7 +119,7 @@ impl Call {
             return false;
         }
         if let Some(caller) = self.mount.recent_groups.caller(self.pid, self.caller.uid, self.caller.gid) {
-            self.caller = caller;
+            self.caller.groups = caller.groups;
         }
         !self.caller.has_unknown_groups()
     }

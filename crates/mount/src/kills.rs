@@ -43,6 +43,10 @@ impl Kills {
         Kills { watched: Mutex::new(watched), turns: Semaphore::new(LOOKS_AT_ONCE) }
     }
 
+    pub async fn is_dying(&self, pid: u32) -> bool {
+        process::is_dying(pid, false, &self.turns).await
+    }
+
     /// Returns only if the thread is being killed.
     pub async fn until_dying(&self, pid: u32) {
         loop {

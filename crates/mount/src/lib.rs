@@ -81,6 +81,10 @@ impl Mount {
             None => drop(tokio::spawn(shared.clone().hold_way_to(root))),
         }
         shared.client.connect_to_data_pool();
+        if options.is_synchronous() {
+            shared.client.make_synchronous();
+        }
+        tokio::spawn(Shared::forget_ended_jobs(Arc::downgrade(&shared)));
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;

@@ -70,6 +70,11 @@ impl Options {
                 .any(|flag| matches!(flag, MountOption::DefaultPermissions | MountOption::Dev))
     }
 
+    /// The kernel syncs such a mount's writes, and leaves its other changes to us.
+    pub(crate) fn is_synchronous(&self) -> bool {
+        self.flags.contains(&MountOption::Sync)
+    }
+
     pub(crate) fn config(&self) -> fuser::Config {
         let mut config = fuser::Config::default();
         config.mount_options =

@@ -6,6 +6,11 @@
 
 use std::{fs::File, io::Read, path::Path, str::FromStr, time::Duration};
 
+use nix::unistd::getpgid;
+use rustix::{
+    io::Errno,
+    process::{Pid, test_kill_process_group},
+};
 use tokio::{sync::Semaphore, time::sleep};
 
 use crate::readers::spawn_blocking;
@@ -44,6 +49,19 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
 
 pub fn exists(pid: u32) -> bool {
     Path::new(&format!("/proc/{pid}")).exists()
+}
+
+/// The thread's process group. All the threads that the mount cannot see share [`UNSEEN`].
+pub fn group_of(pid: u32) -> u32 {
+    // Not by rustix, which assumes that no group is 0, as one outside the mount's namespace is.
+    let group = (pid != UNSEEN).then(|| getpgid(Some(nix::unistd::Pid::from_raw(pid as i32))));
+    group.and_then(Result::ok).map_or(UNSEEN, |group| group.as_raw() as u32)
+}
+
+/// Whether a process group has no process left. Nothing can be asked of group 1, whose number stands for all processes.
+pub fn has_ended(group: u32) -> bool {
+    let group = Pid::from_raw(group as i32).filter(|group| !group.is_init());
+    group.is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH))
 }
 
 /// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.

@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
     pin::Pin,
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -25,6 +25,7 @@ use crate::{
     kernel::Kernel,
     kills::Kills,
     ops::{ListingShares, LockWaits, OpenDirectory, OpenFile},
+    process,
     readers::Readers,
     sealed::Sealed,
 };
@@ -33,6 +34,8 @@ pub type Result<T> = std::result::Result<T, Errno>;
 
 const BULK_BYTES: u32 = 128 << 10;
 const BULK_THREADS: usize = 4;
+/// Far sooner than the number of a process group can come round again.
+const FORGET_JOBS_EVERY: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What becomes of a waiting operation if its caller is killed.
@@ -80,6 +83,11 @@ impl Call {
         self.mount.kernel.sealed(id).inspect(|node| self.restore_token(node));
         self.mount.kernel.handle(id)
     }
+
+    /// Whether an answer that is given now will reach the program.
+    pub async fn is_listening(&self) -> bool {
+        !self.mount.kills.is_dying(self.pid).await
+    }
 }
 
 impl Shared {
@@ -114,6 +122,15 @@ impl Shared {
     pub async fn close(&self) -> Result<()> {
         let synced = tokio::time::timeout(COMMIT_PATIENCE, self.files.sync()).await.unwrap_or(Err(Errno::Io));
         synced.and(self.client.close().await.map_err(Errno::from))
+    }
+
+    /// Keeps a new job from being refused for what an old one with the same number had lost.
+    pub async fn forget_ended_jobs(mount: Weak<Shared>) {
+        while let Some(()) =
+            mount.upgrade().map(|it| it.client.forget_jobs(|job| process::has_ended(job.process_group)))
+        {
+            tokio::time::sleep(FORGET_JOBS_EVERY).await;
+        }
     }
 
     /// For an operation that checks no permission.
@@ -166,6 +183,7 @@ impl Shared {
             (0, gid) => Caller { gid, ..Caller::root() },
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
+        let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(result) => {

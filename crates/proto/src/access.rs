@@ -73,9 +73,23 @@ pub struct Caller {
     pub groups: SmallVec<[u32; 4]>,
     /// For the file that the request is about. The client's state machine fills this in.
     pub token: Option<OpenToken>,
+    /// The process group that asks, if the client serves programs that know only system calls. It is never sent.
+    #[serde(skip)]
+    pub process_group: Option<u32>,
+}
+
+/// One user's processes in one process group. A sync covers all of its job's changes, and a job hears of its own losses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Job {
+    pub uid: u32,
+    pub process_group: u32,
 }
 
 impl Caller {
+    pub fn job(&self) -> Option<Job> {
+        Some(Job { uid: self.uid, process_group: self.process_group? })
+    }
+
     pub fn root() -> Caller {
         Caller::default()
     }

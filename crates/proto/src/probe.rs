@@ -101,6 +101,10 @@ pub enum Breach {
     EagerReply,
     /// A sync does not wait.
     EagerSync,
+    /// A sync of an inode waits only for the rank that its handle names.
+    OneRankSync,
+    /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
+    ForgottenWrites,
     /// Sessions share inode numbers, after the first few.
     SharedInodes,
     /// A file lock keeps nobody out.

@@ -32,7 +32,12 @@ impl Client {
         let finished = self.call(Call::Change { caller: caller.clone(), change, session }).await?;
         match finished.value {
             Value::Changed { outcome, early, session } => {
-                Ok(Reply { outcome, early, session, fate: finished.fate, client: Arc::downgrade(&self.0) })
+                let reply =
+                    Reply { outcome, early, session, fate: finished.fate, client: Arc::downgrade(&self.0) };
+                if self.is_synchronous() {
+                    reply.safe().await?;
+                }
+                Ok(reply)
             }
             other => unreachable!("a change gave {other:?}"),
         }

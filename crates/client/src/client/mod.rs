@@ -6,17 +6,16 @@ mod reads;
 mod reply;
 mod seals;
 mod shell;
+mod syncs;
 
 use std::{
     path::Path,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{
-    Caller, Core, Errno, Handle, Ino, Kind, access::WRITE, control::RankMap, snapshot::SnapshotId,
-};
+use rankfs_proto::{Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, snapshot::SnapshotId};
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -143,6 +142,7 @@ impl Connector {
             driver,
             cluster,
             room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
+            is_synchronous: AtomicBool::new(false),
             last_statfs: <_>::default(),
         })))
     }
@@ -178,6 +178,7 @@ pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
     room: Arc<Semaphore>,
+    is_synchronous: AtomicBool,
     last_statfs: parking_lot::Mutex<Option<(std::time::Instant, StatFs)>>,
 }
 
@@ -194,18 +195,6 @@ impl Client {
 
     pub async fn close_within(&self, patience: Duration) -> Result<()> {
         self.call(Call::Close { patience }).await.map(drop)
-    }
-
-    /// Waits until every change that has been answered so far is safe. It fails if an early reply has
-    /// been lost and no sync has reported that yet.
-    pub async fn sync(&self) -> Result<()> {
-        self.call(Call::Sync { of: None }).await.map(drop)
-    }
-
-    /// The same for the replies of one inode's rank, so that it does not wait for another rank's takeover. It fails if
-    /// a change to this inode was lost, whatever other syncs have been told.
-    pub async fn sync_node(&self, node: Handle) -> Result<()> {
-        self.call(Call::Sync { of: Some(node) }).await.map(drop)
     }
 
     /// Operations by path, on behalf of `caller`.

@@ -26,7 +26,7 @@ impl<T> Reply<T> {
     /// Waits until the change is in the journal.
     pub async fn safe(&self) -> Result<(), Lost> {
         if let (None, Some(client)) = (self.settled(), self.client.upgrade()) {
-            client.driver.with(|shell, _, _| shell.machine.flush(Some(self.session.rank)));
+            client.driver.with(|shell, _, _| shell.machine.flush(self.session.rank));
         }
         match &self.fate {
             Some(fate) => *fate.wait().await,

@@ -354,25 +354,25 @@ impl Backlog {
         Some((std::mem::replace(&mut piece.extents, extents.to_vec()), std::mem::take(&mut piece.cost)))
     }
 
-    pub fn remove(&mut self, serial: u64) -> Option<Piece> {
-        let at = self.pieces.iter().position(|piece| piece.serial == serial)?;
-        if self.awaited.remove(&serial) && at > 0 {
-            self.awaited.insert(self.pieces[at - 1].serial);
-        }
-        self.pieces.remove(at)
+    pub fn has_piece(&self, serial: u64) -> bool {
+        self.pieces.iter().any(|piece| piece.serial == serial)
     }
 
-    /// The pieces that are not with the rank, and whose blocks can no longer be committed.
-    pub fn stranded(&self, is_live: impl Fn(SessionId) -> bool) -> Vec<u64> {
+    /// The first piece that is not with the rank, and whose blocks can no longer be committed.
+    pub fn first_stranded(&self, is_live: impl Fn(SessionId) -> bool) -> Option<u64> {
         let is_stranded = |piece: &&Piece| piece.session().is_some_and(|session| !is_live(session));
-        self.pieces.range(self.committing..).filter(is_stranded).map(|piece| piece.serial).collect()
+        self.pieces.range(self.committing..).find(is_stranded).map(|piece| piece.serial)
     }
 
-    /// Removes all that is not with the rank.
-    pub fn remove_unsent(&mut self, settings: &Settings) -> Vec<Piece> {
+    /// Removes this piece and all that is newer, apart from what is with the rank.
+    pub fn remove_from(&mut self, serial: u64, settings: &Settings) -> Vec<Piece> {
         self.seal_all(settings);
-        self.awaited.clear();
-        self.pieces.split_off(self.committing).into()
+        let kept = self.pieces.partition_point(|piece| piece.serial < serial).max(self.committing);
+        let removed = self.pieces.split_off(kept);
+        if removed.front().is_some_and(|first| !self.awaited.split_off(&first.serial).is_empty()) {
+            self.awaited.extend(self.pieces.back().map(|piece| piece.serial));
+        }
+        removed.into()
     }
 
     /// The next commit, if somebody waits for it or it can grow no more.

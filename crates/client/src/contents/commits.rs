@@ -7,7 +7,7 @@
 //! a refusal is what covers a commit that was already on its way when the job was killed.
 
 use rankfs_proto::{
-    Errno, Ino,
+    Caller, Errno, Ino,
     content::CHUNK_BYTES,
     mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
@@ -39,13 +39,13 @@ impl Contents {
         if self.has_backlog(ino)
             && let Err(errno) = self.check_locks(client, ino, Use::Change)
         {
-            let unsent = self.change_backlog(ino, |backlog| backlog.remove_unsent(&settings));
+            let unsent = self.change_backlog(ino, |backlog| backlog.remove_from(0, &settings));
             self.woken_files.remove(&ino);
             self.lose(ino, unsent, errno);
         }
         // They would take with them whatever else was in their commit.
-        for serial in self.files[&ino].backlog.stranded(|session| client.is_live(session)) {
-            self.lose_piece(ino, serial, Errno::Io);
+        if let Some(serial) = self.files[&ino].backlog.first_stranded(|session| client.is_live(session)) {
+            self.lose_from(ino, serial, Errno::Io);
         }
         let file = self.files.get_mut(&ino).expect("the caller has found it");
         if !file.is_between_commits() || file.compactor.is_needed() {
@@ -103,7 +103,8 @@ impl Contents {
             return;
         };
         let rider = file.rider.take_if(|rider| rider.is_sent);
-        let attr = match new_attr(answer) {
+        let is_doomed = std::mem::take(&mut file.is_commit_doomed);
+        let attr = match new_attr(answer).map_err(|errno| if is_doomed { Errno::Io } else { errno }) {
             Ok(attr) => attr,
             Err(Errno::NotPermitted | Errno::Denied | Errno::Invalid) if rider.is_some() => {
                 mark!("contents: a commit is sent again without the times that came with it");
@@ -138,8 +139,8 @@ impl Contents {
                 return file.backlog.cancel_commit();
             }
             Err(errno) => {
-                let pieces = file.backlog.end_commit();
-                return self.lose(ino, pieces, errno);
+                file.backlog.cancel_commit();
+                return self.lose_from(ino, 0, errno);
             }
         };
         let pieces = file.backlog.end_commit();
@@ -177,20 +178,34 @@ impl Contents {
 
     /// Keeps an early reply in mind until it is safe, so that its loss is reported.
     pub(super) fn watch(&mut self, ino: Ino, early: Option<Ticket>, writers: Writers) {
-        if let (Some(ticket), Some(file)) = (early, self.files.get_mut(&ino)) {
-            file.unsettled.insert(ticket);
-            self.unsettled.insert(ticket, (ino, writers));
-        }
+        let Some(ticket) = early else { return };
+        let callers = self.callers_of(&writers);
+        self.unsettled.insert(ticket, (ino, writers, callers));
+    }
+
+    fn callers_of(&self, writers: &Writers) -> Vec<Caller> {
+        writers.iter().filter_map(|id| Some(self.openings.get(id)?.caller.clone())).collect()
     }
 
     pub(super) fn on_settled(&mut self, ticket: Ticket, is_safe: bool) {
-        let Some((ino, writers)) = self.unsettled.remove(&ticket) else { return };
-        if !is_safe {
-            self.report_loss(ino, &writers, Errno::Io);
+        let Some((ino, writers, callers)) = self.unsettled.remove(&ticket).filter(|_| !is_safe) else {
+            return;
+        };
+        // A commit is made for one caller, and may have several jobs' bytes.
+        self.unrecorded.extend(callers.into_iter().map(|caller| (ino, caller, Errno::Io)));
+        self.report_loss(ino, &writers, Errno::Io);
+        if let Some(file) = self.files.get_mut(&ino) {
+            file.is_commit_doomed = matches!(file.committer, Committer::Sent(..));
+            self.lose_from(ino, 0, Errno::Io);
         }
-        if self.files.get_mut(&ino).is_some_and(|file| file.unsettled.remove(&ticket)) {
-            self.wake_waiters(ino);
-        }
+    }
+
+    /// Gives up this piece and all that was written after it, unless that is with the rank. What a file keeps of its
+    /// writes therefore has no gap.
+    pub(super) fn lose_from(&mut self, ino: Ino, serial: u64, errno: Errno) {
+        let settings = self.settings;
+        let pieces = self.change_backlog(ino, |backlog| backlog.remove_from(serial, &settings));
+        self.lose(ino, pieces, errno);
     }
 
     /// For pieces that have left the backlog, and will never be committed.
@@ -206,6 +221,13 @@ impl Contents {
             }
             writers.insert(piece.writer);
         }
+        // The kernel would take ESTALE as a reason to look the name up again.
+        let errno = match errno {
+            Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
+            _ => Errno::Io,
+        };
+        let callers = self.callers_of(&writers).into_iter().chain([self.files[&ino].writer.clone()]);
+        self.unrecorded.extend(callers.map(|caller| (ino, caller, errno)));
         self.report_loss(ino, &writers, errno);
         self.wake_waiters(ino);
     }
@@ -214,15 +236,8 @@ impl Contents {
         tracing::warn!(%ino, "writes to a file were lost: {errno}");
         mark!("contents: writes were lost");
         self.losses += 1;
-        // The kernel would take ESTALE as a reason to look the name up again.
-        let errno = match errno {
-            Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
-            _ => Errno::Io,
-        };
-        for id in self.files.get(&ino).into_iter().flat_map(|file| &file.openings) {
-            let opening = self.openings.get_mut(id).expect("a file lists only what is open");
-            if writers.contains(id) { &mut opening.failed } else { &mut opening.witnessed }
-                .get_or_insert(errno);
+        for id in writers {
+            self.openings.entry(*id).and_modify(|opening| _ = opening.failed.get_or_insert(errno));
         }
     }
 }

@@ -13,7 +13,6 @@ use super::{
     compaction::Compactor,
     shares::Share,
 };
-use crate::Ticket;
 
 /// The openings that wrote some bytes, and must hear if they are lost.
 pub type Writers = BTreeSet<OpeningId>;
@@ -41,8 +40,8 @@ pub struct File {
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
     pub compactor: Compactor,
-    /// Its changes that were answered early, and are not yet safe.
-    pub unsettled: BTreeSet<Ticket>,
+    /// The commit that is with the rank follows one that has been lost, and must not be sent again.
+    pub is_commit_doomed: bool,
     /// The operations that wait for one of the above.
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
@@ -90,7 +89,7 @@ impl File {
             has_compacted: false,
             most_pieces: usize::MAX,
             compactor: Compactor::default(),
-            unsettled: BTreeSet::new(),
+            is_commit_doomed: false,
             waiting: BTreeSet::new(),
             seen: Seen::default(),
             changed: None,
@@ -188,7 +187,7 @@ pub struct Opening {
     /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it
     /// is closed, and nothing says whose `close` is the one that matters.
     pub failed: Option<Errno>,
-    /// Another opening's were, which its next `fsync` reports.
-    pub witnessed: Option<Errno>,
+    /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
+    pub heard: u64,
     pub read_ahead: super::reads::ReadAhead,
 }

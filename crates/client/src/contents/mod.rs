@@ -99,8 +99,10 @@ pub struct Contents {
     compacting: BTreeMap<RankId, Vec<Ino>>,
 
     /// Changes that were answered early, and who must hear if they are taken back.
-    unsettled: BTreeMap<Ticket, (Ino, Writers)>,
+    unsettled: BTreeMap<Ticket, (Ino, Writers, Vec<Caller>)>,
     losses: u64,
+    /// Lost writes that the client's machine has yet to put on record, each with who wrote them.
+    unrecorded: Vec<(Ino, Caller, Errno)>,
 
     layouts: Layouts,
     fetcher: Fetcher,
@@ -136,6 +138,7 @@ impl Contents {
             compacting: BTreeMap::new(),
             unsettled: BTreeMap::new(),
             losses: 0,
+            unrecorded: Vec::new(),
             layouts: Layouts::new(settings.layout_bytes),
             fetcher: Fetcher::new(settings),
             neighbours: Neighbours::default(),
@@ -153,8 +156,14 @@ impl Contents {
         });
         file.openings.insert(id);
         let read_ahead = Default::default();
-        let opening =
-            Opening { file: handle, caller, sealed: None, failed: None, witnessed: None, read_ahead };
+        let opening = Opening {
+            file: handle,
+            caller,
+            sealed: None,
+            failed: None,
+            heard: client.loss_count(),
+            read_ahead,
+        };
         self.openings.insert(id, opening);
         id
     }
@@ -207,6 +216,13 @@ impl Contents {
                 self.make_late(ino, opening);
             }
         }
+    }
+
+    /// Says that the error of an `fsync` has reached its caller.
+    pub fn hear(&mut self, client: &mut ClientMachine, id: OpeningId, caller: &Caller) {
+        let Some(opening) = self.openings.get_mut(&id) else { return };
+        opening.heard = client.loss_count();
+        client.hear(caller, Some(self.files[&opening.file.ino].handle));
     }
 
     pub fn on_notice(&mut self, client: &mut ClientMachine, notice: &Notice) {
@@ -265,6 +281,9 @@ impl Contents {
             self.hurry(ino);
         }
         loop {
+            self.unrecorded
+                .drain(..)
+                .for_each(|(ino, writer, errno)| client.note_lost_writes(ino, &writer, errno));
             while let Some(id) = self.woken_ops.pop_first() {
                 self.run_op(client, id);
             }
@@ -274,7 +293,7 @@ impl Contents {
             self.admit_writers(client);
             self.advance_compactions(client);
             self.start_uploads(client);
-            if self.woken_ops.is_empty() && self.woken_files.is_empty() {
+            if self.woken_ops.is_empty() && self.woken_files.is_empty() && self.unrecorded.is_empty() {
                 break;
             }
         }

@@ -26,16 +26,18 @@ pub enum Op {
     Read { opening: OpeningId, offset: u64, length: usize },
     /// Commits the file's writes so far, as `close` does. It fails if any of this opening's were ever lost.
     Flush { opening: OpeningId },
-    /// Like a flush, and then waits until the writes, and the changes that made and named the file, are safe.
-    Fsync { opening: OpeningId },
+    /// Like a flush, and then waits until the writes, the changes that made and named the file, and those of the
+    /// caller's job are safe. If the caller gets its error, tell [`Contents::hear`](super::Contents::hear).
+    Fsync { opening: OpeningId, caller: Caller },
     /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros.
     Allocate { opening: OpeningId, caller: Caller, min_size: u64, zero: Range<u64> },
     /// Gives [`Done::Attr`]. It comes after the file's writes so far, which would otherwise undo a new size or time.
     SetAttr { caller: Caller, file: Handle, set: SetAttr },
     /// Commits the file's writes so far, if it has any. Their openings hear of a failure, and this does not.
     Commit { file: Ino },
-    /// Waits until every write and every other change so far is safe.
-    Sync,
+    /// Waits until every write and every other change so far is safe. If the caller gets its error, tell
+    /// [`ClientMachine::hear`](crate::machine::ClientMachine::hear).
+    Sync { caller: Caller },
 }
 
 #[derive(Clone, Debug)]

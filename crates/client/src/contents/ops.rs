@@ -69,8 +69,8 @@ enum Progress {
     Compacting,
     /// A change has been sent.
     Sent,
-    /// The sync that it asked for has ended, and covered this call and those before it.
-    Synced(Result<(), Errno>, Option<Ticket>),
+    /// The sync that it asked for has ended.
+    Synced(Result<(), Errno>),
 }
 
 impl Running {
@@ -85,12 +85,12 @@ impl Running {
             Op::Write { opening, .. }
             | Op::Read { opening, .. }
             | Op::Flush { opening }
-            | Op::Fsync { opening } => {
+            | Op::Fsync { opening, .. } => {
                 openings.get(opening).map(|open| Some((open.file, open.caller.clone())))?
             }
             Op::Allocate { opening, caller, .. } => Some((openings.get(opening)?.file, caller.clone())),
             Op::SetAttr { caller, file, .. } => Some((*file, caller.clone())),
-            Op::Commit { .. } | Op::Sync => None,
+            Op::Commit { .. } | Op::Sync { .. } => None,
         };
         Some(Running {
             id,
@@ -117,14 +117,14 @@ impl Running {
     /// The opening whose writes it is waiting to see committed.
     pub fn flushes(&self) -> Option<OpeningId> {
         match self.op {
-            Op::Flush { opening } | Op::Fsync { opening } => Some(opening),
+            Op::Flush { opening } | Op::Fsync { opening, .. } => Some(opening),
             Op::Write { opening, .. } if self.progress == Progress::Buffered => Some(opening),
             _ => None,
         }
     }
 
     pub fn syncs(&self) -> bool {
-        matches!(self.op, Op::Fsync { .. } | Op::Sync)
+        matches!(self.op, Op::Fsync { .. } | Op::Sync { .. })
     }
 
     /// Such a change names no version, so nothing else would keep it from landing on what a rerun has made.
@@ -164,13 +164,13 @@ impl Contents {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
             }
             Op::Flush { opening } => self.flush(client, run, opening).map(nothing),
-            Op::Fsync { opening } => self.fsync(client, run, opening).map(nothing),
+            Op::Fsync { opening, caller } => self.fsync(client, run, opening, caller).map(nothing),
             Op::Allocate { opening, min_size, zero, .. } => {
                 self.allocate(client, run, opening, min_size, zero).map(nothing)
             }
             Op::SetAttr { set, .. } => self.setattr(client, run, set).map(Done::Attr),
             Op::Commit { .. } => self.committed(run).map(nothing),
-            Op::Sync => self.sync(run).map(nothing),
+            Op::Sync { caller } => self.sync(run, caller).map(nothing),
         };
         match result {
             Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
@@ -214,6 +214,7 @@ impl Contents {
         let ino = run.file().ino;
         if run.progress != Progress::Buffered {
             self.check_opening(client, opening)?;
+            client.check_write(caller, ino).map_err(Errno::from)?;
             // Knowing the version at every write is what tells a late commit which changes came after it.
             let core = self.core(client, run)?;
             if data.len() > self.settings.max_write() {
@@ -264,23 +265,21 @@ impl Contents {
         checked
     }
 
-    fn fsync(&mut self, client: &mut ClientMachine, run: &mut Running, opening: OpeningId) -> Step<()> {
+    fn fsync(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        opening: OpeningId,
+        caller: Caller,
+    ) -> Step<()> {
         self.committed(run)?;
         let ino = self.opening(opening)?.file.ino;
         if run.progress == Progress::Begun {
-            let file = &self.files[&ino];
-            // One rank, so that a job does not wait for a takeover elsewhere.
-            let (call, newest) = (Call::Sync { of: Some(file.handle) }, file.unsettled.last().copied());
-            let synced = self.ask(run, call)?.map(drop).map_err(Errno::from);
-            run.progress = Progress::Synced(synced, newest);
+            let call = Call::Sync { caller, of: Some(self.files[&ino].handle) };
+            run.progress = Progress::Synced(self.ask(run, call)?.map(drop).map_err(Errno::from));
         }
-        let Progress::Synced(synced, newest) = run.progress else { unreachable!("it has just synced") };
-        let file = self.files.get_mut(&ino).expect("it is open");
-        if file.unsettled.first().is_some_and(|&oldest| Some(oldest) <= newest) {
-            file.waiting.insert(run.id);
-            return Err(Stop::Wait);
-        }
-        // A lost making is kept against the directory, and not against the file, which is simply gone.
+        let Progress::Synced(synced) = run.progress else { unreachable!("it has just synced") };
+        // A file that has no name may have been purged while its client was evicted.
         let exists = match self.core(client, run) {
             Err(Stop::Wait) => return Err(Stop::Wait),
             Err(Stop::Fail(Errno::Stale)) => Err(Errno::Io),
@@ -288,15 +287,17 @@ impl Contents {
         };
         self.check_opening(client, opening)?;
         let opening = self.opening(opening)?;
-        let synced = opening.witnessed.take().map_or(synced.and(exists), Err);
+        let synced =
+            client.loss_since(ino, opening.heard).map_or(synced.and(exists), |error| Err(error.into()));
         // Whosever bytes were lost, the caller must take its own for lost, and no later call may say otherwise.
         opening.failed = synced.err().filter(|&errno| errno == Errno::Io);
         Ok(synced?)
     }
 
-    fn sync(&mut self, run: &mut Running) -> Step<()> {
+    fn sync(&mut self, run: &mut Running, caller: Caller) -> Step<()> {
         self.committed(run)?;
-        self.ask(run, Call::Sync { of: None })?.map_err(Errno::from)?;
+        self.ask(run, Call::Sync { caller, of: None })?.map_err(Errno::from)?;
+        // Another sync may have been heard while this one waited for the commits.
         if self.losses == run.losses_before { Ok(()) } else { Err(Errno::Io.into()) }
     }
 

@@ -127,7 +127,7 @@ impl Contents {
                     file.backlog.begin_upload(taken.as_ref().ok()).expect("it has a next upload");
                 match taken {
                     Ok(reserved) => self.upload(ino, Some(serial), share, reserved, blocks),
-                    Err(errno) => self.lose_piece(ino, serial, errno),
+                    Err(errno) => self.lose_from(ino, serial, errno),
                 }
             }
             self.files.get_mut(&ino).expect("it was just there").in_line = false;
@@ -169,14 +169,9 @@ impl Contents {
                     return;
                 }
             }
-            (Some(_), Err(errno)) => self.lose_piece(ino, serial, errno),
-            (None, _) => {}
+            (Some(file), Err(errno)) if file.backlog.has_piece(serial) => self.lose_from(ino, serial, errno),
+            _ => {}
         }
         self.reservations.release(&mut self.outbox, reserved);
-    }
-
-    pub(super) fn lose_piece(&mut self, ino: Ino, serial: u64, errno: Errno) {
-        let piece = self.woken(ino).backlog.remove(serial);
-        self.lose(ino, piece.into_iter().collect(), errno);
     }
 }

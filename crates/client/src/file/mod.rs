@@ -8,7 +8,10 @@ mod inode;
 mod locks;
 mod opening;
 
-use std::sync::{Arc, Weak};
+use std::{
+    future::ready,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use rankfs_proto::{
@@ -190,6 +193,9 @@ impl Files {
     /// Changes attributes after any buffered writes, which would otherwise undo a new size or time.
     pub async fn setattr(&self, caller: &Caller, handle: Handle, set: SetAttr) -> Result<Attr> {
         match self.0.client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
+            Done::Attr(attr) if self.0.client.is_synchronous() => {
+                Ok(self.0.client.sync_as(caller, Some(attr.handle), ready(true)).await.map(|()| attr)?)
+            }
             Done::Attr(attr) => Ok(attr),
             other => unreachable!("setting attributes gave {other:?}"),
         }
@@ -209,8 +215,18 @@ impl Files {
         self.0.client.commit(ino).await;
     }
 
-    /// Returns once every write and every other change so far is safe.
+    /// Returns once every write and every other change so far is safe. It fails if any has been lost and no such sync
+    /// has reported that yet.
     pub async fn sync(&self) -> Result<()> {
-        self.0.client.perform(Op::Sync).await.map(drop)
+        self.sync_as(&Caller::root(), ready(true)).await
+    }
+
+    /// The same, and it also fails if this user or job has yet to hear of a loss of its own. See [`Client::sync_as`].
+    pub async fn sync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
+        let synced = self.0.client.perform(Op::Sync { caller: caller.clone() }).await;
+        if synced.is_err() && is_listening.await {
+            self.0.client.hear(caller, None);
+        }
+        synced.map(drop)
     }
 }

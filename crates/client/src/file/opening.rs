@@ -1,6 +1,6 @@
 //! What a descriptor stands for.
 
-use std::{ops::Range, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rankfs_proto::{Caller, Core, Handle, content::CHUNK_BYTES};
@@ -104,7 +104,16 @@ impl File {
 
     /// Returns once the writes, and the changes that made and named the file, are safe.
     pub async fn fsync(&self) -> Result<()> {
-        self.run(Op::Fsync { opening: self.opening }).await
+        self.fsync_as(&self.caller, ready(true)).await
+    }
+
+    /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Client::sync_as`].
+    pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
+        let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
+        if synced.is_err() && is_listening.await {
+            self.client().hear_through(self.opening, caller);
+        }
+        synced
     }
 
     async fn run(&self, op: Op) -> Result<()> {

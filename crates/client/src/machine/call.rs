@@ -70,10 +70,11 @@ pub enum Call {
         change: Change,
         session: Option<SessionId>,
     },
-    /// Gives [`Value::Done`] once every change that has been answered so far, by this inode's rank or by any
-    /// rank, is safe. It fails if an early reply has been lost and no such sync has reported that yet. For an inode that
-    /// the lost change touched, it fails whatever other syncs have reported, and goes on failing for a minute.
+    /// Gives [`Value::Done`] once the changes that have been answered so far are safe: all of them, or those of one
+    /// inode, of its rank and of the caller's job. It fails if any has been lost, until the caller has
+    /// [heard](super::ClientMachine::hear) that. For an inode that the lost change touched, it goes on failing for a minute.
     Sync {
+        caller: Caller,
         of: Option<Handle>,
     },
     /// Fails open reads and later calls, waits up to `patience` for every change to be safe, and ends

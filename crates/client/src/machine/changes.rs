@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, RankId, mark,
-    ops::{Change, Outcome},
+    ops::{Change, Expected, Outcome, SetAttr},
     session::RequestId,
     token::Receipt,
 };
@@ -23,6 +23,9 @@ impl ClientMachine {
         if order.is_abandoned {
             return self.env.finish(order.ticket, Err(Error::Closed));
         }
+        if let Err(error) = self.losses.check_change(&order, self.env.now) {
+            return self.env.finish(order.ticket, Err(error));
+        }
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
         }
@@ -38,6 +41,27 @@ impl ClientMachine {
         }
         let (session, env) = self.session(rank);
         session.order(order, env);
+    }
+
+    /// See [`Order::named`].
+    pub(super) fn named_by(&mut self, change: &Change) -> [Option<Ino>; 2] {
+        let mut look_up = |dir: &Handle, name, expected| match expected {
+            Expected::Node(ino, _) => Some(ino),
+            Expected::Nothing => None,
+            Expected::Anything => {
+                let session = self.sessions.get_mut(&self.routes.rank_of(*dir))?;
+                Some(session.cache.entry(dir.ino, name)??.handle.ino)
+            }
+        };
+        match change {
+            Change::Unlink { dir, name, expected } | Change::Rmdir { dir, name, expected } => {
+                [look_up(dir, name, *expected), None]
+            }
+            Change::Rename { from_dir, from_name, to_dir, to_name, expected: [from, to], .. } => {
+                [look_up(from_dir, from_name, *from), look_up(to_dir, to_name, *to)]
+            }
+            _ => [None; 2],
+        }
     }
 
     /// Says whether the change was open at no rank, and so is gone.
@@ -89,6 +113,11 @@ impl ClientMachine {
         let Some(sent) = session.window.get_mut(id) else { return };
         if sent.early.is_none() {
             let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
+            if let (Change::SetAttr { node, set: SetAttr { size: Some(0), .. } }, Outcome::Node(_)) =
+                (change, outcome)
+            {
+                self.losses.on_emptied(node.ino);
+            }
             session.served_at = now;
             session.deferrals.note_progress();
             session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome));
@@ -127,7 +156,7 @@ impl ClientMachine {
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
             if let (Err(lost), Some(early)) = (result, sent.early) {
-                self.syncs.note_loss((session.rank, early.serial), &sent.order.change, lost, self.env.now);
+                self.note_lost_change(session.rank, &sent.order, early, lost);
             }
             return self.env.notices.push_back(Notice::Settled { ticket, result });
         }

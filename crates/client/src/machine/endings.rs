@@ -28,7 +28,7 @@ type Committed = Option<Vec<(RequestId, Outcome)>>;
 pub(super) enum Life {
     Open,
     Closing { tickets: Vec<Ticket>, deadline: Instant },
-    Closed(Option<Lost>),
+    Closed(Option<Error>),
 }
 
 impl ClientMachine {
@@ -110,7 +110,7 @@ impl ClientMachine {
 
     pub(super) fn start_closing(&mut self, ticket: Ticket, patience: Duration) {
         match &mut self.life {
-            Life::Closed(lost) => self.env.finish(ticket, verdict(*lost)),
+            Life::Closed(lost) => self.env.finish(ticket, verdict(lost.clone())),
             Life::Closing { tickets, .. } => tickets.push(ticket),
             Life::Open => {
                 self.life = Life::Closing { tickets: vec![ticket], deadline: self.env.now + patience };
@@ -145,9 +145,9 @@ impl ClientMachine {
         self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
         self.finish_syncs();
-        let lost = self.syncs.take_loss(None, self.env.now);
-        if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost)) {
-            tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost)));
+        let lost = self.losses.for_closing();
+        if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost.clone())) {
+            tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost.clone())));
         }
     }
 

@@ -11,6 +11,7 @@
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
+//! | `losses` | what has been lost, and who has yet to hear of it |
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
@@ -25,6 +26,7 @@ mod goodbyes;
 mod hits;
 mod link;
 mod locks;
+mod losses;
 mod monitors;
 mod reads;
 mod recent;
@@ -64,12 +66,13 @@ use self::{
     env::{Env, Peer},
     goodbyes::Goodbyes,
     locks::Locks,
+    losses::Losses,
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
     sealed::SealedCache,
     session::Session,
-    syncs::Syncs,
+    syncs::Sync,
     tokens::Tokens,
     unmapped::Unmapped,
     usage::Tallies,
@@ -96,7 +99,8 @@ pub struct ClientMachine {
     tallies: Tallies,
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
-    syncs: Syncs,
+    syncs: Vec<Sync>,
+    losses: Losses,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -124,7 +128,8 @@ impl ClientMachine {
             reads: FxHashMap::default(),
             tallies: Tallies::default(),
             resting: Vec::new(),
-            syncs: Syncs::default(),
+            syncs: Vec::new(),
+            losses: Losses::default(),
             locks: Locks::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
@@ -161,8 +166,10 @@ impl ClientMachine {
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
+                let named = self.named_by(&change);
                 self.place(Order {
                     ticket,
+                    named,
                     caller,
                     change,
                     through: session,
@@ -171,14 +178,14 @@ impl ClientMachine {
                     is_abandoned: false,
                 });
             }
-            Call::Sync { of } => self.start_sync(ticket, of),
+            Call::Sync { caller, of } => self.start_sync(ticket, &caller, of),
         }
     }
 
     /// For a call whose caller has gone. A read ends, so that killed jobs leave nothing behind while a rank is down.
     /// A change of names or attributes happens only if a rank has it already, lest it undo what a rerun has done.
     pub fn abandon(&mut self, ticket: Ticket) {
-        if self.reads.remove(&ticket).is_some() || self.abandon_change(ticket) {
+        if self.reads.remove(&ticket).is_some() || self.abandon_sync(ticket) || self.abandon_change(ticket) {
             self.env.finish(ticket, Err(Error::Closed));
         }
     }
@@ -204,6 +211,7 @@ impl ClientMachine {
                 holds.remove();
                 self.tokens.let_go(ino);
                 self.locks.closed(ino);
+                self.losses.on_closed(ino);
             }
         }
     }

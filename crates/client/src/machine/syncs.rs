@@ -1,150 +1,144 @@
 //! Waiting for early replies to be safe, and reporting those that were lost.
 //!
-//! A mount is shared by strangers, so a loss that was reported only once could go to the wrong job. It is therefore
-//! kept for each directory and file that the lost change touched, as well as for its rank and for the whole client.
+//! A sync of an inode covers three kinds of early reply: those that touched the inode, at whatever rank it was then;
+//! those of its caller's job, at any rank, since programs such as git count on a sync to save the names that they
+//! made before it; and all those of the inode's own rank, which cost no further wait. So it never waits for a rank
+//! that neither the inode nor the job has used.
 
-use std::{collections::BTreeMap, time::Duration};
+use rankfs_proto::{
+    Caller, Errno, Handle, Ino, RankId, access::Job, ops::Outcome, probe::Breach, session::ToRank,
+};
 
-use rankfs_proto::{Handle, Ino, Instant, RankId, ops::Change, probe::Breach, session::ToRank};
+use super::{
+    ClientMachine, Ticket, Value,
+    losses::Target,
+    window::{Early, Order},
+};
+use crate::{Error, Lost, Result};
 
-use super::{ClientMachine, Ticket, Value};
-use crate::{Lost, Result};
-
-/// Several jobs may have lost changes in one directory, and nothing says whose a sync is. So once one has been told,
-/// the inode's syncs go on failing for this long.
-const TELL_OTHERS_FOR: Duration = Duration::from_secs(60);
-/// Beyond this many, inodes share their records. A sync may then fail needlessly, but none succeeds wrongly.
-const MAX_INODES: usize = 1 << 16;
-const SHARED_RECORDS: u64 = 1 << 12;
-
-/// Whose syncs must hear of a loss.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Audience {
-    Client,
-    Rank(RankId),
-    Inode(Ino),
-    Inodes { remainder: u64 },
-}
-
-impl Audience {
-    fn sharing_with(ino: Ino) -> Audience {
-        Audience::Inodes { remainder: ino.0 % SHARED_RECORDS }
-    }
-}
-
-/// Each with the time at which it may be forgotten, which is never until a sync has heard of it.
-#[derive(Default)]
-struct Losses(BTreeMap<Audience, (Lost, Instant)>);
-
-impl Losses {
-    fn note(&mut self, rank: RankId, change: &Change, lost: Lost) {
-        let touched = [Some(change.home()), change.other()].into_iter().flatten();
-        let is_full = self.0.len() >= MAX_INODES;
-        let audience = if is_full { Audience::sharing_with } else { Audience::Inode };
-        let all = touched.map(|node| audience(node.ino)).chain([Audience::Client, Audience::Rank(rank)]);
-        self.0.extend(all.map(|audience| (audience, (lost, Instant::NEVER))));
-    }
-
-    /// What a sync of this inode, or of everything, must report.
-    fn tell(&mut self, of: Option<Handle>, now: Instant) -> Option<Lost> {
-        let Some(Handle { ino, rank }) = of else {
-            let (lost, _) = self.0.remove(&Audience::Client)?;
-            self.0.retain(|audience, _| !matches!(audience, Audience::Rank(_)));
-            return Some(lost);
-        };
-        let mut told = self.0.remove(&Audience::Rank(rank)).map(|(lost, _)| lost);
-        for audience in [Audience::Inode(ino), Audience::sharing_with(ino)] {
-            if let Some((lost, until)) = self.0.remove(&audience).filter(|(_, until)| now < *until) {
-                self.0.insert(audience, (lost, until.min(now + TELL_OTHERS_FOR)));
-                told = Some(lost);
-            }
-        }
-        told
-    }
-}
-
-struct Sync {
+pub(super) struct Sync {
     ticket: Ticket,
-    /// None: everything.
-    of: Option<Handle>,
-    /// It covers the early replies with a lower serial.
+    job: Option<Job>,
+    target: Target,
+    /// It covers no early reply with a higher serial.
     serial: u64,
-    lost: Option<Lost>,
+    /// By rank, the serial of the last early reply that it covers. A rank makes them safe in their order.
+    awaited: Vec<(RankId, u64)>,
+    /// It is kept here, since another sync may be heard before this one ends.
+    lost: Option<Error>,
 }
 
 impl Sync {
-    fn covers(&self, rank: RankId, serial: u64) -> bool {
-        self.of.is_none_or(|node| node.rank == rank) && serial < self.serial
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Syncs {
-    waiting: Vec<Sync>,
-    losses: Losses,
-}
-
-impl Syncs {
-    pub fn note_loss(&mut self, (rank, serial): (RankId, u64), change: &Change, lost: Lost, now: Instant) {
-        self.losses.note(rank, change, lost);
-        for sync in self.waiting.iter_mut().filter(|sync| sync.covers(rank, serial)) {
-            self.losses.tell(sync.of, now);
-            sync.lost = Some(lost);
-        }
-    }
-
-    pub fn take_loss(&mut self, of: Option<Handle>, now: Instant) -> Option<Lost> {
-        self.losses.tell(of, now)
+    fn covers(&self, rank: RankId, order: &Order, early: Early) -> bool {
+        let is_its_own = |ino| {
+            let is_of_its_job = self.job.is_some() && order.caller.job() == self.job;
+            !Breach::OneRankSync.planted()
+                && (is_of_its_job || order.touched(Some(early.outcome)).any(|touched| touched == ino))
+        };
+        early.serial < self.serial && self.target.is_none_or(|(ino, home)| home == rank || is_its_own(ino))
     }
 }
 
 impl ClientMachine {
-    pub(super) fn start_sync(&mut self, ticket: Ticket, of: Option<Handle>) {
-        self.flush(of.map(|node| node.rank));
-        let lost = self.syncs.take_loss(of, self.env.now);
-        self.syncs.waiting.push(Sync { ticket, of, serial: self.env.next_serial(), lost });
+    pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
+        let (target, serial) = (self.target(of), self.env.next_serial());
+        let lost = self.losses.for_sync(caller, target, self.env.now);
+        let mut sync = Sync { ticket, job: caller.job(), target, serial, awaited: Vec::new(), lost };
+        for (&rank, session) in &self.sessions {
+            let last =
+                session.window.early().rfind(|(_, sent, early)| sync.covers(rank, &sent.order, *early));
+            sync.awaited.extend(last.map(|(_, _, early)| (rank, early.serial)));
+        }
+        sync.awaited.iter().for_each(|&(rank, _)| self.flush(rank));
+        self.syncs.push(sync);
     }
 
-    /// Tells one rank, or all, that somebody waits for its early replies to be safe. A poll must follow.
-    pub fn flush(&mut self, rank: Option<RankId>) {
-        for session in
-            self.sessions.values_mut().filter(|session| rank.is_none_or(|rank| rank == session.id.rank))
+    fn target(&self, of: Option<Handle>) -> Target {
+        of.map(|node| {
+            (node.ino, if Breach::OneRankSync.planted() { node.rank } else { self.routes.rank_of(node) })
+        })
+    }
+
+    /// Tells a rank that somebody waits for its early replies to be safe. A poll must follow.
+    pub fn flush(&mut self, rank: RankId) {
+        if let Some(session) = self.sessions.get_mut(&rank)
+            && session.window.take_unflushed()
         {
-            if session.window.take_unflushed() {
-                session.link.send(ToRank::Flush, &mut self.env);
-            }
+            session.link.send(ToRank::Flush, &mut self.env);
         }
     }
 
     pub(super) fn finish_syncs(&mut self) {
-        self.syncs.waiting.retain(|sync| {
-            let waits = !Breach::EagerSync.planted()
-                && self.sessions.iter().any(|(&rank, session)| {
-                    session
-                        .window
-                        .early()
-                        .next()
-                        .is_some_and(|(_, _, oldest)| sync.covers(rank, oldest.serial))
-                });
+        self.syncs.retain(|sync| {
+            let is_unsafe = |&(rank, last): &(RankId, u64)| {
+                let oldest = self.sessions.get(&rank).and_then(|session| session.window.early().next());
+                oldest.is_some_and(|(_, _, oldest)| oldest.serial <= last)
+            };
+            let waits = !Breach::EagerSync.planted() && sync.awaited.iter().any(is_unsafe);
             if !waits {
-                self.env.finish(sync.ticket, verdict(sync.lost));
+                self.env.finish(sync.ticket, verdict(sync.lost.clone()));
             }
             waits
         });
     }
-}
 
-pub(super) fn verdict(lost: Option<Lost>) -> Result<Value> {
-    lost.map_or(Ok(Value::Done), |lost| Err(lost.into()))
-}
-
-#[test]
-fn losses_take_bounded_space_and_none_is_forgotten() {
-    let (mut losses, inodes) = (Losses::default(), 2 * MAX_INODES as u64);
-    let dir = |number| Handle { ino: Ino(number), rank: 0 };
-    for number in 0..inodes {
-        losses.note(0, &Change::Spread { dir: dir(number), on: true }, Lost::Discarded);
+    /// Says whether the call was a sync that waited.
+    pub(super) fn abandon_sync(&mut self, ticket: Ticket) -> bool {
+        self.syncs.extract_if(.., |sync| sync.ticket == ticket).count() > 0
     }
-    assert!(losses.0.len() <= MAX_INODES + SHARED_RECORDS as usize + 2);
-    assert!((0..inodes).all(|number| losses.tell(Some(dir(number)), Instant(0)).is_some()));
+
+    pub(super) fn note_lost_change(&mut self, rank: RankId, order: &Order, early: Early, lost: Lost) {
+        for sync in self.syncs.iter_mut().filter(|sync| sync.covers(rank, order, early)) {
+            sync.lost = Some(lost.into());
+        }
+        if order.alters_files() && !matches!(early.outcome, Outcome::Error(_)) {
+            self.losses.note_change(order, early.outcome, self.routes.map.resolve(rank), lost);
+            let open = order.touched(Some(early.outcome)).filter(|ino| self.held.contains_key(ino));
+            open.for_each(|ino| self.losses.note_open(ino, lost.into()));
+        }
+    }
+
+    /// Puts on record that writes were acknowledged, and will never be committed.
+    pub fn note_lost_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
+        if !Breach::ForgottenWrites.planted() {
+            self.losses.note_writes(file, writer, errno);
+        }
+        if self.held.contains_key(&file) {
+            self.losses.note_open(file, errno.into());
+        }
+    }
+
+    /// Says that the error of such a sync has reached its caller. Until then the losses that it reports stay on record,
+    /// so a caller that is killed takes none with it.
+    pub fn hear(&mut self, caller: &Caller, of: Option<Handle>) {
+        self.losses.hear(caller, self.target(of), self.env.now);
+    }
+
+    /// Refuses a write that may build on a loss.
+    pub fn check_write(&mut self, caller: &Caller, file: Ino) -> Result<()> {
+        self.losses.check_write(caller, file, self.env.now)
+    }
+
+    /// A descriptor keeps this from when it is opened, or last hears of a loss, to ask [`loss_since`](Self::loss_since).
+    pub fn loss_count(&self) -> u64 {
+        self.losses.count()
+    }
+
+    /// A later loss of an inode that has been held all along, whoever else has heard of it.
+    pub fn loss_since(&self, ino: Ino, count: u64) -> Option<Error> {
+        self.losses.since(ino, count)
+    }
+
+    /// Forgets what only ended jobs had yet to hear, since their numbers will be used again.
+    pub fn forget_jobs(&mut self, has_ended: impl Fn(Job) -> bool) {
+        let mut ended: std::collections::BTreeSet<_> = self.losses.jobs().collect();
+        ended.retain(|&job| has_ended(job));
+        if !ended.is_empty() {
+            self.losses.forget_jobs(|job| ended.contains(&job));
+        }
+    }
+}
+
+pub(super) fn verdict(lost: Option<Error>) -> Result<Value> {
+    lost.map_or(Ok(Value::Done), Err)
 }

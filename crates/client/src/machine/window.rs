@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
-    Caller,
-    ops::{Change, Outcome},
+    Caller, Ino,
+    ops::{Change, Outcome, Write, WriteKind},
     session::{Acked, Request, RequestId, WINDOW},
     token::Receipt,
 };
@@ -24,6 +24,8 @@ pub(super) struct Order {
     pub ticket: Ticket,
     pub caller: Caller,
     pub change: Change,
+    /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
+    pub named: [Option<Ino>; 2],
     pub through: Option<SessionId>,
     /// How often it has been sent on.
     pub detours: u32,
@@ -40,6 +42,24 @@ impl Placed for Order {
 }
 
 impl Order {
+    /// The directories and files that it changes. Only the outcome says which one it has made.
+    pub fn touched(&self, outcome: Option<Outcome>) -> impl Iterator<Item = Ino> + use<> {
+        let made = outcome.and_then(|it| if let Outcome::Node(attr) = it { Some(attr.handle) } else { None });
+        let handles = [Some(self.change.home()), self.change.other(), made];
+        handles.map(|handle| Some(handle?.ino)).into_iter().chain(self.named).flatten()
+    }
+
+    /// False for locks and housekeeping, which leave every name, attribute and byte as it is.
+    pub fn alters_files(&self) -> bool {
+        !matches!(
+            self.change,
+            Change::Lock { .. }
+                | Change::ReserveBlocks { .. }
+                | Change::ReleaseBlocks { .. }
+                | Change::Write { write: Write { kind: WriteKind::Compact { .. }, .. }, .. }
+        )
+    }
+
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
     pub fn can_abandon(&self, ticket: Ticket) -> bool {
         use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
@@ -193,7 +213,7 @@ impl Window {
     }
 
     /// In the order of their arrival.
-    pub fn early(&self) -> impl Iterator<Item = (RequestId, &Sent, Early)> {
+    pub fn early(&self) -> impl DoubleEndedIterator<Item = (RequestId, &Sent, Early)> {
         self.early.iter().filter_map(|&id| {
             let sent = self.sent.get(&id)?;
             Some((id, sent, sent.early?))

@@ -132,8 +132,10 @@ fn a_sync_waits_for_earlier_replies_only() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     stage.change(unlink("a"));
     stage.reply_early(0, 0, Outcome::Done);
-    let (all, other) =
-        (stage.call(Call::Sync { of: None }), stage.call(Call::Sync { of: Some(handle(5, 1)) }));
+    let (all, other) = (
+        stage.call(Call::Sync { caller: Caller::root(), of: None }),
+        stage.call(Call::Sync { caller: Caller::root(), of: Some(handle(5, 1)) }),
+    );
     assert_eq!((stage.result(all), stage.result(other)), (None, Some(Ok(Value::Done))));
     stage.change(unlink("b"));
     stage.reply_early(0, 1, Outcome::Done);
@@ -148,7 +150,7 @@ fn a_refused_replay_is_a_loss() {
     stage.reply_early(0, 0, Outcome::Done);
     stage.take_over(0);
     stage.reply(0, 0, Outcome::Error(Errno::Denied));
-    let sync = stage.call(Call::Sync { of: None });
+    let sync = stage.call(Call::Sync { caller: Caller::root(), of: None });
     assert!(matches!((stage.settled(ticket), stage.result(sync)), (Some(Err(_)), Some(Err(_)))));
 }
 
@@ -211,7 +213,7 @@ fn a_sync_asks_the_rank_to_hurry_unless_the_last_early_reply_said_that_it_does()
             0,
             ToClient::Reply { id, outcome: Outcome::Done, early: Some(EARLY), cacheable: false, hurried },
         );
-        stage.call(Call::Sync { of: None });
+        stage.call(Call::Sync { caller: Caller::root(), of: None });
         assert_eq!(stage.sent(0).len(), usize::from(!hurried));
     }
 }

@@ -54,7 +54,11 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     let request = stage.request(0);
     assert_eq!((request.id, request.change), (0, unlink("unsent")));
 
-    let syncs = [(); 2].map(|()| stage.call(Call::Sync { of: None }));
+    let syncs = [(); 2].map(|()| {
+        let sync = stage.call(Call::Sync { caller: Caller::root(), of: None });
+        stage.machine.hear(&Caller::root(), None);
+        sync
+    });
     assert_eq!(syncs.map(|sync| stage.result(sync).unwrap()), [Err(Lost::Discarded.into()), Ok(Value::Done)]);
 }
 
@@ -70,10 +74,7 @@ fn a_loss_is_reported_to_each_directory_that_it_touched_whoever_else_has_been_to
     stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
     stage.welcome(0);
 
-    let fails = |stage: &mut Stage, of| {
-        let sync = stage.call(Call::Sync { of });
-        stage.result(sync).unwrap().is_err()
-    };
+    let fails = |stage: &mut Stage, of| stage.sync_fails(&Caller::root(), of);
     assert!(fails(&mut stage, Some(untouched)), "the rank's first sync hears of it");
     assert!(!fails(&mut stage, Some(untouched)));
     assert!(fails(&mut stage, None));
@@ -91,7 +92,7 @@ fn without_a_tombstone_the_fate_is_unknown_and_the_cache_and_the_session_are_gon
     let ticket = stage.change(unlink("a"));
     stage.reply_early(0, 0, Outcome::Done);
     let Some(Ok(Value::Changed { session, .. })) = stage.result(ticket) else { panic!() };
-    let sync = stage.call(Call::Sync { of: None });
+    let sync = stage.call(Call::Sync { caller: Caller::root(), of: None });
     stage.tell(0, ToClient::Evicted { committed: None });
 
     assert_eq!(stage.result(sync), Some(Err(Lost::Unknown.into())));

@@ -7,3 +7,4 @@ mod contents;
 mod endings;
 mod reads;
 mod stage;
+mod syncs;

@@ -50,6 +50,8 @@ pub struct OpenFile {
     is_direct_writer: bool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
+    /// It was opened with `O_SYNC` or `O_DSYNC`.
+    syncs: bool,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
     pub(super) is_sealed: bool,
 }
@@ -68,6 +70,7 @@ impl OpenFile {
             is_direct,
             is_direct_writer: appends && mount.kernel.may_share_directly(),
             is_emptying: false.into(),
+            syncs: flags & libc::O_DSYNC != 0,
             is_sealed: false,
         }
     }
@@ -185,7 +188,7 @@ impl Call {
                 if open.is_direct {
                     self.mount.kernel.drop_overwritten_pages(open.id, offset, appends).await?;
                     if syncs {
-                        open.file.fsync().await?;
+                        open.file.fsync_as(&self.caller, self.is_listening()).await?;
                     }
                 } else {
                     self.mount.kernel.note_cached_write(open.id);
@@ -216,7 +219,11 @@ impl Call {
         let zero = if flags.intersects(zeroing) { range } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
-        open.file.allocate(&self.caller, min_size, zero).await
+        open.file.allocate(&self.caller, min_size, zero).await?;
+        if open.syncs || self.mount.client.is_synchronous() {
+            open.file.fsync_as(&self.caller, self.is_listening()).await?;
+        }
+        Ok(())
     }
 
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
@@ -228,7 +235,7 @@ impl Call {
     }
 
     pub async fn fsync(self, file: FileHandle) -> Result<()> {
-        self.mount.open_files.get(file)?.file.fsync().await
+        self.mount.open_files.get(file)?.file.fsync_as(&self.caller, self.is_listening()).await
     }
 
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.

@@ -5,7 +5,10 @@ use parking_lot::Mutex;
 use rankfs_client::file::{Directory, Listing, ListingShare};
 use rustc_hash::FxHashMap;
 
-use crate::serve::{Call, Result};
+use crate::{
+    sealed::NO_OPENING,
+    serve::{Call, Result},
+};
 
 pub type OpenDirectory = tokio::sync::Mutex<Directory>;
 
@@ -34,9 +37,14 @@ impl Call {
         self.mount.open_directories.get(dir)?.lock().await.read(offset, attrs).await
     }
 
-    pub async fn fsyncdir(self, id: INodeNo) -> Result<()> {
-        // Only the directory's present rank, so that another's takeover does not hold this up.
-        let dir = self.mount.client.getattr(&self.caller, self.handle(id)?).await?.handle;
-        Ok(self.mount.client.sync_node(dir).await?)
+    pub async fn fsyncdir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
+        if dir == NO_OPENING {
+            return Ok(self
+                .mount
+                .client
+                .sync_as(&self.caller, Some(self.handle(id)?), self.is_listening())
+                .await?);
+        }
+        self.mount.open_directories.get(dir)?.lock().await.fsync_as(&self.caller, self.is_listening()).await
     }
 }

@@ -6,8 +6,9 @@ use rankfs_client::{
     Error, Lost,
     machine::{Call, Ending, Notice, SessionEnd, SessionId, Value},
 };
-use rankfs_proto::{Ino, Instant, RankId, ops::Outcome};
+use rankfs_proto::{Caller, Handle, Ino, Instant, RankId, ops::Outcome};
 
+use super::syncs::Hearing;
 use crate::{promise, reference::Span, world::Seconds};
 
 pub type ClientId = usize;
@@ -39,6 +40,9 @@ pub struct History {
     ticks: u64,
     /// The calls that have no reply yet, or only an early one.
     unfinished: Vec<CallId>,
+    /// The early replies that were lost.
+    pub(super) taken_back: Vec<CallId>,
+    pub(super) hearings: Vec<Hearing>,
     /// For each rank, each change in the number of its prepared transactions.
     prepared: BTreeMap<RankId, Vec<(u64, u32)>>,
     /// The ticks at which a holder, with good cause, evicted each client from each rank. Not all were durable.
@@ -129,20 +133,15 @@ impl History {
                     );
                 }
             }
-            (Call::Sync { of: None }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
+            (Call::Sync { .. }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
             _ => {}
         }
         id
     }
 
-    fn check_sync(&self, sync: CallId) {
-        let Record { client, began, .. } = self.records[sync];
-        for &id in &self.unfinished {
-            let record = &self.records[id];
-            let before = record.client == client
-                && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick);
-            promise!(!before, "a sync returned before this was safe: {}", self.describe(id));
-        }
+    pub fn note_hearing(&mut self, time: Instant, client: ClientId, caller: Caller, of: Option<Handle>) {
+        let tick = self.moment(time).tick;
+        self.hearings.push(Hearing { client, caller, of, tick });
     }
 
     fn settle(&mut self, id: CallId, moment: Moment, result: Result<Outcome, Lost>) -> CallId {
@@ -150,6 +149,7 @@ impl History {
         let awaited = record.was_early() && record.settled.replace((moment, result)).is_none();
         let as_told = result.ok() == record.outcome() || result == Err(Lost::Discarded);
         promise!(awaited && as_told, "an early reply did not come true: {}", self.describe(id));
+        self.taken_back.extend(result.is_err().then_some(id));
         id
     }
 

@@ -1,16 +1,20 @@
 //! Runs a machine for contents beside each client's own machine, as the library does, and records its calls.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rankfs_client::{
-    Error, Ticket,
+    Ticket,
     contents::{Contents, Done, Op, OpeningId, Output, Settings, SizeFor, Transferred},
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
-    Attr, Caller, Errno, Handle, Instant, RankId, Timestamp,
+    Attr, Caller, Errno, Handle, Ino, Instant, RankId, Timestamp,
     content::{Data, Extent},
     machine::{Effect, Job},
     mark,
@@ -54,6 +58,8 @@ struct Client {
     /// With the ticks at which they began.
     transferred: Arc<Mutex<Vec<(Tick, Transferred)>>>,
     wakes_at: Instant,
+    /// The files with changes that may yet be lost.
+    unsettled: BTreeSet<Ino>,
 }
 
 impl Clients {
@@ -74,11 +80,14 @@ impl Clients {
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
-        let (id, (calls, notices, transferred)) = (cluster.add_client(cache_entries), Default::default());
+        let (id, (calls, notices, transferred, unsettled)) =
+            (cluster.add_client(cache_entries), Default::default());
         let contents = Contents::new(self.settings, std::array::from_fn(|_| dice.any() as u8));
         let store = Arc::new(cluster.world.reach(&cluster.data));
-        self.clients
-            .insert(id, Client { contents, store, calls, notices, transferred, wakes_at: Instant::NEVER });
+        self.clients.insert(
+            id,
+            Client { contents, store, calls, notices, transferred, wakes_at: Instant::NEVER, unsettled },
+        );
         id
     }
 
@@ -118,8 +127,15 @@ impl Clients {
         let id =
             self.with(cluster, client, |contents, machine, _| contents.open(machine, caller.clone(), handle));
         let opened = self.record.tick();
+        self.record.openings.push(Opening {
+            client,
+            file,
+            ino: handle.ino,
+            job: caller.job(),
+            opened,
+            killed: NEVER,
+        });
         self.openings.push((id, caller, handle));
-        self.record.openings.push(Opening { client, file, ino: handle.ino, opened, killed: NEVER });
         self.openings.len() - 1
     }
 
@@ -136,7 +152,7 @@ impl Clients {
             let (action, result) =
                 (Action::Stat(contents.with_own_writes(attr).core.size), Some(Ok(Bytes::new())));
             let (time, ended) = (cluster.now(), self.record.tick());
-            self.record.calls.push(Call { opening, action, time, began, ended, result });
+            self.record.calls.push(Call { opening, action, time, began, ended, ended_at: time, result });
         }
     }
 
@@ -158,7 +174,15 @@ impl Clients {
     /// Returns the call's number in the record.
     pub fn submit(&mut self, cluster: &mut Cluster, opening: usize, action: Action) -> usize {
         let (op, id, began) = (self.op(opening, &action), self.record.calls.len(), self.record.tick());
-        let call = Call { opening, action, time: cluster.now(), began, ended: NEVER, result: None };
+        let call = Call {
+            opening,
+            action,
+            time: cluster.now(),
+            began,
+            ended: NEVER,
+            ended_at: Instant::NEVER,
+            result: None,
+        };
         let client = self.record.client_of(&call);
         let Opening { file, .. } = self.record.openings[opening];
         let what = format_args!("JOB {id}, file {file}, opening {opening}, tick {began}: {:?}", call.action);
@@ -194,13 +218,13 @@ impl Clients {
             }
             Action::Stat(_) => unreachable!("the machine has no such operation"),
             Action::Flush => Op::Flush { opening },
-            Action::Fsync => Op::Fsync { opening },
+            Action::Fsync => Op::Fsync { opening, caller },
             Action::Commit => Op::Commit { file: file.ino },
             Action::Touch => {
                 let set = SetAttr { mtime: Some(SetTime::To(TOUCHED)), ..SetAttr::default() };
                 Op::SetAttr { caller, file, set }
             }
-            Action::Sync => Op::Sync,
+            Action::Sync => Op::Sync { caller },
         }
     }
 
@@ -281,6 +305,7 @@ impl Clients {
                 self.perform(cluster, id, output);
             }
             if is_at_rest {
+                self.note_settlings(cluster, id);
                 return cluster.poll_client(id);
             }
         }
@@ -302,7 +327,8 @@ impl Clients {
                     format_args!("JOB {op} at tick {tick} gives {:?}", result.as_ref().map(Bytes::len)),
                 );
                 promise!(call.result.replace(result).is_none(), "call {op} of a job was answered twice");
-                call.ended = tick;
+                (call.ended, call.ended_at) = (tick, cluster.now());
+                self.on_done(cluster, id, op as usize);
             }
             Output::Call { ticket, call } => {
                 _ = self.client(id).calls.insert(cluster.submit(id, call), (ticket, tick))
@@ -314,6 +340,36 @@ impl Clients {
                     .map(move |result| transferred.lock().push((tick, result)));
                 cluster.world.with(node, |_: &mut ClientMachine, _, out| out.push(Effect::Run(job)));
             }
+        }
+    }
+
+    fn on_done(&mut self, cluster: &mut Cluster, id: ClientId, call: usize) {
+        let call = &self.record.calls[call];
+        let (opening, caller, file) = self.openings[call.opening].clone();
+        match (&call.action, call.failed()) {
+            (Action::Sync, true) => cluster.hear(id, caller, None),
+            (Action::Fsync, true) => {
+                self.client(id)
+                    .input(cluster, id, |contents, machine, _| contents.hear(machine, opening, &caller));
+                cluster.history.note_hearing(cluster.now(), id, caller, Some(file));
+            }
+            (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, false) => {
+                self.client(id).unsettled.insert(file.ino);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_settlings(&mut self, cluster: &Cluster, id: ClientId) {
+        let (client, history) = (self.clients.get_mut(&id).expect("it has contents"), &cluster.history);
+        let open =
+            || history.unfinished().iter().map(|&call| &history.records[call]).filter(|it| it.client == id);
+        let is_settled =
+            |ino: &Ino| !client.contents.has_backlog(*ino) && !open().any(|call| call.touches(*ino));
+        for ino in client.unsettled.iter().copied().filter(is_settled).collect::<Vec<_>>() {
+            client.unsettled.remove(&ino);
+            let tick = self.record.tick();
+            self.record.settlings.entry((id, ino)).or_default().push(tick);
         }
     }
 
@@ -342,13 +398,6 @@ impl Clients {
             Notice::SessionEnded(ref end) if cluster.history.was_evicted(client, end.session, true) => {
                 self.note_trouble(client)
             }
-            Notice::Done { ticket, result: Err(Error::Lost(_)) } => {
-                match cluster.history.records[ticket as usize].call {
-                    // It only reports a trouble that has been noted already.
-                    machine::Call::Sync { of } => self.note_reported(cluster, ticket as CallId, of),
-                    _ => self.note_trouble(client),
-                }
-            }
             Notice::Done {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..
@@ -356,14 +405,13 @@ impl Clients {
             Notice::Done { ticket, .. } => check_blocks(cluster, ticket as CallId),
             Notice::Settled { ticket, result: Err(_) } => {
                 self.note_trouble(client);
-                let machine::Call::Change { change, .. } = &cluster.history.records[ticket as usize].call
+                let machine::Call::Change { change, caller, .. } =
+                    &cluster.history.records[ticket as usize].call
                 else {
                     return;
                 };
-                let (ino, learnt) = (change.home().ino, self.record.tick());
-                let (reported, file_told) = (NEVER, Instant::NEVER);
-                let lost = LostReply { client, change: ticket as CallId, ino, learnt, reported, file_told };
-                self.record.lost_replies.push(lost);
+                let (job, ino, learnt) = (caller.job(), change.home().ino, self.record.tick());
+                self.record.lost_replies.push(LostReply { client, job, ino, learnt });
                 let Some(opening) =
                     self.openings.iter().position(|opening| opening.2.ino == change.home().ino)
                 else {
@@ -374,23 +422,6 @@ impl Clients {
                 self.record.losses.push(Loss { client, file: self.record.openings[opening].file, span });
             }
             _ => {}
-        }
-    }
-
-    /// A sync that fails has reported every loss among the replies that its rank gave before it began.
-    fn note_reported(&mut self, cluster: &Cluster, sync: CallId, of: Option<Handle>) {
-        let (sync, now) = (&cluster.history.records[sync], self.record.tick());
-        for lost in self.record.lost_replies.iter_mut().filter(|lost| lost.client == sync.client) {
-            if let Some((answered, Ok(Value::Changed { session, .. }))) =
-                cluster.history.records[lost.change].reply
-                && answered.tick < sync.began.tick
-                && of.is_none_or(|node| node.rank == session.rank)
-            {
-                lost.reported = lost.reported.min(now);
-                if of.is_some_and(|node| node.ino == lost.ino) {
-                    lost.file_told = lost.file_told.min(cluster.now());
-                }
-            }
         }
     }
 

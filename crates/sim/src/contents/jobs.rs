@@ -108,9 +108,9 @@ impl Workload {
     pub fn new(plan: &Plan, clients: &Clients, files: &mut Files, mut dice: Dice) -> Workload {
         let mut jobs = Vec::new();
         for (client, &(_, count)) in clients.ids().zip(&plan.clients) {
-            jobs.extend((0..count + dice.below(2)).map(|_| {
+            jobs.extend((0..count + dice.below(2)).map(|number| {
                 let uid = dice.within(0..=2) as u32;
-                let caller = Caller { uid, gid: uid, ..Caller::root() };
+                let caller = Caller { uid, gid: uid, process_group: Some(number as u32), ..Caller::root() };
                 let (open, rerun) = Default::default();
                 Job { client, caller, quota: 0, state: State::Idle, open, dies_at: Instant::NEVER, rerun }
             }));

@@ -1,15 +1,12 @@
 //! All that jobs asked of the machine for contents, and were told.
 
-use std::{fmt::Write, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt::Write, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankfs_proto::{Errno, Ino, Instant};
+use rankfs_proto::{Errno, Ino, Instant, access::Job};
 
 use super::files::FileId;
-use crate::{
-    check::history::{CallId, ClientId},
-    world::Seconds,
-};
+use crate::{check::history::ClientId, world::Seconds};
 
 /// By a clock that runs as slowly as it may.
 const A_SLOW_MINUTE: Duration = Duration::from_secs(64);
@@ -53,6 +50,7 @@ pub struct Call {
     pub began: Tick,
     /// Never, if it was abandoned.
     pub ended: Tick,
+    pub ended_at: Instant,
     /// With what a read found.
     pub result: Option<Result<Bytes, Errno>>,
 }
@@ -62,6 +60,7 @@ pub struct Opening {
     pub client: ClientId,
     pub file: FileId,
     pub ino: Ino,
+    pub job: Option<Job>,
     pub opened: Tick,
     /// When its job was gone, if that was killed.
     pub killed: Tick,
@@ -75,15 +74,12 @@ pub struct Loss {
     pub span: Range<Tick>,
 }
 
-/// Any early reply that was lost. One sync on that client and rank reports it, whoever asks.
+/// Any early reply that was lost.
 pub struct LostReply {
     pub client: ClientId,
-    pub change: CallId,
+    pub job: Option<Job>,
     pub ino: Ino,
     pub learnt: Tick,
-    pub reported: Tick,
-    /// When a sync of that very inode first reported it. Those go on failing for a minute.
-    pub file_told: Instant,
 }
 
 #[derive(Default)]
@@ -94,6 +90,8 @@ pub struct Record {
     pub troubles: Vec<(ClientId, Tick)>,
     pub losses: Vec<Loss>,
     pub lost_replies: Vec<LostReply>,
+    /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
+    pub settlings: BTreeMap<(ClientId, Ino), Vec<Tick>>,
     ticks: Tick,
 }
 
@@ -121,18 +119,81 @@ impl Record {
         self.troubles.iter().any(|(who, tick)| *who == client && span.contains(tick))
     }
 
-    /// Whether this `fsync` had a lost reply to report that was news to its opening.
-    pub fn had_loss_to_report(&self, fsync: &Call) -> bool {
-        let opening = &self.openings[fsync.opening];
-        let known = |lost: &&LostReply| lost.client == opening.client && lost.learnt < fsync.ended;
-        self.lost_replies.iter().filter(known).any(|lost| {
-            let is_recent = lost.file_told >= fsync.time || fsync.time - lost.file_told < A_SLOW_MINUTE;
-            opening.opened < lost.reported || (lost.ino == opening.ino && is_recent)
+    /// Whether a trouble came after this change began, and before it was surely safe.
+    pub fn was_at_risk(&self, change: &Call) -> bool {
+        let Opening { client, ino, .. } = self.openings[change.opening];
+        let settled =
+            self.settlings.get(&(client, ino)).into_iter().flatten().find(|&&tick| tick > change.ended);
+        self.had_trouble(client, change.began..settled.copied().unwrap_or(NEVER))
+    }
+
+    /// The syncs on a client that failed in this span, each with its opening.
+    pub fn failed_syncs(
+        &self,
+        client: ClientId,
+        span: Range<Tick>,
+    ) -> impl Iterator<Item = (&Call, &Opening)> {
+        let failed = self.calls.iter().filter(move |call| {
+            matches!(call.action, Action::Fsync | Action::Sync) && call.failed() && span.contains(&call.ended)
+        });
+        failed.map(|call| (call, &self.openings[call.opening])).filter(move |(_, by)| by.client == client)
+    }
+
+    /// The lost replies that the call's client knew of, each with the syncs that had failed from then until `until`.
+    fn lost_before(
+        &self,
+        call: &Call,
+        until: Tick,
+    ) -> impl Iterator<Item = (&LostReply, Vec<(&Call, &Opening)>)> {
+        let (client, ended) = (self.client_of(call), call.ended);
+        let known = self.lost_replies.iter().filter(move |lost| lost.client == client && lost.learnt < ended);
+        known.map(move |lost| (lost, self.failed_syncs(client, lost.learnt..until).collect()))
+    }
+
+    /// Whether the change may build on a lost reply, of its job or about its file, which that reply's job had not heard of.
+    pub fn may_be_refused(&self, change: &Call) -> bool {
+        let opening = &self.openings[change.opening];
+        self.lost_before(change, change.began).any(|(lost, syncs)| {
+            let mut own = syncs.iter().filter(|(_, by)| by.job == lost.job);
+            if lost.ino == opening.ino {
+                !own.any(|(sync, by)| sync.action == Action::Sync || by.ino == lost.ino)
+            } else {
+                lost.job == opening.job && own.next().is_none()
+            }
         })
     }
 
+    /// Whether this `fsync` had an old loss to report that was news to its opening.
+    pub fn had_loss_to_report(&self, fsync: &Call) -> bool {
+        let opening = &self.openings[fsync.opening];
+        let is_of_file =
+            |&(sync, by): &(&Call, &Opening)| sync.action == Action::Fsync && by.ino == opening.ino;
+        let is_own = |(_, by): &(&Call, &Opening)| by.job == opening.job;
+        let has_lost_reply = self.lost_before(fsync, opening.opened).any(|(lost, syncs)| {
+            // Syncs of the file itself go on failing for a minute.
+            let told = syncs.iter().find(|sync| is_of_file(sync) && sync.1.job == lost.job);
+            let is_recent = told.is_none_or(|(told, _)| fsync.time < told.ended_at + A_SLOW_MINUTE);
+            // Whoever syncs first on its rank hears too, and the record does not say where files are.
+            let is_first =
+                !syncs.iter().any(|sync| is_own(sync) && sync.0.action == Action::Sync || is_of_file(sync));
+            (lost.ino == opening.ino && is_recent)
+                || (lost.job == opening.job && !syncs.iter().any(is_own))
+                || is_first
+        });
+        let writes = self.calls.iter().filter(|call| call.succeeded() && call.began < fsync.ended);
+        let mut writes = writes.map(|write| (write, &self.openings[write.opening]));
+        has_lost_reply
+            || writes.any(|(write, by)| {
+                let mut told = self.failed_syncs(by.client, write.ended..opening.opened);
+                matches!(write.action, Action::Write { .. } | Action::Allocate { .. } | Action::Truncate(_))
+                    && (by.client, by.ino) == (opening.client, opening.ino)
+                    && self.was_at_risk(write)
+                    && !told.any(|sync| is_of_file(&sync) && is_own(&sync) && sync.0.began > write.ended)
+            })
+    }
+
     pub fn describe(&self, call: &Call) -> String {
-        let Call { opening, action, time, began, ended, result } = call;
+        let Call { opening, action, time, began, ended, result, .. } = call;
         let Opening { client, file, killed, .. } = self.openings[*opening];
         let mut text =
             format!("at {}, client {client}, file {file}, opening {opening}: {action:?}", Seconds(*time));

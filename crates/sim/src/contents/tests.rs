@@ -2,7 +2,7 @@
 
 use rankfs_client::{Read, Value, contents::Settings};
 use rankfs_proto::{
-    Caller, Handle, Kind,
+    Caller, Errno, Handle, Kind,
     content::{CHUNK_BYTES, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
 };
@@ -179,4 +179,45 @@ fn a_small_file_that_grows_line_by_line_does_not_keep_all_its_bytes_in_its_row()
         most = inline_bytes(&found.extents).max(most);
     }
     assert!(most < 17 << 10, "{most} bytes were inline");
+}
+
+impl Script {
+    fn outcome(&mut self, opening: usize, action: Action) -> Result<(), Errno> {
+        let call = self.clients.submit(&mut self.cluster, opening, action);
+        let has_ended = |clients: &Clients, _: &Cluster| clients.record.calls[call].result.is_some();
+        self.clients.expect(&mut self.cluster, "the call ends", has_ended);
+        self.clients.record.calls[call].result.clone().unwrap().map(drop)
+    }
+
+    /// A job appends a record that needs a block and then one that does not, and the store is full.
+    fn with_a_lost_append() -> (Script, Handle) {
+        let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 0) };
+        let mut script = Script::new(shape, Settings { small_file_bytes: 0, ..Settings::default() });
+        let file = script.own_file(script.ids[0]);
+        let writer = script.open(script.ids[0], file);
+        script.clients.set_data_full(&script.cluster, true);
+        script.perform(writer, Action::Write { stamp: 1, offset: None, length: 100_000, appends: true });
+        let flush = script.clients.submit(&mut script.cluster, writer, Action::Flush);
+        script.perform(writer, append(2));
+        script.run_for(10);
+        assert!(script.clients.record.calls[flush].failed());
+        script.clients.close(&mut script.cluster, writer);
+        script.run_for(1);
+        (script, file)
+    }
+}
+
+#[test]
+fn a_lost_append_takes_the_later_ones_with_it() {
+    let (mut script, file) = Script::with_a_lost_append();
+    let reader = script.open(script.ids[1], file);
+    assert_eq!(script.perform(reader, Action::Read(0..100)).len(), 0);
+}
+
+#[test]
+fn lost_writes_are_told_to_a_later_opening_and_to_a_later_sync_of_everything() {
+    let (mut script, file) = Script::with_a_lost_append();
+    let later = script.open(script.ids[0], file);
+    assert_eq!([(); 2].map(|()| script.outcome(later, Action::Fsync)), [Err(Errno::NoSpace), Ok(())]);
+    assert_eq!([(); 2].map(|()| script.outcome(later, Action::Sync)), [Err(Errno::Io), Ok(())]);
 }

@@ -162,6 +162,10 @@ impl Workload {
             self.workers[index].state = self.call(cluster, index);
         }
         while let Some(id) = cluster.news.pop() {
+            let record = &cluster.history.records[id];
+            if let (Call::Sync { caller, of }, Some(Err(_))) = (&record.call, record.result()) {
+                cluster.hear(record.client, caller.clone(), *of);
+            }
             let waits = |worker: &Worker| matches!(worker.state, State::Calling(call, _) if call == id);
             if let Some(index) = self.workers.iter().position(waits) {
                 let had_block = self.workers[index].block.is_some();
@@ -194,7 +198,7 @@ impl Workload {
                 let file = choices.file();
                 return client.open_or_close(cluster, id, file);
             }
-            (Kind::Sync | Kind::Open, _) => Call::Sync { of: None },
+            (Kind::Sync | Kind::Open, _) => Call::Sync { caller: Caller::root(), of: None },
             (Kind::WriteBlock, None) => change(Change::ReserveBlocks { rank: choices.file().rank, count: 2 }),
             (Kind::WriteBlock, Some((block, session))) => {
                 worker.block = None;
@@ -208,7 +212,12 @@ impl Workload {
             (Kind::Pin | Kind::Spread, _) => change(choices.change(kind, &cluster.live_ranks())),
             _ => Call::Change { caller, change: choices.change(kind, &[]), session: None },
         };
-        State::Calling(cluster.submit(id, call), purpose)
+        let syncs = matches!(call, Call::Sync { .. });
+        let call = cluster.submit(id, call);
+        if syncs {
+            sync_latest_change(cluster, id);
+        }
+        State::Calling(call, purpose)
     }
 
     fn answered(&mut self, cluster: &mut Cluster, index: usize) {
@@ -307,6 +316,15 @@ fn look_at_an_exchange(cluster: &mut Cluster, call: CallId) {
         for (dir, name) in [(from_dir, from_name), (to_dir, to_name)] {
             cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::Step { dir, name } });
         }
+    }
+}
+
+/// Syncs what the client's latest early reply touched, by the handle that its caller had, which may be old.
+fn sync_latest_change(cluster: &mut Cluster, client: ClientId) {
+    let latest = cluster.history.records.iter().rfind(|record| record.client == client && record.was_early());
+    if let Some(Call::Change { change, .. }) = latest.map(|record| &record.call) {
+        let of = change.other().or(Some(change.home()));
+        cluster.submit(client, Call::Sync { caller: Caller::root(), of });
     }
 }
 

@@ -46,6 +46,18 @@ fn no_fence() {
 }
 
 #[test]
+fn one_rank_sync() {
+    for jobs in [Jobs::Mixed, Jobs::Contents] {
+        is_noticed_by_chance(Breach::OneRankSync, jobs, "a sync returned before a change was safe");
+    }
+}
+
+#[test]
+fn forgotten_writes() {
+    is_noticed_by_chance(Breach::ForgottenWrites, Jobs::Contents, "broken promise");
+}
+
+#[test]
 fn no_lease() {
     is_noticed_among(Jobs::Zombies, Breach::NoLease, fencing::read_from_a_deposed_holder);
     is_noticed_by_chance(Breach::NoLease, Jobs::Mixed, "broken promise");

@@ -86,7 +86,13 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             _ => opening.opened,
         };
         let until = if is_removed { NEVER } else { call.ended };
-        let is_excused = record.had_trouble(opening.client, since..until);
+        let is_a_change = matches!(
+            call.action,
+            Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. } | Action::Touch
+        );
+        let is_excused = || {
+            record.had_trouble(opening.client, since..until) || (is_a_change && record.may_be_refused(call))
+        };
         if let Some(flush) = failed_flush.filter(|_| {
             matches!(
                 call.action,
@@ -94,14 +100,15 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             )
         }) {
             // An `fsync` may give EIO for any old trouble, but only news may spoil its opening for good.
-            let is_spoilt =
-                record.had_trouble(opening.client, opening.opened..until) || record.had_loss_to_report(flush);
+            let is_spoilt = || {
+                record.had_trouble(opening.client, opening.opened..until) || record.had_loss_to_report(flush)
+            };
             let (flush, next) = (record.describe(flush), record.describe(call));
             promise!(!call.succeeded(), "an opening that lost writes has forgotten it:\n{flush}\n{next}");
-            promise!(!call.failed() || is_spoilt, "a stale error has spoilt an opening:\n{flush}\n{next}");
+            promise!(!call.failed() || is_spoilt(), "a stale error has spoilt an opening:\n{flush}\n{next}");
             continue;
         }
-        promise!(!call.failed() || is_excused, "no fault explains this error: {}", record.describe(call));
+        promise!(!call.failed() || is_excused(), "no fault explains this error: {}", record.describe(call));
         let is_for_good = match call.action {
             Action::Flush => call.failed(),
             Action::Fsync => matches!(call.result, Some(Err(Errno::Io))),
@@ -109,6 +116,28 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         };
         failed_flush = failed_flush.or(is_for_good.then_some(call));
     }
+}
+
+/// When a sync on its client, through whatever opening, first said that this change is safe. One says nothing of a
+/// loss that such a sync has told of already: to the writer's own job, if that is who asks again.
+fn vouched_at(record: &Record, change: &Call) -> Tick {
+    let writer = &record.openings[change.opening];
+    let covers = |sync: &Call| match sync.action {
+        Action::Fsync => record.openings[sync.opening].ino == writer.ino,
+        Action::Sync => true,
+        _ => false,
+    };
+    let later = record
+        .calls
+        .iter()
+        .filter(|sync| change.succeeded() && sync.began > change.ended && sync.succeeded() && covers(sync));
+    let vouching = later.filter(|sync| record.client_of(sync) == writer.client).filter(|sync| {
+        let is_writers = record.openings[sync.opening].job == writer.job && writer.killed == NEVER;
+        !record.failed_syncs(writer.client, change.ended..sync.ended).any(|(told, by)| {
+            told.action == sync.action && covers(told) && (by.job == writer.job || !is_writers)
+        })
+    });
+    vouching.map(|sync| sync.ended).min().unwrap_or(NEVER)
 }
 
 impl<'a> Change<'a> {
@@ -134,8 +163,9 @@ impl<'a> Change<'a> {
         let flushed = flushes.clone().next().map_or(NEVER, |flush| flush.ended);
         let published =
             flushes.clone().find(|flush| !is_taken_back(flush)).map_or(NEVER, |flush| flush.ended);
-        let is_kept = published != NEVER
-            || (call.succeeded() && !record.had_trouble(opening.client, call.began..NEVER));
+        let is_kept = published != NEVER || (call.succeeded() && !record.was_at_risk(call));
+        // Only from then on, since it may have been lost, and then truncated away.
+        let published = published.min(vouched_at(record, call));
         let acknowledged = if call.succeeded() { call.ended } else { NEVER };
         Change {
             call,

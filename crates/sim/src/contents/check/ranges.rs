@@ -9,16 +9,18 @@ use crate::{
 };
 
 pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight<'_>]) {
-    // Once an append may have been lost, nobody knows where the next should have landed.
-    if changes.iter().any(|change| {
-        matches!(change.call.action, Action::Write { appends: true, .. })
-            && record.had_trouble(change.client, 0..NEVER)
-    }) {
-        return;
-    }
+    // An append that follows a loss may land anywhere, since its job no longer knows where the file ends.
+    let follows_a_loss = |append: &&Change<'_>| {
+        matches!(append.call.action, Action::Write { appends: true, .. })
+            && changes.iter().filter(|earlier| !earlier.is_kept).any(|earlier| {
+                earlier.call.began < append.call.began
+                    && record.had_trouble(append.client, earlier.call.began..append.call.ended)
+            })
+    };
+    let judged_until = changes.iter().find(follows_a_loss).map_or(NEVER, |append| append.call.began);
     // By stamp and position, when another client first saw that byte.
     let mut seen = FxHashMap::<(Stamp, u64), Tick>::default();
-    for sight in sights {
+    for sight in sights.iter().take_while(|sight| sight.call.ended < judged_until) {
         let possible = &changes[..changes.partition_point(|change| change.call.began < sight.call.ended)];
         if let Action::Stat(size) = sight.call.action {
             check_length(record, base, possible, sight, Some(size), Some(size));

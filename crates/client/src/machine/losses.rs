@@ -1,0 +1,274 @@
+//! What has been lost, and who has yet to hear of it.
+//!
+//! A mount is shared by strangers, so a loss that was reported only once could go to the wrong job. It is therefore
+//! on record several times: for the job whose change it was, for that user, and for whoever asks first. Each record
+//! fails the syncs that cover the loss, until its own audience has [heard](Losses::hear) one fail.
+//!
+//! A record also refuses the changes that may build on what was lost. A job that has moved its old output aside
+//! goes on to overwrite it, and must not if the move has been undone.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use rankfs_proto::{
+    Caller, Errno, Ino, Instant, RankId,
+    access::Job,
+    ops::{Change, Outcome, RenameMode, Write, WriteKind},
+};
+
+use super::window::Order;
+use crate::{Error, Lost};
+
+/// One answer may not reach all whom it concerns: a job can be several programs, and `rm -r` goes on after an error.
+/// So refusals go on for this long after the first, as do the failures of an inode's syncs.
+const REPEAT_FOR: Duration = Duration::from_secs(60);
+/// Beyond this many records, inodes share theirs.
+const MAX_RECORDS: usize = 1 << 18;
+const SHARED_RECORDS: u64 = 1 << 12;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Audience {
+    Anyone,
+    User(u32),
+    Job(Job),
+}
+
+/// Which calls a record concerns.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    /// Syncs of everything.
+    Client,
+    /// Syncs of any inode of this rank.
+    Rank(RankId),
+    /// All syncs and changes. Only a job is ever the audience.
+    Anywhere,
+    /// Syncs and changes of an inode that a lost change touched.
+    Inode(Ino),
+    /// Syncs of a file whose writes were lost before their commit, and changes that would give it a name.
+    Bytes(Ino),
+    /// Syncs of these inodes, for which there was no room.
+    Inodes { remainder: u64 },
+}
+
+type Key = (Scope, Audience);
+
+struct Record {
+    error: Error,
+    fails_syncs_until: Instant,
+    refuses_until: Instant,
+}
+
+/// What a sync is of: one inode, with its present rank, or everything.
+pub(super) type Target = Option<(Ino, RankId)>;
+
+#[derive(Default)]
+pub(super) struct Losses {
+    records: BTreeMap<Key, Record>,
+    /// The records that have been heard, and when each goes.
+    expiring: VecDeque<(Instant, Key)>,
+    /// The latest loss of each inode that was open at the time and still is, with its number.
+    of_open: BTreeMap<Ino, (u64, Error)>,
+    count: u64,
+}
+
+impl Losses {
+    /// An early reply has been taken back.
+    pub fn note_change(&mut self, order: &Order, told: Outcome, rank: RankId, lost: Lost) {
+        let error = Error::from(lost);
+        self.put((Scope::Rank(rank), Audience::Anyone), &error);
+        order
+            .caller
+            .job()
+            .into_iter()
+            .for_each(|job| self.put((Scope::Anywhere, Audience::Job(job)), &error));
+        self.note(Scope::Client, &order.caller, &error);
+        order.touched(Some(told)).for_each(|ino| self.note(Scope::Inode(ino), &order.caller, &error));
+    }
+
+    pub fn note_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
+        self.note(Scope::Client, writer, &Errno::Io.into());
+        self.note(Scope::Bytes(file), writer, &errno.into());
+    }
+
+    /// Every descriptor that the inode has now must hear of this too, whoever uses it.
+    pub fn note_open(&mut self, ino: Ino, error: Error) {
+        self.count += 1;
+        self.of_open.insert(ino, (self.count, error));
+    }
+
+    fn note(&mut self, scope: Scope, caller: &Caller, error: &Error) {
+        match scope {
+            Scope::Inode(ino) | Scope::Bytes(ino) if self.records.len() >= MAX_RECORDS => {
+                self.put((Scope::sharing_with(ino), Audience::Anyone), error)
+            }
+            _ => audiences(caller).for_each(|audience| self.put((scope, audience), error)),
+        }
+    }
+
+    fn put(&mut self, key: Key, error: &Error) {
+        let (error, never) = (error.clone(), Instant::NEVER);
+        self.records.insert(key, Record { error, fails_syncs_until: never, refuses_until: never });
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn since(&self, ino: Ino, count: u64) -> Option<Error> {
+        self.of_open.get(&ino).filter(|(number, _)| *number > count).map(|(_, error)| error.clone())
+    }
+
+    pub fn on_closed(&mut self, ino: Ino) {
+        self.of_open.remove(&ino);
+    }
+
+    /// The writes that the file lost would have gone by now anyway.
+    pub fn on_emptied(&mut self, file: Ino) {
+        let of_file = self.records.range((Scope::Bytes(file), Audience::Anyone)..).map(|(key, _)| *key);
+        let of_file: Vec<_> = of_file.take_while(|(scope, _)| *scope == Scope::Bytes(file)).collect();
+        of_file.iter().for_each(|key| _ = self.records.remove(key));
+    }
+
+    /// What this sync must report.
+    pub fn for_sync(&self, caller: &Caller, target: Target, now: Instant) -> Option<Error> {
+        let mut records = keys(caller, scopes_of(target)).filter_map(|key| self.records.get(&key));
+        records.find(|record| now < record.fails_syncs_until).map(|record| record.error.clone())
+    }
+
+    /// What anybody has yet to hear from a sync of everything.
+    pub fn for_closing(&self) -> Option<Error> {
+        let first = self.records.first_key_value().filter(|((scope, _), _)| *scope == Scope::Client);
+        first.map(|(_, record)| record.error.clone())
+    }
+
+    /// The caller has been given the error of this sync.
+    pub fn hear(&mut self, caller: &Caller, target: Target, now: Instant) {
+        self.expire(now);
+        for key in keys(caller, scopes_of(target)) {
+            let Some(record) = self.records.get_mut(&key) else { continue };
+            if !matches!(key.0, Scope::Inode(_) | Scope::Inodes { .. }) {
+                self.records.remove(&key);
+            } else if record.fails_syncs_until == Instant::NEVER {
+                (record.fails_syncs_until, record.refuses_until) = (now + REPEAT_FOR, now);
+                self.expiring.push_back((now + REPEAT_FOR, key));
+            }
+        }
+        if target.is_none() {
+            // It knows that anything may be missing, but its next sync of an inode still tells it what.
+            self.records.retain(|&(scope, audience), record| {
+                if audiences(caller).any(|own| own == audience) {
+                    record.refuses_until = now;
+                }
+                !matches!(scope, Scope::Rank(_))
+            });
+        }
+    }
+
+    fn expire(&mut self, now: Instant) {
+        while let Some(&(_, key)) = self.expiring.front().filter(|(until, _)| *until <= now) {
+            self.expiring.pop_front();
+            // It may have been put there again since.
+            if self.records.get(&key).is_some_and(|record| record.fails_syncs_until <= now) {
+                self.records.remove(&key);
+            }
+        }
+    }
+
+    /// Refuses a change that may build on a loss.
+    pub fn check_change(&mut self, order: &Order, now: Instant) -> Result<(), Error> {
+        let [source, target] = order.named;
+        let published = match order.change {
+            _ if self.records.is_empty() => return Ok(()),
+            // A new name destroys nothing, so others may go on making them in a directory that they share.
+            Change::Make { dir, .. } => {
+                let own = order.caller.job().map(Audience::Job);
+                let keys =
+                    own.into_iter().flat_map(|own| [(Scope::Anywhere, own), (Scope::Inode(dir.ino), own)]);
+                return self.refuse(keys, now);
+            }
+            Change::Link { file, .. } => [Some(file.ino), None],
+            Change::Rename { mode, .. } => [source, target.filter(|_| mode == RenameMode::Exchange)],
+            // A commit's bytes were checked when they were written.
+            Change::Write { write: Write { kind: WriteKind::Place | WriteKind::Append, .. }, .. } => {
+                return Ok(());
+            }
+            _ if order.alters_files() => [None; 2],
+            _ => return Ok(()),
+        };
+        let scopes =
+            order.touched(None).map(Scope::Inode).chain(published.into_iter().flatten().map(Scope::Bytes));
+        self.check(&order.caller, scopes, now)
+    }
+
+    pub fn check_write(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
+        self.check(caller, [Scope::Inode(file)].into_iter(), now)
+    }
+
+    /// A caller with no job is a program that can ask each reply what became of it, and so is never refused.
+    fn check(
+        &mut self,
+        caller: &Caller,
+        scopes: impl Iterator<Item = Scope>,
+        now: Instant,
+    ) -> Result<(), Error> {
+        caller.job().map_or(Ok(()), |_| self.refuse(keys(caller, scopes.chain([Scope::Anywhere])), now))
+    }
+
+    fn refuse(&mut self, keys: impl Iterator<Item = Key>, now: Instant) -> Result<(), Error> {
+        let mut verdict = Ok(());
+        for key in keys {
+            if let Some(record) = self.records.get_mut(&key).filter(|record| now < record.refuses_until) {
+                record.refuses_until = record.refuses_until.min(now + REPEAT_FOR);
+                verdict = Err(record.error.clone());
+            }
+        }
+        verdict
+    }
+
+    /// Every job that has yet to hear of something.
+    pub fn jobs(&self) -> impl Iterator<Item = Job> {
+        self.records.keys().filter_map(|(_, audience)| match audience {
+            Audience::Job(job) => Some(*job),
+            Audience::Anyone | Audience::User(_) => None,
+        })
+    }
+
+    pub fn forget_jobs(&mut self, has_ended: impl Fn(Job) -> bool) {
+        self.records.retain(|(_, audience), _| !matches!(*audience, Audience::Job(job) if has_ended(job)));
+    }
+}
+
+impl Scope {
+    fn sharing_with(ino: Ino) -> Scope {
+        Scope::Inodes { remainder: ino.0 % SHARED_RECORDS }
+    }
+}
+
+fn audiences(caller: &Caller) -> impl Iterator<Item = Audience> + use<> {
+    let own = caller.job().map(|job| [Audience::User(job.uid), Audience::Job(job)]);
+    own.into_iter().flatten().chain([Audience::Anyone])
+}
+
+fn scopes_of(target: Target) -> impl Iterator<Item = Scope> {
+    let of_inode = target.map(|(ino, rank)| {
+        [Scope::Bytes(ino), Scope::Inode(ino), Scope::sharing_with(ino), Scope::Rank(rank)]
+    });
+    of_inode.into_iter().flatten().chain(target.is_none().then_some(Scope::Client)).chain([Scope::Anywhere])
+}
+
+fn keys(caller: &Caller, scopes: impl Iterator<Item = Scope>) -> impl Iterator<Item = Key> {
+    scopes.flat_map(move |scope| audiences(caller).map(move |audience| (scope, audience)))
+}
+
+#[test]
+fn losses_take_bounded_space_and_none_is_forgotten() {
+    let (mut losses, inodes, caller) = (Losses::default(), 2 * MAX_RECORDS as u64, Caller::root());
+    (0..inodes).for_each(|number| losses.note_writes(Ino(number), &caller, Errno::NoSpace));
+    assert!(losses.records.len() <= MAX_RECORDS + SHARED_RECORDS as usize + 2);
+    for target in (0..inodes).map(|number| Some((Ino(number), 0))) {
+        assert!(losses.for_sync(&caller, target, Instant(0)).is_some());
+        losses.hear(&caller, target, Instant(0));
+    }
+}

@@ -1,0 +1,156 @@
+//! What a sync covers, who hears of a loss, and what a loss stops.
+
+use rankfs_client::{Value, machine::Call};
+use rankfs_proto::{
+    Caller, Errno, Handle, Ino, Name,
+    control::Service,
+    ops::{Change, Outcome, RenameMode, SetAttr},
+    session::ToClient,
+};
+
+use crate::stage::*;
+
+fn job(uid: u32, process_group: u32) -> Caller {
+    Caller { uid, process_group: Some(process_group), ..Caller::root() }
+}
+
+fn truncation(node: Handle) -> Change {
+    Change::SetAttr { node, set: SetAttr { size: Some(0), ..SetAttr::default() } }
+}
+
+fn rename(from: &str, to: &str) -> Change {
+    Change::rename((ROOT, Name::new(from)), (ROOT, Name::new(to)), RenameMode::Replace)
+}
+
+impl Stage {
+    fn answered_early(&mut self, rank: u16, caller: &Caller, change: Change) {
+        self.sent(rank);
+        self.call(Call::Change { caller: caller.clone(), change, session: None });
+        let id = self.request(rank).id;
+        self.reply_early(rank, id, Outcome::Done);
+    }
+
+    fn evict(&mut self, rank: u16) {
+        self.tell(rank, ToClient::Evicted { committed: Some(Vec::new()) });
+        self.welcome(rank);
+    }
+
+    fn sync_waits(&mut self, caller: &Caller, node: Handle) -> bool {
+        let sync = self.call(Call::Sync { caller: caller.clone(), of: Some(node) });
+        self.result(sync).is_none()
+    }
+
+    fn refuses(&mut self, caller: &Caller, change: Change) -> bool {
+        let ticket = self.call(Call::Change { caller: caller.clone(), change, session: None });
+        self.result(ticket).is_some_and(|result| result.is_err())
+    }
+}
+
+#[test]
+fn a_sync_waits_for_its_inode_and_its_job_at_any_rank_and_for_no_other_jobs() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let (own, elsewhere) = (job(1, 1), handle(6, 0));
+    stage.answered_early(1, &own, truncation(handle(5, 1)));
+    assert!(stage.sync_waits(&job(2, 2), handle(5, 0)), "the handle is from before a move");
+    assert!(!stage.sync_waits(&job(1, 2), elsewhere) && !stage.sync_waits(&job(2, 1), elsewhere));
+
+    let sync = stage.call(Call::Sync { caller: own, of: Some(elsewhere) });
+    assert_eq!(stage.result(sync), None);
+    stage.tell(1, ToClient::Safe { through: 0 });
+    assert_eq!(stage.result(sync), Some(Ok(Value::Done)));
+}
+
+#[test]
+fn a_sync_by_a_retired_ranks_handle_waits_for_the_heir() {
+    let mut stage = Stage::new(2).joined(&[0]);
+    stage.map.ranks[1].service = Service::Retired { heir: 0 };
+    stage.publish();
+    stage.answered_early(0, &job(1, 1), unlink("a"));
+    assert!(stage.sync_waits(&job(2, 2), handle(5, 1)));
+}
+
+#[test]
+fn each_job_and_each_user_hears_of_its_own_loss_however_late() {
+    let (mut stage, jobs) = (Stage::new(1).joined(&[0]), [job(1, 1), job(1, 2), job(2, 3)]);
+    jobs.iter().for_each(|job| stage.answered_early(0, job, unlink("a")));
+    stage.evict(0);
+    // The last is another command of the user whose job has not asked.
+    for caller in [job(9, 9), job(1, 1), job(1, 2), job(2, 4)] {
+        assert!(stage.sync_fails(&caller, Some(ROOT)), "{caller:?}");
+        stage.pass(61_000);
+        assert!(!stage.sync_fails(&caller, Some(ROOT)), "{caller:?}");
+    }
+    assert!(stage.sync_fails(&jobs[2], Some(handle(5, 0))), "any sync vouches for all of its job's changes");
+}
+
+#[test]
+fn a_descriptor_that_was_open_hears_of_a_loss_whoever_else_has() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.machine.hold(ROOT.ino);
+    let opened = stage.machine.loss_count();
+    stage.answered_early(0, &job(1, 1), unlink("a"));
+    stage.evict(0);
+    assert!(stage.sync_fails(&job(1, 1), Some(ROOT)));
+    assert!(stage.machine.loss_since(ROOT.ino, opened).is_some());
+    assert!(stage.machine.loss_since(ROOT.ino, stage.machine.loss_count()).is_none());
+}
+
+#[test]
+fn a_sync_whose_caller_has_gone_takes_no_news_with_it() {
+    let (mut stage, caller) = (Stage::new(1).joined(&[0]), job(1, 1));
+    stage.answered_early(0, &caller, unlink("a"));
+    let [noticed, _unnoticed] =
+        [(); 2].map(|()| stage.call(Call::Sync { caller: caller.clone(), of: Some(ROOT) }));
+    stage.machine.abandon(noticed);
+    stage.evict(0);
+    stage.pass(61_000);
+    assert!(stage.sync_fails(&job(2, 2), Some(ROOT)));
+}
+
+#[test]
+fn a_lost_rename_is_told_to_its_file_and_keeps_that_from_being_overwritten() {
+    let (mut stage, data, stranger) = (Stage::new(1).joined(&[0]), file(5, 0), job(2, 2));
+    stage.fetch(0, lookup("data"), found(data)).unwrap();
+    stage.answered_early(0, &job(1, 1), rename("data", "data.1"));
+    stage.evict(0);
+    assert!(stage.sync_fails(&stranger, Some(handle(6, 0))));
+    assert!(stage.refuses(&stranger, truncation(data.handle)));
+    assert!(stage.machine.check_write(&stranger, data.handle.ino).is_err());
+    assert!(stage.sync_fails(&stranger, Some(data.handle)));
+    assert!(!stage.refuses(&stranger, truncation(data.handle)));
+}
+
+#[test]
+fn a_job_that_has_lost_a_change_can_make_no_other_until_it_has_heard() {
+    let (mut stage, [syncs, goes_on, ended]) = (Stage::new(2).joined(&[0, 1]), [1, 2, 3].map(|n| job(1, n)));
+    [&syncs, &goes_on, &ended].into_iter().for_each(|job| stage.answered_early(0, job, create(ROOT, "copy")));
+    stage.evict(0);
+    stage.pass(600_000);
+    let original = || truncation(handle(5, 1));
+    assert!(!stage.refuses(&job(1, 4), original()) && !stage.refuses(&job(1, 4), create(ROOT, "new")));
+
+    assert!(stage.refuses(&syncs, original()) && stage.sync_fails(&syncs, Some(handle(5, 1))));
+    assert!(!stage.refuses(&syncs, original()));
+
+    assert!(stage.refuses(&goes_on, original()) && stage.refuses(&goes_on, original()));
+    stage.pass(61_000);
+    assert!(!stage.refuses(&goes_on, original()));
+    assert!(stage.sync_fails(&goes_on, Some(handle(5, 1))), "refusals do not stand in for a sync's error");
+
+    stage.machine.forget_jobs(|job| job.process_group == 3);
+    assert!(!stage.refuses(&ended, original()));
+}
+
+#[test]
+fn a_file_that_has_lost_writes_gets_no_new_name_until_it_is_written_anew() {
+    let (mut stage, new, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
+    stage.fetch(0, lookup("new"), found(new)).unwrap();
+    stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
+    let link = || Change::Link { file: new.handle, dir: ROOT, name: Name::new("result") };
+    assert!(stage.refuses(&caller, rename("new", "result")) && stage.refuses(&caller, link()));
+
+    assert!(!stage.refuses(&caller, truncation(new.handle)));
+    stage.reply(0, 0, Outcome::Node(new));
+    assert!(!stage.refuses(&caller, link()) && !stage.sync_fails(&caller, Some(new.handle)));
+    assert!(stage.sync_fails(&caller, None), "a sync of everything reports every loss");
+}

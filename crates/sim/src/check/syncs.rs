@@ -1,0 +1,83 @@
+//! A sync that succeeds vouches for all that it covers: each such change is safe, or its loss has been told.
+
+use rankfs_client::machine::Call;
+use rankfs_proto::{
+    Caller, Handle, Ino,
+    ops::{Change, Outcome, Write, WriteKind},
+};
+
+use super::history::{CallId, ClientId, History, Record};
+use crate::promise;
+
+/// The error of a sync has reached its caller.
+pub struct Hearing {
+    pub client: ClientId,
+    pub caller: Caller,
+    pub of: Option<Handle>,
+    pub tick: u64,
+}
+
+impl History {
+    pub(super) fn check_sync(&self, sync: CallId) {
+        let Record { client, began, call: Call::Sync { ref caller, of }, .. } = self.records[sync] else {
+            return;
+        };
+        let came_before = |id: &&CallId| {
+            let record = &self.records[**id];
+            record.client == client && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick)
+        };
+        let touches = |record: &Record| of.is_none_or(|node| record.touches(node.ino));
+        let is_of_its_job =
+            |record: &Record| caller.job().is_some_and(|job| record.caller().job() == Some(job));
+        let story = |id| format!("{}\n{}", self.describe(sync), self.describe(id));
+        for &id in self.unfinished().iter().filter(came_before) {
+            let record = &self.records[id];
+            promise!(
+                !touches(record) && !is_of_its_job(record),
+                "a sync returned before a change was safe:\n{}",
+                story(id)
+            );
+        }
+        for &id in self.taken_back.iter().filter(came_before).filter(|&&id| self.records[id].alters_files()) {
+            let record = &self.records[id];
+            let lost_at = record.settled.map_or(0, |(moment, _)| moment.tick);
+            let hearings = || self.hearings.iter().filter(|it| it.client == client && it.tick > lost_at);
+            let by_its_job = |hearing: &Hearing| hearing.caller.job() == caller.job();
+            let alike = || hearings().filter(|it| it.of.map(|node| node.ino) == of.map(|node| node.ino));
+            // What a neighbour has heard does not count for the job whose change it was.
+            let was_told = match (touches(record), is_of_its_job(record)) {
+                (true, true) => alike().any(by_its_job),
+                (true, false) => alike().next().is_some(),
+                (false, true) => hearings().any(by_its_job),
+                (false, false) => true,
+            };
+            promise!(was_told, "a sync succeeded over a loss that was never told:\n{}", story(id));
+        }
+    }
+}
+
+impl Record {
+    fn caller(&self) -> &Caller {
+        let Call::Change { caller, .. } = &self.call else { unreachable!("only a change is answered early") };
+        caller
+    }
+
+    pub fn touches(&self, ino: Ino) -> bool {
+        let Call::Change { change, .. } = &self.call else { return false };
+        let names = |node: Handle| node.ino == ino;
+        names(change.home())
+            || change.other().is_some_and(names)
+            || matches!(self.outcome(), Some(Outcome::Node(attr)) if names(attr.handle))
+    }
+
+    /// Nobody misses a refusal, a compaction or the release of blocks.
+    pub fn alters_files(&self) -> bool {
+        let Call::Change { change, .. } = &self.call else { return false };
+        let is_housekeeping = matches!(
+            change,
+            Change::ReleaseBlocks { .. }
+                | Change::Write { write: Write { kind: WriteKind::Compact { .. }, .. }, .. }
+        );
+        !is_housekeeping && !matches!(self.outcome(), Some(Outcome::Error(_)))
+    }
+}

@@ -1,0 +1,18 @@
+# A1. `fsync` waits for one rank, often not the file's
+
+State: mended
+
+**How it showed.** `fsync` succeeded over changes that a crash then took: after a migration, a drain, or through a second hard link. A git repository whose objects were on another rank was left corrupt.
+
+**Cause.** A sync waited only for the rank that its handle named. That may be old, and a program's earlier changes may be anywhere.
+
+**Mend.** A sync now covers the early replies that touched its inode at any rank, those of its caller's **job** at any rank, and all those of the inode's present rank (`client/src/machine/syncs.rs`).
+A job is one user's processes in one process group, which is how shells and schedulers start them, or one client of the C library. So a script's `sync` covers its earlier `mv`,
+and a job that never used a dead rank does not wait for it.
+
+**Test.** `client/tests/machine/syncs.rs`, and the cases of A1. The simulator holds every successful sync to all that it covers, and `breaches::one_rank_sync` shows that it notices the old behaviour.
+
+**Cost.** One `getpgid` for each request of a mount; not measured. Tasks that one user starts in one process group count as one job, so one's sync may wait for a rank that only another has used.
+The commands of an interactive shell are separate jobs.
+
+**Tried and failed.** Rejected on paper: waiting for every rank, or for all of a user's changes, lets a dead rank stop jobs that never used it. Going by process leaves a script's `sync` blind.
