@@ -258,7 +258,6 @@ def fsync_asks_a_rank_that_has_retired(cluster, a, b):
 
 
 @case("A9")
-@expected_to_fail
 def job_never_hears_that_its_lock_was_lost(cluster, a, b):
     """Jobs add their names to a list, under an `flock` on a file beside it. One's mount is evicted inside its turn, and another node takes a whole turn. The
     first then goes on. Its write, its `fsync`, its unlock or its `close` must fail, or both names be there."""
@@ -316,7 +315,6 @@ def firewall(*rules):
 
 
 @case("A8")
-@expected_to_fail
 @on(own_network)
 def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     """A job locks a file on rank 1, and its directory then moves to rank 0. The node loses its path to rank 1 alone, which evicts it after 45 s. Another node

@@ -282,7 +282,6 @@ def overwrite_with_noappend_goes_to_the_end(cluster, a, b):
 
 
 @case("B14")
-@expected_to_fail
 def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
     """A job locks a file and reads it. Its node is evicted, and another takes the lock and rewrites the file in place.
     The first job's next read should fail, as it does if the kernel has not got the page, or show the new bytes. (compatibility.md)"""
@@ -417,7 +416,6 @@ def closed_files_flock_is_still_held(cluster, a, b):
 
 
 @case("C17")
-@expected_to_fail
 def crossed_record_locks_wait_for_ever(cluster, a, b):
     """Two processes on one node each lock a byte, and then wait for the other's. One should get EDEADLK, as on a local disk. (compatibility.md)"""
     def job(path, own, both):

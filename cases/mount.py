@@ -139,7 +139,6 @@ def dirty_page_zeroes_anothers_append(cluster, a, b):
 
 
 @case("B3")
-@expected_to_fail
 def unlock_leaves_mapped_pages_behind(cluster, a, b):
     """Two nodes each change one byte under an exclusive flock, the first through a mapping. The second must see the first's byte, and keep its own."""
     (a / "f").write_bytes(b"--")
@@ -421,7 +420,6 @@ def library_sync_hides_a_loss(cluster, a, b):
 
 
 @case("C16")
-@expected_to_fail
 def lock_wait_misses_its_signal(cluster, a, b):
     """Twelve jobs wait for a lock that another node holds, each with a timer that fires at once and then every 10 ms, as `flock -w` has.
     They try for a tenth of a second, and then the mount is quiet. Each wait must end with EINTR."""

@@ -51,7 +51,6 @@ def claim_all(a, b, make, tasks=1000):
 
 
 @case("A11")
-@expected_to_fail
 def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
     """A job's open with O_TRUNC waits for a holder that has hung. The job is killed, and the holder dies without having read the request.
     The job's node is slow to find the successor. Meanwhile another node reads the file, renames it and syncs it. A truncation that was

@@ -23,7 +23,7 @@ pub enum Error {
     /// From a change: its own fate, or that of one which it may build on. From a sync: the fate of some change that was answered early.
     #[error(transparent)]
     Lost(#[from] Lost),
-    /// The change was not sent. It named blocks or a version of a file that went with a session.
+    /// Nothing was done. The change rested on blocks, a lock or a version of a file that went with a session.
     #[error("the session that the change relied on has ended")]
     SessionEnded,
     /// The rank gives this credential no session. Nothing was done.

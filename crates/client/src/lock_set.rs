@@ -46,9 +46,9 @@ impl<T: Copy + PartialEq> LockSet<T> {
         }
     }
 
-    pub fn take_tagged(&mut self, tag: T) -> Vec<FileLock> {
-        let taken: Vec<_> = self.iter().filter(|(_, other)| *other == tag).map(|(lock, _)| lock).collect();
-        self.0.retain(|_, (_, other)| *other != tag);
+    pub fn take_where(&mut self, is_wanted: impl Fn(T) -> bool) -> Vec<(FileLock, T)> {
+        let taken = self.iter().filter(|(_, tag)| is_wanted(*tag)).collect();
+        self.0.retain(|_, (_, tag)| !is_wanted(*tag));
         taken
     }
 }

@@ -251,7 +251,7 @@ impl Session {
             change,
             released: Default::default(),
             kept: Default::default(),
-            is_abandoned: false,
+            proviso: <_>::default(),
         };
         self.changes
             .insert(self.next_id, Open { forbidden, about, request: is_small.then(|| request.clone()) });

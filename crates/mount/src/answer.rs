@@ -86,6 +86,7 @@ impl Answer<Locked> for ReplyEmpty {
         match locked {
             Locked::Yes => self.ok(),
             Locked::Interrupted => self.error(fuser::Errno::EINTR),
+            Locked::Deadlock => self.error(fuser::Errno::EDEADLK),
         }
     }
 }

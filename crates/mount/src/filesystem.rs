@@ -64,7 +64,7 @@ impl Filesystem {
 
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
-        self.0.serve_checked(req, reply, groups, move |call| call.make(dir, name.clone(), node.clone()));
+        self.0.serve_change(req, reply, groups, move |call| call.make(dir, name.clone(), node.clone()));
     }
 }
 
@@ -88,8 +88,8 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
-        self.0.lock_waits.interrupt(id);
-        Ok(())
+        // The request's own reader may not have noted it yet. The library then asks again, for as long as it is open.
+        if self.0.lock_waits.interrupt(id) { Ok(()) } else { Err(fuser::Errno::EAGAIN) }
     }
 
     fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
@@ -132,23 +132,23 @@ impl fuser::Filesystem for Filesystem {
 
     fn link(&self, req: &Request, id: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
+        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
     }
 
     fn unlink(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
+        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
     }
 
     fn rmdir(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
+        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
     }
 
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
               flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
-        self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
+        self.0.serve_change(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
@@ -190,12 +190,12 @@ impl fuser::Filesystem for Filesystem {
     fn setxattr(&self, req: &Request, id: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
                 _: bool, reply: ReplyEmpty) {
         let (name, value) = (name_of(name), Some(Bytes::copy_from_slice(value)));
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
+        self.0.serve_change(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name_of(name), XattrFlags::XATTR_REPLACE);
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
+        self.0.serve_change(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
     fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,

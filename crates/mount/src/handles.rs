@@ -32,6 +32,10 @@ impl<T> Handles<T> {
         self.open.read().get(&handle).cloned().ok_or(Errno::Io)
     }
 
+    pub fn filter(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
+        self.open.read().values().filter(|value| is_wanted(value)).cloned().collect()
+    }
+
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.open.write().remove(&handle).ok_or(Errno::Io)
     }

@@ -3,7 +3,7 @@
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
 //! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads read, and on which cores.
 //!
-//! A request does not say all about its caller, so [`groups`] and [`kills`] look at its [`process`].
+//! A request does not say all about its caller, so [`groups`], [`jobs`] and [`kills`] look at its [`process`].
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
 //! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
@@ -13,6 +13,7 @@ mod convert;
 mod filesystem;
 mod groups;
 mod handles;
+mod jobs;
 mod kernel;
 mod kills;
 mod ops;
@@ -80,6 +81,7 @@ impl Mount {
             // In the background, since a mount must not wait for the ranks above its root.
             None => drop(tokio::spawn(shared.clone().hold_way_to(root))),
         }
+        shared.drop_pages_of_lost_locks();
         shared.client.connect_to_data_pool();
         if options.is_synchronous() {
             shared.client.make_synchronous();

@@ -4,7 +4,13 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
-use std::{fs::File, io::Read, path::Path, str::FromStr, time::Duration};
+use std::{
+    fs::File,
+    io::{ErrorKind, Read},
+    path::Path,
+    str::FromStr,
+    time::Duration,
+};
 
 use nix::unistd::getpgid;
 use rustix::{
@@ -45,6 +51,37 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
     let permitted = u64::from_str_radix(field(status, "CapPrm:"), 16).unwrap_or(u64::MAX);
     is_that_user
         .then(|| Membership { groups: ids("Groups:").collect(), can_change: permitted & CAP_SETGID != 0 })
+}
+
+/// The thread's process, and that one's parent.
+pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
+    let status = read(pid, "status");
+    field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
+}
+
+/// The inode numbers, on any file system, of the files that the process has mapped as shared. None if we may not see them.
+pub async fn shared_mappings(pid: Option<u32>) -> Option<Vec<u64>> {
+    let path = format!("/proc/{}/maps", pid?);
+    let maps = match spawn_blocking(move || std::fs::read(path)).await.ok()? {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return None,
+        // A process that has gone has written its pages back.
+        read => read.unwrap_or_default(),
+    };
+    let inode = |line: &str| {
+        let mut words = line.split_whitespace();
+        words.nth(1).filter(|access| access.ends_with('s'))?;
+        words.nth(2)?.parse().ok()
+    };
+    Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
+}
+
+/// Whether the thread surely no longer has this descriptor of the file, which shows one of these inode numbers.
+pub async fn has_closed(pid: u32, descriptor: i32, inode: [u64; 2]) -> bool {
+    match spawn_blocking(move || std::fs::read_to_string(format!("/proc/{pid}/fdinfo/{descriptor}"))).await {
+        Ok(Ok(info)) => field(&info, "ino:").parse().is_ok_and(|other| !inode.contains(&other)),
+        Ok(Err(error)) => error.kind() == ErrorKind::NotFound,
+        Err(_) => false,
+    }
 }
 
 pub fn exists(pid: u32) -> bool {
@@ -132,11 +169,23 @@ fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.
 /// The thread can hide or forge them.
 pub async fn open_flags(pid: u32) -> Option<i32> {
+    flags_of_open(&waiting_call(pid).await?)
+}
+
+/// The descriptor and the command of the `fcntl` in which it waits, likewise.
+pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
+    let call = waiting_call(pid).await?;
+    let mut words = call.split_whitespace();
+    words.next().filter(|number| number.parse() == Ok(libc::SYS_fcntl))?;
+    argument(words.next()?).zip(argument(words.next()?))
+}
+
+async fn waiting_call(pid: u32) -> Option<String> {
     for _ in 0..LOOKS_FOR_SLEEP {
         // It says "running" until the thread has gone to sleep for the answer.
         match read_aside(pid, "syscall").await {
             call if call.starts_with("running") => sleep(Duration::from_millis(1)).await,
-            call => return flags_of_open(&call),
+            call => return Some(call),
         }
     }
     None
@@ -150,7 +199,11 @@ fn flags_of_open(call: &str) -> Option<i32> {
         libc::SYS_open => 1,
         _ => return None,
     };
-    u64::from_str_radix(words.nth(before_flags)?.strip_prefix("0x")?, 16).ok().map(|flags| flags as i32)
+    argument(words.nth(before_flags)?)
+}
+
+fn argument(word: &str) -> Option<i32> {
+    u64::from_str_radix(word.strip_prefix("0x")?, 16).ok().map(|value| value as i32)
 }
 
 /// Empty if the thread is gone, or is in a namespace that the mount cannot see.

@@ -22,6 +22,7 @@ use crate::{
     answer::Answer,
     groups::{Groups, RecentGroups},
     handles::Handles,
+    jobs::Jobs,
     kernel::Kernel,
     kills::Kills,
     ops::{ListingShares, LockWaits, OpenDirectory, OpenFile},
@@ -60,6 +61,7 @@ pub struct Shared {
     pub open_directories: Handles<OpenDirectory>,
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
+    pub jobs: Jobs,
     pub sealed: Sealed,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
@@ -109,6 +111,7 @@ impl Shared {
             open_directories: Handles::new(),
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
+            jobs: Jobs::default(),
             sealed,
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
@@ -156,6 +159,24 @@ impl Shared {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.serve(request, reply, |call| call.with_groups(groups, operation));
+    }
+
+    /// For a change of names, which a job that has lost a lock may not make.
+    pub fn serve_change<R, T, F>(
+        self: &Arc<Self>,
+        request: &Request,
+        reply: R,
+        groups: Groups,
+        operation: impl Fn(Call) -> F + Send + 'static,
+    ) where
+        R: Answer<T>,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.serve(request, reply, async move |call| {
+            call.check_job()?;
+            call.with_groups(groups, operation).await
+        });
     }
 
     /// Where to wait for an answer of this size. Copying a large one would hold up the sockets.

@@ -64,4 +64,7 @@ pub enum Errno {
     /// The handle's inode was deleted and has been purged.
     #[error("stale file handle")]
     Stale = 116,
+    /// A file lock that the request rests on is no longer its client's. Only the client's machine ever sees this.
+    #[error("a file lock has been lost")]
+    LockLost = 67,
 }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// client gives up a longer list in several requests.
 pub const MAX_LOCKS_REPLACED: usize = 256;
 
+/// The most locks that one request may name as its grounds.
+pub const MAX_LOCKS_NAMED: usize = 32;
+
 /// As on Linux, the two families ignore each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {

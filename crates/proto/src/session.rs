@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Caller, Epoch, Ino, Instant, RankId, Resource,
+    lock::FileLock,
     ops::{Answer, Change, Outcome, Query},
     snapshot::SnapshotId,
     token::{OpenToken, Receipt},
@@ -98,9 +99,21 @@ pub struct Request {
     /// Listings and whole directories from which the sender has struck out all that this change can touch. So the rank
     /// need not revoke them from it either.
     pub kept: SmallVec<[Resource; 2]>,
+    pub proviso: Proviso,
+}
+
+/// What makes a rank refuse a request that it has not run yet, whatever the change is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proviso {
+    #[default]
+    None,
     /// Its caller has gone, and the job may have been run again. It is sent only to learn what became of an earlier
     /// sending, so a rank that has none refuses it.
-    pub is_abandoned: bool,
+    Abandoned,
+    /// It fails with `LockLost` unless the client still has these locks on the change's file. They were taken through
+    /// other sessions, which may have ended while this one lives. A list of the greatest length may have been cut
+    /// short, and then their sessions must be alive too.
+    Holds(Box<[FileLock]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

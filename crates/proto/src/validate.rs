@@ -10,10 +10,11 @@ use crate::{
     Caller, Errno, Handle, Name,
     content::{Extent, MAX_SUPERSEDED, Room, inline_bytes},
     ids::MAX_RANKS,
+    lock::MAX_LOCKS_NAMED,
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
-    session::{Acked, MAX_RESOURCES, Request, ToRank, WINDOW},
+    session::{Acked, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW},
     snapshot::{self, SnapshotRequest},
 };
 
@@ -67,8 +68,10 @@ impl ToRank {
 
 impl Request {
     fn check(&self) -> Checked {
+        let locks = if let Proviso::Holds(locks) = &self.proviso { &locks[..] } else { &[] };
         Ok(self.caller.check()?
             + self.change.check()?
+            + at_most(locks, MAX_LOCKS_NAMED, Errno::TooBig)?
             + self.acked.check()?
             + at_most(&self.released, MAX_RELEASED, Errno::TooBig)?
             + at_most(&self.kept, MAX_RELEASED, Errno::TooBig)?)

@@ -234,6 +234,10 @@ impl Client {
         self.0.driver.read(|shell, now| shell.machine.is_surely_live(now.instant, session))
     }
 
+    pub(crate) fn machine<T>(&self, look: impl FnOnce(&ClientMachine) -> T) -> T {
+        self.0.driver.read(|shell, _| look(&shell.machine))
+    }
+
     /// Every session that ends from now on, evictions included, with the fate of its changes.
     pub fn session_ends(&self) -> broadcast::Receiver<SessionEnd> {
         self.0.driver.read(|shell, _| shell.session_ends())

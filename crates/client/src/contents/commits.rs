@@ -18,7 +18,7 @@ use super::{
     Contents, Done, OpeningId, Output,
     backlog::{LAST_CHUNK, Piece},
     file::{Committer, Rider, Writers},
-    lost_locks::Use,
+    lost_locks,
     ops::Running,
     outbox::{Purpose, new_attr},
 };
@@ -37,11 +37,9 @@ impl Contents {
     pub(super) fn commit(&mut self, client: &ClientMachine, ino: Ino) {
         let settings = self.settings;
         if self.has_backlog(ino)
-            && let Err(errno) = self.check_locks(client, ino, Use::Change)
+            && let Err(errno) = lost_locks::check_change(client, ino, self.files[&ino].users.iter().copied())
         {
-            let unsent = self.change_backlog(ino, |backlog| backlog.remove_from(0, &settings));
-            self.woken_files.remove(&ino);
-            self.lose(ino, unsent, errno);
+            self.lose_unsent(ino, errno);
         }
         // They would take with them whatever else was in their commit.
         if let Some(serial) = self.files[&ino].backlog.first_stranded(|session| client.is_live(session)) {

@@ -25,6 +25,8 @@ pub struct File {
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
+    /// Those who wrote the backlog, or opened the descriptors through which it was written.
+    pub users: BTreeSet<u32>,
     /// When the last write was acknowledged.
     pub written: Timestamp,
     /// When the backlog is committed if nobody asks sooner.
@@ -80,6 +82,7 @@ impl File {
             backlog,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
+            users: BTreeSet::new(),
             written: Timestamp::default(),
             due: None,
             in_line: false,
@@ -189,5 +192,7 @@ pub struct Opening {
     pub failed: Option<Errno>,
     /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
     pub heard: u64,
+    /// How often the file had lost a lock when it was opened.
+    pub lock_losses: u64,
     pub read_ahead: super::reads::ReadAhead,
 }

@@ -75,8 +75,6 @@ pub struct Contents {
     files: BTreeMap<Ino, File>,
     openings: BTreeMap<OpeningId, Opening>,
     last_opening: u64,
-    /// The newest opening when a session last ended. No later one can have lost a lock with it.
-    last_opening_at_end: u64,
     /// The highest serial of any file that has been forgotten. An upload or a sync may still name it when the
     /// file is opened again.
     retired_serial: u64,
@@ -122,7 +120,6 @@ impl Contents {
             files: BTreeMap::new(),
             openings: BTreeMap::new(),
             last_opening: 0,
-            last_opening_at_end: 0,
             retired_serial: 0,
             ops: BTreeMap::new(),
             woken_ops: BTreeSet::new(),
@@ -155,6 +152,7 @@ impl Contents {
             File::new(handle, caller.clone(), Backlog::after(self.retired_serial))
         });
         file.openings.insert(id);
+        let lock_losses = client.lost_locks(handle.ino).map_or(0, |lost| lost.losses);
         let read_ahead = Default::default();
         let opening = Opening {
             file: handle,
@@ -163,6 +161,7 @@ impl Contents {
             failed: None,
             heard: client.loss_count(),
             read_ahead,
+            lock_losses,
         };
         self.openings.insert(id, opening);
         id
@@ -205,7 +204,7 @@ impl Contents {
     /// will. If it was a flush, its opening's writes so far go beneath whatever others commit from now on.
     pub fn abandon(&mut self, client: &mut ClientMachine, id: OpId) {
         let Some(running) = self.ops.remove(&id) else { return };
-        if running.sets_only_attributes() {
+        if running.is_change() {
             self.outbox.call_of(id).into_iter().for_each(|ticket| client.abandon(ticket));
         }
         if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
@@ -243,7 +242,7 @@ impl Contents {
             }
             Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),
             Notice::SessionEnded(end) => {
-                self.last_opening_at_end = self.last_opening;
+                self.fail_lockers(client, end);
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
@@ -319,6 +318,11 @@ impl Contents {
     /// Whether the file has writes that are not committed.
     pub fn has_backlog(&self, ino: Ino) -> bool {
         self.files.get(&ino).is_some_and(|file| !file.backlog.is_empty())
+    }
+
+    /// The files that have any.
+    pub fn written(&self) -> impl Iterator<Item = Ino> {
+        self.written.iter().copied()
     }
 
     pub fn has_any_backlog(&self) -> bool {

@@ -16,7 +16,7 @@ use rankfs_proto::{
 use super::{
     Contents, Done, Op, OpId, OpeningId, Output,
     file::{Opening, Rider},
-    lost_locks::Use,
+    lost_locks,
     outbox::{Purpose, new_attr},
     reads::Reading,
 };
@@ -53,6 +53,8 @@ pub struct Running {
     answer: Option<Result<Value, Error>>,
     /// It has a call open, or waits in a line, and nothing else may wake it.
     pub parked: bool,
+    /// Its user had an exclusive lock when the client was evicted.
+    pub is_unguarded: bool,
     progress: Progress,
     overtaken: u32,
     losses_before: u64,
@@ -100,6 +102,7 @@ impl Running {
             core: None,
             answer: None,
             parked: false,
+            is_unguarded: false,
             progress: Progress::Begun,
             overtaken: 0,
             losses_before,
@@ -127,9 +130,19 @@ impl Running {
         matches!(self.op, Op::Fsync { .. } | Op::Sync { .. })
     }
 
-    /// Such a change names no version, so nothing else would keep it from landing on what a rerun has made.
-    pub fn sets_only_attributes(&self) -> bool {
-        matches!(self.op, Op::SetAttr { set: SetAttr { size: None, .. }, .. })
+    /// Whether it changes the file, and has not been acknowledged.
+    pub fn is_change(&self) -> bool {
+        matches!(self.op, Op::SetAttr { .. } | Op::Allocate { .. } | Op::Write { .. })
+    }
+
+    /// For just before the change is buffered or sent.
+    fn check_locks(&self, client: &ClientMachine) -> Result<(), Errno> {
+        match self.op {
+            _ if self.is_unguarded => Err(Errno::Io),
+            Op::SetAttr { set: SetAttr { size: None, .. }, .. } => Ok(()),
+            Op::Write { ref caller, .. } => lost_locks::check_change(client, self.file().ino, [caller.uid]),
+            _ => lost_locks::check_change(client, self.file().ino, [self.caller().uid]),
+        }
     }
 
     pub fn file(&self) -> Handle {
@@ -215,6 +228,7 @@ impl Contents {
         if run.progress != Progress::Buffered {
             self.check_opening(client, opening)?;
             client.check_write(caller, ino).map_err(Errno::from)?;
+            run.check_locks(client)?;
             // Knowing the version at every write is what tells a late commit which changes came after it.
             let core = self.core(client, run)?;
             if data.len() > self.settings.max_write() {
@@ -359,9 +373,6 @@ impl Contents {
             }
         }
         committed?;
-        if set.size.is_some() && run.progress != Progress::Sent {
-            self.check_locks(client, node.ino, Use::Change)?;
-        }
         let change = |if_version| Change::SetAttr { node, set: SetAttr { if_version, ..set } };
         self.change_unless_overtaken(client, run, set.size.is_some(), change)
     }
@@ -399,6 +410,9 @@ impl Contents {
         loop {
             let is_conditional = alters_contents && run.overtaken < self.settings.max_overtaken;
             let version = if is_conditional { Some(self.core(client, run)?.version) } else { None };
+            if run.progress != Progress::Sent {
+                run.check_locks(client)?;
+            }
             run.progress = Progress::Sent;
             let call = Call::Change { caller: run.caller().clone(), change: change(version), session: None };
             let outcome = new_attr(self.ask(run, call)?);
@@ -460,7 +474,7 @@ impl Contents {
     }
 
     fn check_opening(&mut self, client: &ClientMachine, id: OpeningId) -> Step<()> {
-        let &mut Opening { failed, file, .. } = self.opening(id)?;
-        Ok(failed.map_or_else(|| self.check_locks(client, file.ino, Use::Change), Err)?)
+        let &mut Opening { failed, file, ref caller, .. } = self.opening(id)?;
+        Ok(failed.map_or_else(|| lost_locks::check_change(client, file.ino, [caller.uid]), Err)?)
     }
 }

@@ -11,7 +11,6 @@ use rankfs_proto::{
 use super::{
     Contents, OpId, OpeningId, Parts,
     fetcher::{Gathered, Reader},
-    lost_locks::Use,
     ops::{Running, Step, Stop},
     shares::Share,
 };
@@ -82,7 +81,7 @@ impl Contents {
             run.parked = gathered.is_none();
             let gathered = gathered.ok_or(Stop::Wait)?;
             let (version, range) = run.reading.gathering.take().expect("it has just gathered");
-            self.check_locks(client, run.file().ino, Use::Read(opening))?;
+            self.check_read(client, opening)?;
             match gathered {
                 Ok(extents) => return Ok(Parts::new(range, extents)),
                 // Somebody replaced those bytes meanwhile, unless the file has not changed. Or they were our own,

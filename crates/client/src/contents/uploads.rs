@@ -29,7 +29,12 @@ impl Contents {
         data: &Bytes,
     ) {
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
+        let opener = self.openings[&opening].caller.uid;
         let file = self.woken(ino);
+        if file.backlog.is_empty() {
+            file.users.clear();
+        }
+        file.users.extend([opener, caller.uid]);
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
             file.writer.clone_from(caller);

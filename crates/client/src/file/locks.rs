@@ -3,35 +3,61 @@
 //! A lock ends in one of three ways: it is unlocked, its owner closes any descriptor of the file, or the opening
 //! through which it was taken ends. The last must go by the opening and not by the owner. The kernel names some
 //! owners by an address, which it gives to a new opening before it has told us that the old one has ended.
+//!
+//! A lock often guards other files than its own, so before one is given up, its [`Job`] passes on all that it wrote.
 
 use std::{
     pin::Pin,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use parking_lot::Mutex;
 use rankfs_proto::{
     Caller, Errno,
     lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED},
 };
+use rustc_hash::FxHashMap;
+use tokio::{sync::OwnedMutexGuard, time::sleep};
 
-use super::{File, Result, inode::Inode};
-use crate::{Error, lock_set::LockSet};
+use super::{File, Files, Result, inode::Inode};
+use crate::{Error, SessionId, lock_set::LockSet, machine::LostLocks};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+/// A wait is given up in the middle of a request only after this long, since a lock that is free should be had.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Those whose writes a lock may guard.
+pub trait Job: Clone + Send + Sync + 'static {
+    /// Makes all that they have written visible everywhere.
+    fn pass_on(&self) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// A program that has a client to itself is one job.
+impl Job for Files {
+    async fn pass_on(&self) -> Result<()> {
+        let written: Vec<_> = self.0.client.contents(|contents| contents.written().collect());
+        join_all(written.into_iter().map(|ino| self.commit(ino))).await;
+        Ok(())
+    }
+}
+
+type Turn = tokio::sync::Mutex<()>;
 
 /// What this client has locked of one file.
 #[derive(Default)]
 pub struct Locks {
     /// A rank may run one client's requests in any order, so only the holder of the turn sends one.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    turn: Arc<Turn>,
     /// Apart from the turn, so that a `close` by someone who has no lock waits for nobody.
     table: Mutex<Table>,
 }
@@ -40,8 +66,10 @@ pub struct Locks {
 struct Table {
     /// Tagged with the opening through which each was taken.
     held: LockSet<u64>,
-    /// The lock that the rank is being asked for, and its opening.
+    /// The lock that the rank is being asked for, and its opening, for as long as its caller waits.
     asked: Option<(FileLock, u64)>,
+    /// An owner keeps its own turn while its job passes on, which may take long and must hold up no other owner.
+    owners_turns: FxHashMap<(LockFamily, u64), Weak<Turn>>,
 }
 
 /// An opening's part in locking.
@@ -66,17 +94,36 @@ enum Selection {
 
 impl File {
     /// Takes, changes or drops a lock, or fails with `Again`. Writes made under a lock are seen by whoever takes
-    /// it next, or else the unlock fails.
+    /// it next, or else the unlock fails. So it does if the lock had been lost.
     /// An `flock` belongs to the opening, whatever owner it names.
     pub async fn try_lock(&self, lock: FileLock) -> Result<()> {
+        self.try_lock_for(&self.whole_client(), lock).await
+    }
+
+    /// Waits for a lock, until `give_up` says to stop: then the error is `Again`.
+    pub async fn lock(&self, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
+        self.lock_for(&self.whole_client(), lock, give_up).await
+    }
+
+    /// Drops every lock that was taken through this opening, which can take no more.
+    pub async fn unlock_opening(&self) -> Result<()> {
+        self.unlock_opening_for(&self.whole_client()).await
+    }
+
+    /// Like [`try_lock`](File::try_lock), for a client that several jobs share. If the future is dropped, no lock is taken.
+    pub async fn try_lock_for(&self, job: &impl Job, lock: FileLock) -> Result<()> {
         let lock = self.with_true_owner(lock);
         if lock.mode == LockMode::Unlock {
             if !self.inode.locks.table.lock().may_hold(Selection::Range(lock)) {
                 return Ok(());
             }
             // The lock goes whatever became of the writes, but its holder must not think that it has passed them on.
-            self.unlock(Selection::Range(lock)).await?;
+            self.unlock(job, Selection::Range(lock)).await?;
             return self.flush().await;
+        }
+        let owners_turn = self.inode.owners_turn(lock).await;
+        if self.inode.locks.table.lock().is_downgrade(lock) {
+            job.pass_on().await?;
         }
         let turn = self.inode.locks.turn.clone().lock_owned().await;
         self.inode.commit().await;
@@ -89,45 +136,37 @@ impl File {
             }
             table.asked = Some((lock, opening));
         }
-        let session = run_to_completion(async move {
-            let granted = inode.shared.client.lock(&caller, inode.handle, lock).await;
-            let mut table = inode.locks.table.lock();
-            table.asked = None;
-            let session = granted?.session;
-            table.held.apply(&lock, opening);
-            drop((table, turn));
-            Ok(session)
-        })
-        .await?;
-        // The grant may have waited in a socket, or come from the tombstone, while the client was evicted. Unless
-        // the lease rules that out, any answer from the rank will tell.
-        let client = &self.inode.shared.client;
-        if !client.is_surely_live(session) {
-            self.test_lock(lock).await?;
-        }
-        if client.is_live(session) { Ok(()) } else { Err(Errno::Io) }
+        let mut taking = run_to_completion(async move {
+            let _turns = (owners_turn, turn);
+            inode.take(&caller, lock, opening).await
+        });
+        taking.withdraws_from = Some(self.inode.clone());
+        taking.await
     }
 
-    /// Waits for a lock, until `give_up` says to stop: then the error is `Again`.
-    pub async fn lock(&self, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
+    /// Like [`lock`](File::lock). It heeds `give_up` even while the rank is down.
+    pub async fn lock_for(&self, job: &impl Job, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
+        let lock = self.with_true_owner(lock);
+        if lock.mode == LockMode::Unlock {
+            return self.try_lock_for(job, lock).await;
+        }
         let mut pause = FIRST_PAUSE;
         loop {
-            match self.try_lock(lock).await {
+            // It could not be taken back.
+            let is_downgrade = self.inode.locks.table.lock().is_downgrade(lock);
+            match unless(|| !is_downgrade && give_up(), self.try_lock_for(job, lock)).await? {
                 Err(Errno::Again) => {}
                 outcome => return outcome,
             }
             if lock.family == LockFamily::Flock {
                 // As on Linux, or two holders of a shared lock that both upgrade would wait for ever.
-                self.unlock(Selection::Range(
-                    self.with_true_owner(FileLock { mode: LockMode::Unlock, ..lock }),
-                ))
-                .await?;
+                self.unlock(job, Selection::Range(FileLock { mode: LockMode::Unlock, ..lock })).await?;
             }
             // Asking whether it is free costs the rank no journal record.
             loop {
-                tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+                sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
                 pause = MAX_PAUSE.min(pause * 2);
-                let in_the_way = self.test_lock(lock).await?;
+                let in_the_way = unless(&give_up, self.test_lock(lock)).await??;
                 if give_up() {
                     return Err(Errno::Again);
                 }
@@ -140,54 +179,224 @@ impl File {
 
     /// A lock that is in the way of this one, if any.
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
-        let lock = self.with_true_owner(lock);
-        Ok(self.inode.shared.client.test_lock(&self.caller, self.handle(), lock).await?)
+        self.inode.test(&self.caller, self.with_true_owner(lock)).await
     }
 
     /// Drops this owner's `fcntl` locks, as each `close` must. It is free if there are none.
-    pub async fn unlock_owner(&self, owner: u64) -> Result<()> {
+    pub async fn unlock_owner_for(&self, job: &impl Job, owner: u64) -> Result<()> {
         let (family, mode) = (LockFamily::Fcntl, LockMode::Unlock);
-        self.unlock(Selection::Range(FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX }))
+        self.unlock(job, Selection::Range(FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX }))
             .await
     }
 
-    /// Drops every lock that was taken through this opening, which can take no more.
-    pub async fn unlock_opening(&self) -> Result<()> {
+    pub async fn unlock_opening_for(&self, job: &impl Job) -> Result<()> {
         self.locker.ended.store(true, Ordering::SeqCst);
-        self.unlock(Selection::Opening(self.locker.id)).await
+        self.unlock(job, Selection::Opening(self.locker.id)).await
+    }
+
+    /// Whether the owner of this lock has any of its family on the file.
+    pub fn owner_holds_any(&self, like: FileLock) -> bool {
+        self.inode.locks.table.lock().held.within(whole_file(self.with_true_owner(like))).next().is_some()
+    }
+
+    /// Whether it believes in an exclusive one that has gone.
+    pub fn owner_has_lost_exclusive(&self, like: FileLock) -> bool {
+        let range = whole_file(self.with_true_owner(like));
+        self.inode.lost_locks(|lost| lost.within(range).any(|lock| lock.mode == LockMode::Exclusive))
+    }
+
+    /// The owners on this client whose locks are in the way of this one.
+    pub fn owners_in_the_way(&self, wanted: FileLock) -> Vec<u64> {
+        let clashes = |held: &FileLock| {
+            held.owner != wanted.owner
+                && held.overlaps(&wanted)
+                && [held.mode, wanted.mode].contains(&LockMode::Exclusive)
+        };
+        let table = self.inode.locks.table.lock();
+        table.held.iter().map(|(held, _)| held).filter(clashes).map(|held| held.owner).collect()
+    }
+
+    /// Whether this opening's `flock` has gone.
+    pub(super) fn has_lost_flock(&self) -> bool {
+        let (family, mode, owner) = (LockFamily::Flock, LockMode::Unlock, self.locker.id);
+        let range = FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX };
+        self.owner_holds_any(range) && self.inode.lost_locks(|lost| lost.within(range).next().is_some())
+    }
+
+    fn whole_client(&self) -> Files {
+        Files(self.inode.shared.clone())
     }
 
     fn with_true_owner(&self, lock: FileLock) -> FileLock {
         if lock.family == LockFamily::Flock { FileLock { owner: self.locker.id, ..lock } } else { lock }
     }
 
-    async fn unlock(&self, selection: Selection) -> Result<()> {
+    async fn unlock(&self, job: &impl Job, selection: Selection) -> Result<()> {
         if !self.inode.locks.table.lock().may_hold(selection) {
             return Ok(());
         }
-        run_to_completion(unlock(self.inode.clone(), self.caller.clone(), selection)).await
+        let (inode, caller, job) = (self.inode.clone(), self.caller.clone(), job.clone());
+        run_to_completion(async move {
+            let _owners_turn = match selection {
+                Selection::Range(range) => Some(inode.owners_turn(range).await),
+                Selection::Opening(_) => None,
+            };
+            let passed_on = job.pass_on().await;
+            inode.unlock(&caller, selection).await.and(passed_on)
+        })
+        .await
     }
 }
 
-async fn unlock(inode: Arc<Inode>, caller: Caller, selection: Selection) -> Result<()> {
-    let _turn = inode.locks.turn.lock().await;
-    inode.commit().await;
-    let unlocks = inode.locks.table.lock().unlocks(selection);
-    for unlock in unlocks {
-        loop {
-            match inode.shared.client.lock(&caller, inode.handle, unlock).await {
-                // If the file has moved, the lock may belong to another session than the one that has ended.
-                Err(Error::Lost(_)) => continue,
-                outcome => outcome?,
-            };
-            break;
-        }
-        inode.locks.table.lock().held.apply(&unlock, 0);
+impl Inode {
+    async fn owners_turn(&self, lock: FileLock) -> OwnedMutexGuard<()> {
+        let turn = {
+            let turns = &mut self.locks.table.lock().owners_turns;
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let known = turns.entry((lock.family, lock.owner)).or_default();
+            let turn = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&turn);
+            turn
+        };
+        turn.lock_owned().await
     }
-    Ok(())
+
+    fn lost_locks<T: Default>(&self, look: impl FnOnce(&LostLocks) -> T) -> T {
+        self.shared
+            .client
+            .machine(|machine| machine.lost_locks(self.handle.ino).map(look).unwrap_or_default())
+    }
+
+    async fn test(&self, caller: &Caller, lock: FileLock) -> Result<Option<FileLock>> {
+        let parts = self.locks.table.lock().parts(lock);
+        for part in parts {
+            if let Some(found) = self.shared.client.test_lock(caller, self.handle, part).await? {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The caller has the turn. The owner is left with what it had, unless it gets all of the lock and is still waiting.
+    async fn take(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<()> {
+        let had: Vec<_> = self.locks.table.lock().held.within(lock).collect();
+        let mut has_changed = false;
+        let taken = async {
+            let parts = self.locks.table.lock().parts(lock);
+            if parts.len() > 1 && self.test(caller, lock).await?.is_some() {
+                return Err(Errno::Again);
+            }
+            // An exclusive lock that has been made a shared one may never be had again, so those come last.
+            let exclusive = had.iter().map(|(old, _)| *old).filter(|old| old.mode == LockMode::Exclusive);
+            let firsts = if parts.len() > 1 && lock.mode == LockMode::Shared {
+                let table = self.locks.table.lock();
+                gaps(lock, exclusive).into_iter().flat_map(|gap| table.parts(gap)).collect()
+            } else {
+                Vec::new()
+            };
+            for part in firsts {
+                self.ask(caller, part, opening).await?;
+                has_changed = true;
+            }
+            let (parts, mut sessions) = (self.locks.table.lock().parts(lock), Vec::new());
+            for part in parts {
+                sessions.push(self.ask(caller, part, opening).await?);
+                has_changed = true;
+            }
+            // The grant may have waited in a socket, or come from the tombstone, while the client was evicted. Unless
+            // the lease rules that out, any answer from the rank will tell.
+            let client = &self.shared.client;
+            if !sessions.iter().all(|&session| client.is_surely_live(session)) {
+                self.test(caller, lock).await?;
+            }
+            if sessions.iter().all(|&session| client.is_live(session)) { Ok(()) } else { Err(Errno::Io) }
+        }
+        .await;
+        let is_awaited = self.locks.table.lock().asked.take().is_some();
+        if has_changed && !(is_awaited && matches!(taken, Ok(()) | Err(Errno::Io))) {
+            let freed = gaps(FileLock { mode: LockMode::Unlock, ..lock }, had.iter().map(|(old, _)| *old));
+            let changed = had.iter().filter(|(old, _)| old.mode != lock.mode);
+            let restored = changed.map(|&(old, by)| (clipped(old, lock), by));
+            for (undo, by) in freed.into_iter().map(|gap| (gap, 0)).chain(restored).collect::<Vec<_>>() {
+                _ = self.ask(caller, undo, by).await;
+            }
+        }
+        taken
+    }
+
+    async fn unlock(&self, caller: &Caller, selection: Selection) -> Result<()> {
+        let _turn = self.locks.turn.lock().await;
+        self.commit().await;
+        let late_unlocks = || self.lost_locks(|lost| lost.late_unlocks);
+        let (unlocks, late_before) = (self.locks.table.lock().unlocks(selection), late_unlocks());
+        for unlock in unlocks {
+            self.ask(caller, unlock, 0).await?;
+        }
+        if late_unlocks() == late_before { Ok(()) } else { Err(Errno::Io) }
+    }
+
+    /// One request. The caller has the turn.
+    async fn ask(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<SessionId> {
+        loop {
+            match self.shared.client.lock(caller, self.handle, lock).await {
+                // If the file has moved, the lock may belong to another session than the one that has ended.
+                Err(Error::Lost(_)) if lock.mode == LockMode::Unlock => {}
+                reply => {
+                    let session = reply?.session;
+                    self.locks.table.lock().held.apply(&lock, opening);
+                    return Ok(session);
+                }
+            }
+        }
+    }
+}
+
+fn whole_file(lock: FileLock) -> FileLock {
+    FileLock { first: 0, last: u64::MAX, ..lock }
+}
+
+fn clipped(lock: FileLock, range: FileLock) -> FileLock {
+    FileLock { first: lock.first.max(range.first), last: lock.last.min(range.last), ..lock }
+}
+
+/// The parts of `range` outside these locks of its owner, which are in order.
+fn gaps(range: FileLock, locks: impl Iterator<Item = FileLock>) -> Vec<FileLock> {
+    locks.fold(vec![range], |mut gaps, lock| {
+        let rest = gaps.pop();
+        gaps.extend(rest.into_iter().flat_map(|rest| rest.left_after(&lock)));
+        gaps
+    })
+}
+
+/// Fails with `Again` if the work is slow and its caller gives up.
+async fn unless<T>(give_up: impl Fn() -> bool, work: impl Future<Output = T>) -> Result<T> {
+    let given_up = async {
+        sleep(ANSWER_PATIENCE).await;
+        while !give_up() {
+            sleep(MAX_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = given_up => Err(Errno::Again),
+    }
 }
 
 impl Table {
+    fn is_downgrade(&self, lock: FileLock) -> bool {
+        lock.mode == LockMode::Shared
+            && self.held.within(lock).any(|(held, _)| held.mode == LockMode::Exclusive)
+    }
+
+    /// The lock, cut so that no part covers more of its owner's than the rank deals with at once.
+    fn parts(&self, lock: FileLock) -> Vec<FileLock> {
+        let cuts = self.held.within(lock).map(|(held, _)| held.first).step_by(MAX_LOCKS_REPLACED).skip(1);
+        let firsts: Vec<_> = [lock.first].into_iter().chain(cuts).collect();
+        let lasts = firsts[1..].iter().map(|next| next - 1).chain([lock.last]);
+        firsts.iter().zip(lasts).map(|(&first, last)| FileLock { first, last, ..lock }).collect()
+    }
+
     fn may_hold(&self, selection: Selection) -> bool {
         match selection {
             Selection::Range(range) => {
@@ -204,14 +413,7 @@ impl Table {
         // None stands for a lock that stays, which no request may span.
         let selected: Vec<Option<FileLock>> = match selection {
             Selection::Range(range) => {
-                let clip = |(lock, _): (FileLock, _)| {
-                    Some(FileLock {
-                        first: lock.first.max(range.first),
-                        last: lock.last.min(range.last),
-                        ..lock
-                    })
-                };
-                self.held.within(range).map(clip).collect()
+                self.held.within(range).map(|(lock, _)| Some(clipped(lock, range))).collect()
             }
             Selection::Opening(id) => self.held.iter().map(|(lock, by)| (by == id).then_some(lock)).collect(),
         };
@@ -226,24 +428,29 @@ impl Table {
 
 /// A caller that is killed stops waiting, but what the rank did must still reach the table, and its locks must end.
 fn run_to_completion<T: Send>(work: impl Future<Output = Result<T>> + Send + 'static) -> RunToCompletion<T> {
-    RunToCompletion(Some(work.boxed()))
+    RunToCompletion { work: Some(work.boxed()), withdraws_from: None }
 }
 
-struct RunToCompletion<T: Send + 'static>(Option<BoxFuture<'static, Result<T>>>);
+struct RunToCompletion<T: Send + 'static> {
+    work: Option<BoxFuture<'static, Result<T>>>,
+    /// The file whose lock the work asks for, and must give back if its caller has gone.
+    withdraws_from: Option<Arc<Inode>>,
+}
 
 impl<T: Send> Future for RunToCompletion<T> {
     type Output = Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
-        let result = ready!(self.0.as_mut().expect("it is not polled after its end").poll_unpin(context));
-        self.0 = None;
+        let result = ready!(self.work.as_mut().expect("it is not polled after its end").poll_unpin(context));
+        self.work = None;
         Poll::Ready(result)
     }
 }
 
 impl<T: Send> Drop for RunToCompletion<T> {
     fn drop(&mut self) {
-        if let (Some(rest), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+        if let (Some(rest), Ok(runtime)) = (self.work.take(), tokio::runtime::Handle::try_current()) {
+            self.withdraws_from.iter().for_each(|inode| inode.locks.table.lock().asked = None);
             runtime.spawn(rest);
         }
     }

@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 use self::inode::Inode;
 pub use self::{
     directory::{Directory, Listing, ListingShare},
+    locks::Job,
     opening::File,
 };
 use crate::{
@@ -80,6 +81,11 @@ impl Files {
     /// version of their file ever had.
     pub fn losses(&self) -> u64 {
         self.0.client.contents(|contents| contents.losses()) + self.0.client.stats().evictions
+    }
+
+    /// The open files whose owners still believe in a lock that has gone.
+    pub fn with_lost_locks(&self) -> Vec<Ino> {
+        self.0.client.machine(|machine| machine.files_with_lost_locks().collect())
     }
 
     /// Opens a regular file if the caller may, and returns what it was like at that moment.

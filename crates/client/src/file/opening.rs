@@ -3,7 +3,7 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Core, Handle, content::CHUNK_BYTES};
+use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES};
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
@@ -97,9 +97,12 @@ impl File {
     }
 
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
-    /// writes. A reader does not wait for other people's writes.
+    /// writes. It also fails while its `flock` is lost. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
-        if self.writing.is_some() { self.run(Op::Flush { opening: self.opening }).await } else { Ok(()) }
+        if self.writing.is_some() {
+            self.run(Op::Flush { opening: self.opening }).await?;
+        }
+        if self.has_lost_flock() { Err(Errno::Io) } else { Ok(()) }
     }
 
     /// Returns once the writes, and the changes that made and named the file, are safe.

@@ -1,5 +1,7 @@
 //! What goes into the machine, and what comes out.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Handle, Ino, Name, RankId,
@@ -203,6 +205,8 @@ pub struct SessionEnd {
     pub why: Ending,
     /// Every change that had been sent and was not known to be safe, in the order of sending.
     pub changes: Vec<Casualty>,
+    /// After an eviction, the users who had an exclusive lock. What they had yet to send to this rank must not land.
+    pub lockers: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

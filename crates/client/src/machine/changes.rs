@@ -26,6 +26,9 @@ impl ClientMachine {
         if let Err(error) = self.losses.check_change(&order, self.env.now) {
             return self.env.finish(order.ticket, Err(error));
         }
+        if order.lock_losses != self.locks.losses_under(&order.change) {
+            return self.env.finish(order.ticket, Err(Error::SessionEnded));
+        }
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
         }
@@ -39,6 +42,8 @@ impl ClientMachine {
         if self.rests_on_another_session(&order.change, rank) {
             return self.rest(order, TICK);
         }
+        let through = self.session(rank).0.id;
+        order.grounds = self.locks.grounds(&order.change, through);
         let (session, env) = self.session(rank);
         session.order(order, env);
     }
@@ -152,7 +157,7 @@ impl ClientMachine {
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate) {
-            self.locks.granted(file.ino, lock, session);
+            self.locks.granted(file.ino, lock, session, sent.order.caller.uid);
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
             if let (Err(lost), Some(early)) = (result, sent.early) {
@@ -167,6 +172,7 @@ impl ClientMachine {
         }
         match fate {
             Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
+            Ok(Outcome::Error(Errno::LockLost)) => self.on_lock_missing(session, sent.order),
             Ok(outcome) => self.env.finish(ticket, Ok(Value::Changed { outcome, early: false, session })),
             Err(lost) => self.env.finish(ticket, Err(lost.into())),
         }
@@ -195,7 +201,7 @@ impl ClientMachine {
         }
     }
 
-    fn rest(&mut self, order: Order, rest: Duration) {
+    pub(super) fn rest(&mut self, order: Order, rest: Duration) {
         self.env.wake_by(self.env.now + rest);
         self.resting.push((self.env.now + rest, order));
     }

@@ -42,6 +42,9 @@ impl ClientMachine {
         let Session { id, window, new, .. } = *session;
         let changes = self.settle_window(id, window, committed);
         self.fail_groundless(&mut unsent, &changes);
+        // Its other sessions have probably ended too, and the locks that they had.
+        let lockers = if why == Ending::Evicted { self.locks.exclusive_users() } else { <_>::default() };
+        self.fail_unguarded(&mut unsent, &lockers);
         self.locks.session_ended(id, |file| self.held.contains_key(&file));
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
@@ -68,7 +71,12 @@ impl ClientMachine {
             }
         }
         if !new || why != Ending::Closed {
-            self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
+            self.env.notices.push_back(Notice::SessionEnded(SessionEnd {
+                session: id,
+                why,
+                changes,
+                lockers,
+            }));
         }
     }
 
@@ -195,7 +203,9 @@ impl ClientMachine {
             });
             let told = sent.told();
             let misled = sent.order.given.is_some() && fate == Ok(Outcome::Error(Errno::Stale));
-            if told.is_some() || !(misled || matches!(fate, Ok(Outcome::Moved(_)))) {
+            if told.is_some()
+                || !(misled || matches!(fate, Ok(Outcome::Moved(_) | Outcome::Error(Errno::LockLost))))
+            {
                 let fate = told.map_or(fate, |told| fate_of_early(told, fate));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
                 casualties.push(Casualty { ticket, change, told, fate });

@@ -1,55 +1,183 @@
-//! Which file locks were taken through which session. The ranks enforce them. The client only has to know
-//! that ending a session of its own accord would drop some, and which open files have lost one.
+//! Which file locks were taken through which session, and what follows from their loss. The ranks enforce them.
+//!
+//! A change to a locked file's contents must not land once the lock has gone. If it goes through the lock's own
+//! session, it ends with that. Otherwise the file has moved, and the request names the lock, for the rank to check.
+//! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_proto::{
     Ino,
-    lock::{FileLock, LockMode},
+    lock::{FileLock, LockMode, MAX_LOCKS_NAMED},
+    mark,
+    ops::{Change, SetAttr, WriteKind},
 };
 
-use super::SessionId;
-use crate::lock_set::LockSet;
+use super::{ClientMachine, SessionId, window::Order};
+use crate::{Error, lock_set::LockSet};
 
 #[derive(Default)]
 pub(super) struct Locks {
-    held: BTreeMap<Ino, LockSet<SessionId>>,
-    /// Those that ended with their session, until their owners let go of them too.
-    lost: BTreeMap<Ino, LockSet<()>>,
+    /// Each is one row at the rank, with the same range.
+    held: BTreeMap<Ino, LockSet<Grant>>,
+    /// For files that are open.
+    lost: BTreeMap<Ino, LostLocks>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Grant {
+    session: SessionId,
+    uid: u32,
+}
+
+/// The locks that one open file has lost.
+#[derive(Default)]
+pub struct LostLocks {
+    /// With their users, until their owners let go of them too.
+    believed_held: LockSet<u32>,
+    /// How often the file has lost any.
+    pub losses: u64,
+    /// How many unlocks have found that they came too late.
+    pub late_unlocks: u64,
+}
+
+impl LostLocks {
+    pub fn any_of(&self, uid: u32) -> bool {
+        self.believed_held.iter().any(|(_, user)| user == uid)
+    }
+
+    /// Those that the owner of `range` had in it.
+    pub fn within(&self, range: FileLock) -> impl Iterator<Item = FileLock> {
+        self.believed_held.within(range).map(|(lock, _)| lock)
+    }
 }
 
 impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
-    pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId) {
+    pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId, uid: u32) {
         let held = self.held.entry(file).or_default();
-        held.apply(lock, session);
+        // The rank joins it to its neighbours.
+        let around =
+            FileLock { first: lock.first.saturating_sub(1), last: lock.last.saturating_add(1), ..*lock };
+        let alike = held.within(around).filter(|(old, by)| (old.mode, by.session) == (lock.mode, session));
+        let joined = alike.fold(*lock, |new, (old, _)| FileLock {
+            first: new.first.min(old.first),
+            last: new.last.max(old.last),
+            ..new
+        });
+        held.apply(&joined, Grant { session, uid });
         if held.is_empty() {
             self.held.remove(&file);
         }
         if let Some(lost) = self.lost.get_mut(&file).filter(|_| lock.mode == LockMode::Unlock) {
-            lost.apply(lock, ());
+            lost.late_unlocks += u64::from(lost.within(*lock).count() > 0);
+            lost.believed_held.apply(lock, uid);
         }
     }
 
     pub fn any_through(&self, session: SessionId) -> bool {
-        self.held.values().flat_map(LockSet::iter).any(|(_, through)| through == session)
+        self.held.values().flat_map(LockSet::iter).any(|(_, by)| by.session == session)
     }
 
-    pub fn any_lost(&self, file: Ino) -> bool {
-        self.lost.get(&file).is_some_and(|lost| !lost.is_empty())
+    /// The users who believe that they have some exclusive lock.
+    pub fn exclusive_users(&self) -> BTreeSet<u32> {
+        let held = self.held.values().flat_map(LockSet::iter).map(|(lock, by)| (lock, by.uid));
+        let all = held.chain(self.lost.values().flat_map(|lost| lost.believed_held.iter()));
+        all.filter(|(lock, _)| lock.mode == LockMode::Exclusive).map(|(_, uid)| uid).collect()
+    }
+
+    /// How often the file whose contents this changes has lost a lock.
+    pub fn losses_under(&self, change: &Change) -> u64 {
+        self.lost.get(&change.home().ino).filter(|_| alters_contents(change)).map_or(0, |lost| lost.losses)
+    }
+
+    /// The locks that a change through `session` must name. Each session that has one is among them.
+    pub fn grounds(&self, change: &Change, session: SessionId) -> Box<[FileLock]> {
+        let Some(held) = self.held.get(&change.home().ino) else { return Box::default() };
+        let is_foreign = |(_, by): &(FileLock, Grant)| by.session != session;
+        let mut grounds: Vec<_> = match change {
+            Change::Lock { lock, .. } => held.within(*lock).filter(is_foreign).collect(),
+            _ if alters_contents(change) => held.iter().filter(is_foreign).collect(),
+            _ => Vec::new(),
+        };
+        let mut sessions = BTreeSet::new();
+        grounds.sort_by_cached_key(|(_, by)| !sessions.insert(by.session));
+        grounds.into_iter().take(MAX_LOCKS_NAMED).map(|(lock, _)| lock).collect()
     }
 
     pub fn session_ended(&mut self, session: SessionId, is_open: impl Fn(Ino) -> bool) {
-        self.held.retain(|&file, held| {
-            for lock in held.take_tagged(session).into_iter().filter(|_| is_open(file)) {
-                self.lost.entry(file).or_default().apply(&lock, ());
-            }
-            !held.is_empty()
-        });
+        for file in self.held.keys().copied().collect::<Vec<_>>() {
+            self.lose(file, is_open(file), |through| through == session);
+        }
+    }
+
+    fn lose(&mut self, file: Ino, is_open: bool, has_ended: impl Fn(SessionId) -> bool) {
+        let Some(held) = self.held.get_mut(&file) else { return };
+        let gone = held.take_where(|by| has_ended(by.session));
+        if held.is_empty() {
+            self.held.remove(&file);
+        }
+        if is_open && !gone.is_empty() {
+            let lost = self.lost.entry(file).or_default();
+            lost.losses += 1;
+            gone.iter().for_each(|(lock, by)| lost.believed_held.apply(lock, by.uid));
+        }
     }
 
     pub fn closed(&mut self, file: Ino) {
         self.lost.remove(&file);
+    }
+}
+
+impl ClientMachine {
+    /// None unless the file has lost a lock since it was first held open.
+    pub fn lost_locks(&self, file: Ino) -> Option<&LostLocks> {
+        self.locks.lost.get(&file)
+    }
+
+    /// The open files whose owners still believe in a lock that has gone.
+    pub fn files_with_lost_locks(&self) -> impl Iterator<Item = Ino> {
+        self.locks.lost.iter().filter(|(_, lost)| !lost.believed_held.is_empty()).map(|(&file, _)| file)
+    }
+
+    /// The rank of `session` lacks a lock that the order named.
+    pub(super) fn on_lock_missing(&mut self, session: SessionId, order: Order) {
+        let file = order.change.home().ino;
+        let mut open = self.sessions.values_mut().flat_map(|session| session.window.unanswered());
+        let is_changing = open.any(
+            |(_, sent)| matches!(sent.order.change, Change::Lock { file: locked, .. } if locked.ino == file),
+        );
+        drop(open);
+        // Otherwise this client may have changed that lock itself, after the order had left.
+        if !is_changing && self.locks.grounds(&order.change, session) == order.grounds {
+            mark!("client: a rank refused a change under a lost lock");
+            self.locks.lose(file, self.held.contains_key(&file), |through| through != session);
+        }
+        match order.change {
+            Change::Lock { .. } => self.rest(order, super::TICK),
+            _ => self.env.finish(order.ticket, Err(Error::SessionEnded)),
+        }
+    }
+
+    /// Fails the unsent changes of these users. Nothing says which files a lock guards, or which job a change is of.
+    pub(super) fn fail_unguarded(&mut self, unsent: &mut Vec<Order>, users: &BTreeSet<u32>) {
+        let is_unguarded = |order: &mut Order| {
+            let is_harmless = matches!(
+                order.change,
+                Change::Lock { .. } | Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. }
+            );
+            !is_harmless && users.contains(&order.caller.uid)
+        };
+        for order in unsent.extract_if(.., is_unguarded) {
+            self.env.finish(order.ticket, Err(Error::SessionEnded));
+        }
+    }
+}
+
+fn alters_contents(change: &Change) -> bool {
+    match change {
+        Change::Write { write, .. } => !matches!(write.kind, WriteKind::Compact { .. }),
+        _ => matches!(change, Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. }),
     }
 }
 
@@ -59,15 +187,16 @@ fn a_lost_lock_counts_until_all_of_it_is_let_go_even_if_it_is_taken_again() {
     let family = rankfs_proto::lock::LockFamily::Fcntl;
     let range = |mode, first, last| FileLock { family, mode, owner: 1, pid: 0, first, last };
     let (mut locks, file) = (Locks::default(), Ino(7));
-    locks.granted(file, &range(LockMode::Shared, 0, 9), first);
-    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second);
+    let any_lost = |locks: &Locks| locks.lost.get(&file).is_some_and(|lost| lost.any_of(0));
+    locks.granted(file, &range(LockMode::Shared, 0, 9), first, 0);
+    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second, 0);
     locks.session_ended(first, |_| true);
-    assert!(!locks.any_lost(file));
+    assert!(!any_lost(&locks));
     locks.session_ended(second, |_| true);
     for (mode, from, to) in [(LockMode::Exclusive, 0, 9), (LockMode::Unlock, 0, 4), (LockMode::Unlock, 5, 9)]
     {
-        assert!(locks.any_lost(file));
-        locks.granted(file, &range(mode, from, to), third);
+        assert!(any_lost(&locks));
+        locks.granted(file, &range(mode, from, to), third, 0);
     }
-    assert!(!locks.any_lost(file));
+    assert!(!any_lost(&locks));
 }

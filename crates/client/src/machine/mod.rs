@@ -50,6 +50,7 @@ use std::{
 };
 
 pub use call::*;
+pub use locks::LostLocks;
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
@@ -171,6 +172,8 @@ impl ClientMachine {
                     ticket,
                     named,
                     caller,
+                    lock_losses: self.locks.losses_under(&change),
+                    grounds: Box::default(),
                     change,
                     through: session,
                     detours: 0,
@@ -183,7 +186,7 @@ impl ClientMachine {
     }
 
     /// For a call whose caller has gone. A read ends, so that killed jobs leave nothing behind while a rank is down.
-    /// A change of names or attributes happens only if a rank has it already, lest it undo what a rerun has done.
+    /// A change of names, attributes or length happens only if a rank has it already, lest it undo what a rerun has done.
     pub fn abandon(&mut self, ticket: Ticket) {
         if self.reads.remove(&ticket).is_some() || self.abandon_sync(ticket) || self.abandon_change(ticket) {
             self.env.finish(ticket, Err(Error::Closed));
@@ -262,9 +265,9 @@ impl ClientMachine {
         self.live_session(id).is_some_and(|session| session.cache.has_lease(now))
     }
 
-    /// Whether a file that is held open has a lock that ended with its session, and has not been let go.
-    pub fn has_lost_locks(&self, file: Ino) -> bool {
-        self.locks.any_lost(file)
+    /// Where a request about the inode would go.
+    pub fn rank_of(&self, node: rankfs_proto::Handle) -> RankId {
+        self.routes.rank_of(node)
     }
 
     pub fn is_revoked(&self) -> bool {

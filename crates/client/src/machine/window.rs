@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino,
+    lock::FileLock,
     ops::{Change, Outcome, Write, WriteKind},
-    session::{Acked, Request, RequestId, WINDOW},
+    session::{Acked, Proviso, Request, RequestId, WINDOW},
     token::Receipt,
 };
 
@@ -33,6 +34,10 @@ pub(super) struct Order {
     pub given: Option<Box<Change>>,
     /// Its caller has gone, so it is to happen only if the rank has it already.
     pub is_abandoned: bool,
+    /// How often its file had lost a lock when it was asked for.
+    pub lock_losses: u64,
+    /// The locks that its rank must find.
+    pub grounds: Box<[FileLock]>,
 }
 
 impl Placed for Order {
@@ -63,17 +68,19 @@ impl Order {
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
     pub fn can_abandon(&self, ticket: Ticket) -> bool {
         use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
+        let is_bare_write = matches!(&self.change, Change::Write { write, .. } if write.extents.is_empty());
         self.ticket == ticket
-            && matches!(
-                self.change,
-                Make { .. }
-                    | Link { .. }
-                    | Unlink { .. }
-                    | Rmdir { .. }
-                    | Rename { .. }
-                    | SetAttr { .. }
-                    | SetXattr { .. }
-            )
+            && (is_bare_write
+                || matches!(
+                    self.change,
+                    Make { .. }
+                        | Link { .. }
+                        | Unlink { .. }
+                        | Rmdir { .. }
+                        | Rename { .. }
+                        | SetAttr { .. }
+                        | SetXattr { .. }
+                ))
     }
 }
 
@@ -103,7 +110,12 @@ impl Sent {
 
     pub fn request(&self, id: RequestId, acked: Acked) -> Request {
         let Order { caller, change, .. } = &self.order;
-        let is_abandoned = self.order.is_abandoned && self.early.is_none();
+        let proviso = match &self.order.grounds {
+            _ if self.early.is_some() => Proviso::None,
+            _ if self.order.is_abandoned => Proviso::Abandoned,
+            locks if locks.is_empty() => Proviso::None,
+            locks => Proviso::Holds(locks.clone()),
+        };
         Request {
             id,
             acked,
@@ -111,7 +123,7 @@ impl Sent {
             change: change.clone(),
             released: self.touched.released.clone(),
             kept: self.touched.kept.clone(),
-            is_abandoned,
+            proviso,
         }
     }
 }

@@ -4,7 +4,7 @@ use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
     Caller, Errno, Handle, Name,
     ops::{Change, Outcome, XattrMode},
-    session::{Acked, Deferred, ToClient, ToRank, WINDOW},
+    session::{Acked, Deferred, Proviso, ToClient, ToRank, WINDOW},
 };
 
 use crate::stage::*;
@@ -195,7 +195,8 @@ fn an_abandoned_change_is_not_sent_and_one_that_was_is_only_asked_after() {
     let unsent = stage.change(unlink("unsent"));
     [sent, unsent].into_iter().for_each(|ticket| stage.machine.abandon(ticket));
     stage.welcome(0);
-    let resent: Vec<_> = stage.requests(0).into_iter().map(|it| (it.change, it.is_abandoned)).collect();
+    let resent: Vec<_> =
+        stage.requests(0).into_iter().map(|it| (it.change, it.proviso == Proviso::Abandoned)).collect();
     assert_eq!(resent, [(unlink("sent"), true), (unlink("live"), false)]);
     assert!(stage.result(unsent).is_some_and(|result| result.is_err()));
 

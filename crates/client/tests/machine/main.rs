@@ -5,6 +5,7 @@ mod changes;
 mod connections;
 mod contents;
 mod endings;
+mod locks;
 mod reads;
 mod stage;
 mod syncs;

@@ -229,9 +229,12 @@ impl Stage {
 
     pub fn call(&mut self, call: Call) -> Ticket {
         self.next_ticket += 1;
-        let ticket = self.next_ticket;
+        self.call_as(self.next_ticket, call);
+        self.next_ticket
+    }
+
+    pub fn call_as(&mut self, ticket: Ticket, call: Call) {
         self.turn(|machine, now, out| machine.submit(now, call, ticket, out));
-        ticket
     }
 
     /// Whether a sync that need not wait fails. If so, its caller hears that.

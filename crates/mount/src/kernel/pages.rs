@@ -92,6 +92,15 @@ impl Kernel {
         Ok(())
     }
 
+    pub fn may_have_pages(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.pages.may_have_any)
+    }
+
+    /// The kernel writes back those that are dirty first.
+    pub async fn drop_all_pages(&self, id: INodeNo) -> Result<(), Errno> {
+        self.drop_pages_from(id, 0).await
+    }
+
     async fn drop_pages_from(&self, id: INodeNo, offset: u64) -> Result<(), Errno> {
         let Some(notifier) = self.notifier.get().cloned() else { return Ok(()) };
         // It waits for reads of those pages, which this runtime must answer.

@@ -46,6 +46,7 @@ impl Call {
         if kernel.is_touch(&set) {
             return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
         }
+        self.check_job()?;
         Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
     }
 

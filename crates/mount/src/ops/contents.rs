@@ -10,6 +10,7 @@ use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFla
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
+use super::handover::Locking;
 use crate::{
     kernel::{Found, Version},
     serve::{Call, Result, Shared},
@@ -54,10 +55,12 @@ pub struct OpenFile {
     syncs: bool,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
     pub(super) is_sealed: bool,
+    pub(super) locking: Locking,
 }
 
 impl OpenFile {
-    fn new(mount: &Shared, file: File, version: Version, flags: i32) -> OpenFile {
+    fn new(call: &Call, file: File, version: Version, flags: i32) -> OpenFile {
+        let mount = &call.mount;
         let id = mount.kernel.id(file.handle().ino);
         let appends = flags & libc::O_APPEND != 0;
         let is_direct = appends
@@ -72,6 +75,7 @@ impl OpenFile {
             is_emptying: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
             is_sealed: false,
+            locking: Locking::new(call, Access::from_flags(flags)),
         }
     }
 
@@ -100,12 +104,12 @@ impl OpenFile {
 
 impl Call {
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
+        self.check_job()?;
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => {
-                let mut open =
-                    OpenFile::new(&self.mount, file, Version { losses, file: attr.core.version }, flags);
+                let mut open = OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags);
                 if !access.read
                     && !open.is_direct
                     && attr.core.version == 0
@@ -122,16 +126,17 @@ impl Call {
     pub async fn open(mut self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         if access.truncate {
+            self.check_job()?;
             self.learn_groups_if_set_gid(id);
         }
         let losses = self.mount.files.losses();
         if let Some(node) = self.mount.kernel.sealed(id) {
             let (file, version) =
                 (self.open_sealed(&node, access)?, Version { losses, file: node.attr.core.version });
-            return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self.mount, file, version, flags) });
+            return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, version, flags) });
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let open = OpenFile::new(&self.mount, file, Version { losses, file: core.version }, flags);
+        let open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags);
         if access.truncate {
             open.is_emptying.store(true, Relaxed);
             self.mount.kernel.begin_emptying(id);
@@ -183,7 +188,9 @@ impl Call {
                 if appends {
                     self.mount.kernel.note_append(open.id);
                 }
+                self.check_job()?;
                 open.file.write_as(Some(&self.caller), (!appends).then_some(offset), data).await?;
+                self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does these two things only for a write that goes through its cache.
                 if open.is_direct {
                     self.mount.kernel.drop_overwritten_pages(open.id, offset, appends).await?;
@@ -219,6 +226,7 @@ impl Call {
         let zero = if flags.intersects(zeroing) { range } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
+        self.check_job()?;
         open.file.allocate(&self.caller, min_size, zero).await?;
         if open.syncs || self.mount.client.is_synchronous() {
             open.file.fsync_as(&self.caller, self.is_listening()).await?;
@@ -230,7 +238,8 @@ impl Call {
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
-        let (unlocked, flushed) = futures::join!(open.file.unlock_owner(lock_owner), open.file.flush());
+        let (unlocked, flushed) =
+            futures::join!(self.unlock_owner(&open, lock_owner), self.flush_writes(&open));
         flushed.and(unlocked)
     }
 
@@ -245,7 +254,7 @@ impl Call {
         if open.is_direct_writer {
             self.mount.kernel.remove_direct_writer(open.id);
         }
-        let (unlocked, flushed) = futures::join!(open.file.unlock_opening(), open.file.flush());
+        let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), self.flush_writes(&open));
         flushed.and(unlocked)
     }
 }

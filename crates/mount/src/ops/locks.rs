@@ -1,32 +1,60 @@
 //! `flock` and `fcntl` locks. Waiting for one is the only call that a harmless signal interrupts.
 
+use std::{sync::Arc, time::Instant};
+
 use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
 use rankfs_proto::{
     Errno,
-    lock::{FileLock, LockMode},
+    lock::{FileLock, LockFamily, LockMode},
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::serve::{Call, Result};
+use super::{OpenFile, handover::Leaving};
+use crate::{
+    jobs::Tenure,
+    process,
+    serve::{Call, Result},
+};
 
 pub enum Locked {
     Yes,
     Interrupted,
+    /// Its owner would wait for one that waits for it.
+    Deadlock,
 }
 
-/// The requests that wait for a lock, and whether each has been interrupted.
+/// The requests that wait for a lock.
 #[derive(Default)]
-pub struct LockWaits(Mutex<FxHashMap<RequestId, bool>>);
+pub struct LockWaits(Mutex<FxHashMap<RequestId, Waiter>>);
+
+struct Waiter {
+    open: Arc<OpenFile>,
+    lock: FileLock,
+    is_interrupted: bool,
+}
 
 impl LockWaits {
-    pub fn interrupt(&self, request: RequestId) {
-        self.0.lock().entry(request).and_modify(|interrupted| *interrupted = true);
+    /// False if the request is not among them, or not yet.
+    pub fn interrupt(&self, request: RequestId) -> bool {
+        self.0.lock().get_mut(&request).map(|waiter| waiter.is_interrupted = true).is_some()
     }
 
-    fn begin(&self, request: RequestId) -> LockWait<'_> {
-        self.0.lock().insert(request, false);
-        LockWait { waits: self, request }
+    /// It also says whether this wait closes a circle of record locks on this mount.
+    fn begin(&self, request: RequestId, open: Arc<OpenFile>, lock: FileLock) -> (LockWait<'_>, bool) {
+        let mut waiters = self.0.lock();
+        let is_record = |lock: FileLock| lock.family == LockFamily::Fcntl && lock.mode != LockMode::Unlock;
+        let may_be_in_circle = is_record(lock) && !waiters.is_empty();
+        let mut ahead = if may_be_in_circle { open.file.owners_in_the_way(lock) } else { Vec::new() };
+        let mut met = FxHashSet::default();
+        while let Some(owner) = ahead.pop() {
+            if met.insert(owner) {
+                let waits = waiters.values().filter(|it| is_record(it.lock) && it.lock.owner == owner);
+                ahead.extend(waits.flat_map(|it| it.open.file.owners_in_the_way(it.lock)));
+            }
+        }
+        waiters.insert(request, Waiter { open, lock, is_interrupted: false });
+        (LockWait { waits: self, request }, met.contains(&lock.owner))
     }
 }
 
@@ -38,7 +66,7 @@ struct LockWait<'a> {
 
 impl LockWait<'_> {
     fn is_interrupted(&self) -> bool {
-        self.waits.0.lock()[&self.request]
+        self.waits.0.lock()[&self.request].is_interrupted
     }
 }
 
@@ -56,18 +84,95 @@ impl Call {
     /// With `waiting`, it waits until it has the lock or that request is interrupted.
     pub async fn lock(self, file: FileHandle, lock: FileLock, waiting: Option<RequestId>) -> Result<Locked> {
         let open = self.mount.open_files.get(file)?;
+        if lock.mode != LockMode::Unlock {
+            self.note_locking(file, &open, lock);
+        }
+        let job = self.leaving(&open, |it| (it.lock.family, it.lock.owner) == (lock.family, lock.owner));
         if let Some(request) = waiting {
-            let wait = self.mount.lock_waits.begin(request);
-            match open.file.lock(lock, || wait.is_interrupted()).await {
+            let (wait, is_in_circle) = self.mount.lock_waits.begin(request, open.clone(), lock);
+            // Linux looks for none among the locks of open file descriptions, which threads may share.
+            if is_in_circle
+                && process::fcntl_arguments(self.pid).await.is_none_or(|(_, it)| it != libc::F_OFD_SETLKW)
+            {
+                return Ok(Locked::Deadlock);
+            }
+            match open.file.lock_for(&job, lock, || wait.is_interrupted()).await {
                 Err(Errno::Again) => return Ok(Locked::Interrupted),
                 outcome => outcome?,
             }
         } else {
-            open.file.try_lock(lock).await?;
+            open.file.try_lock_for(&job, lock).await?;
         }
-        if lock.mode != LockMode::Unlock && !open.is_sealed {
-            self.refresh(&open).await?;
+        if lock.mode == LockMode::Unlock {
+            return Ok(Locked::Yes);
         }
-        Ok(Locked::Yes)
+        if lock.family == LockFamily::Fcntl && self.has_closed_descriptor(&open, lock.owner).await {
+            open.file.unlock_owner_for(&job, lock.owner).await?;
+            return Err(Errno::BadDescriptor);
+        }
+        // A close by another thread may have ended the tenure meanwhile.
+        self.note_locking(file, &open, lock);
+        let own = async { if open.is_sealed { Ok(()) } else { self.refresh(&open).await } };
+        futures::join!(own, self.refresh_others(&open)).0.map(|()| Locked::Yes)
+    }
+
+    /// For a `close`, which ends its process's record locks.
+    pub(super) async fn unlock_owner(&self, open: &OpenFile, owner: u64) -> Result<()> {
+        open.locking.closers.lock().note(owner);
+        let job = self.ending(open, |it| (it.lock.family, it.lock.owner) == (LockFamily::Fcntl, owner));
+        open.file.unlock_owner_for(&job, owner).await
+    }
+
+    pub(super) async fn unlock_opening(&self, file: FileHandle, open: &OpenFile) -> Result<()> {
+        open.file.unlock_opening_for(&self.ending(open, |it| it.opening == file)).await
+    }
+
+    fn note_locking(&self, opening: FileHandle, open: &OpenFile, lock: FileLock) {
+        let (jobs, mut holders) = (&self.mount.jobs, vec![self.process()]);
+        // A shell opens the file, and a child that exits at once takes the lock for it.
+        let opener = (lock.family == LockFamily::Flock)
+            .then(|| jobs.process(open.locking.opener_thread, open.locking.opener_uid));
+        holders.extend(opener.filter(|opener| opener.id().is_some()));
+        let tenure = Tenure { opening, lock, holders, since: Instant::now() };
+        jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
+    }
+
+    fn leaving(&self, open: &OpenFile, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
+        Leaving { call: self.clone(), tenures: self.mount.jobs.tenures(open.file.handle().ino, is_meant) }
+    }
+
+    fn ending(&self, open: &OpenFile, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
+        let job = self.leaving(open, &is_meant);
+        self.mount.jobs.end_tenures(open.file.handle().ino, is_meant);
+        job
+    }
+
+    /// Whether another thread has closed the descriptor that this call came through. The kernel then fails the call,
+    /// and does not tell us to drop the lock. A copy that was closed is no reason to.
+    async fn has_closed_descriptor(&self, open: &OpenFile, owner: u64) -> bool {
+        if !open.locking.closers.lock().has(owner) {
+            return false;
+        }
+        let Some((descriptor, _)) = process::fcntl_arguments(self.pid).await else { return false };
+        process::has_closed(self.pid, descriptor, [open.id.0, open.file.handle().ino.0]).await
+    }
+}
+
+/// The owners that have closed a descriptor of one opening.
+#[derive(Default)]
+pub(super) struct Closers(Vec<u64>);
+
+impl Closers {
+    const MOST: usize = 16;
+
+    fn note(&mut self, owner: u64) {
+        if !self.has(owner) {
+            self.0.push(owner);
+        }
+    }
+
+    /// Once it is full, anybody may have.
+    fn has(&self, owner: u64) -> bool {
+        self.0.len() == Closers::MOST || self.0.contains(&owner)
     }
 }

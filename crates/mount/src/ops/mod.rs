@@ -3,6 +3,7 @@
 mod attributes;
 mod contents;
 mod directories;
+mod handover;
 mod locks;
 mod names;
 mod refresh;

@@ -2,15 +2,15 @@
 
 use rankfs_proto::{
     Errno, Ino,
-    lock::{FileLock, LockMode},
-    ops::Outcome,
+    lock::{FileLock, LockMode, MAX_LOCKS_NAMED},
+    ops::{Change, Outcome},
 };
 
 use super::Author;
 use crate::{
-    rows::HeldLock,
+    rows::{HeldLock, Key},
     stop::{Step, require},
-    view::{FileLocks, View},
+    view::{FileLocks, View, blocks_in},
 };
 
 const MAX_LOCKS_PER_FILE: u32 = 1 << 20;
@@ -50,4 +50,20 @@ pub fn lock(view: &mut View, author: &Author, ino: Ino, lock: &FileLock) -> Step
         table.add(&new)?;
     }
     table.save().map(|()| Outcome::Done)
+}
+
+/// Refuses a change if a lock that it rests on has gone. While a lock's row is there, nobody has been given one that
+/// conflicts with it, even if its session has ended. So the rank of that session need not be asked, and may be down.
+pub fn require_locks(view: &mut View, author: &Author, change: &Change, locks: &[FileLock]) -> Step<()> {
+    let file = match change {
+        Change::Write { file, write } if !blocks_in(&write.extents).is_empty() => view.node(*file)?,
+        _ => view.home(change.home().ino)?,
+    };
+    let rows = FileLocks::rows_of(view, &file, author.client, locks)?.ok_or(Errno::LockLost)?;
+    if locks.len() == MAX_LOCKS_NAMED {
+        for HeldLock { rank, session, .. } in rows {
+            view.get_raw(view.map.resolve(rank), Key::Session(rank, session))?.ok_or(Errno::LockLost)?;
+        }
+    }
+    Ok(())
 }

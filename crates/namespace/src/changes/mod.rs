@@ -24,6 +24,7 @@ use crate::{
     stop::{Step, require},
     view::{Node, View},
 };
+pub use lock::require_locks;
 pub use xattr::{Xattrs, check_namespace};
 
 /// Who asks for a change.

@@ -11,7 +11,7 @@ use rankfs_proto::{
     probe::Breach,
 };
 
-use super::View;
+use super::{Node, View};
 use crate::{
     rows::{self, HeldLock, Key, LockTable},
     stop::{Obstacle, Step, Stop, require},
@@ -38,6 +38,18 @@ impl<'v, 'a> FileLocks<'v, 'a> {
     pub fn open(view: &'v mut View<'a>, file: Ino) -> Step<Self> {
         let table: Option<LockTable> = view.get(view.rank, Key::Locks(file))?;
         Ok(FileLocks { view, file, was_empty: table.is_none(), table: table.unwrap_or_default() })
+    }
+
+    /// The rows of these locks of one client, or none if any is missing. The file may be on another rank.
+    pub fn rows_of(
+        view: &mut View,
+        file: &Node,
+        client: u64,
+        locks: &[FileLock],
+    ) -> Step<Option<Vec<HeldLock>>> {
+        let keys = locks.iter().map(|lock| Key::Lock(file.ino, by_owner(client, lock)));
+        keys.clone().for_each(|key| view.prefetch(file.rank, key));
+        keys.map(|key| view.get(file.rank, key)).collect()
     }
 
     pub fn count(&self) -> u32 {

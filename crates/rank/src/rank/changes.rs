@@ -13,7 +13,7 @@ use rankfs_proto::{
     content::inline_bytes,
     mark,
     ops::{Change, Outcome},
-    session::Request,
+    session::{Proviso, Request},
 };
 
 use super::Rank;
@@ -70,8 +70,9 @@ impl Rank {
                 view.budget.allow_repetition();
                 view.time = time;
             } else {
-                grounds =
-                    room.and_then(|()| permit(view, task)).inspect_err(|_| view.plan.safe_only = true)?;
+                grounds = room
+                    .and_then(|()| permit(view, task, &author))
+                    .inspect_err(|_| view.plan.safe_only = true)?;
             }
             let outcome = match reservation {
                 Some(reservation) => {
@@ -151,14 +152,17 @@ fn refusal(stop: Stop, is_replay: bool, plan: &mut Plan) -> Step<Outcome> {
     Ok(outcome)
 }
 
-/// Whether the credential allows the change, and what shows that it is inside the path.
-fn permit(view: &mut View, task: &ChangeTask) -> Step<Option<Plan>> {
-    let ChangeTask { identity, request: Request { caller, change, is_abandoned, .. }, .. } = task;
-    require(!is_abandoned, Errno::Again)?;
+/// Whether the credential and the proviso allow the change, and what shows that it is inside the path.
+fn permit(view: &mut View, task: &ChangeTask, author: &Author) -> Step<Option<Plan>> {
+    let ChangeTask { identity, request: Request { caller, change, proviso, .. }, .. } = task;
+    require(*proviso != Proviso::Abandoned, Errno::Again)?;
     authority::check_change(identity, change)?;
     let grounds = confine::check_change(view, identity, caller, change)?;
     if let Some((file, wanted)) = authority::needs(change) {
         authority::check_opened(view, identity, caller, file, wanted)?;
+    }
+    if let Proviso::Holds(locks) = proviso {
+        changes::require_locks(view, author, change, locks)?;
     }
     Ok(grounds)
 }

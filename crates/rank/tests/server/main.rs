@@ -204,7 +204,7 @@ fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only
                     caller: Caller::root(),
                     change,
                     released,
-                    is_abandoned: false,
+                    proviso: <_>::default(),
                 }),
             );
             rig.run(500);
@@ -244,7 +244,7 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
             change,
             released: <_>::default(),
             kept: <_>::default(),
-            is_abandoned: false,
+            proviso: <_>::default(),
         };
         rig.say(conn, ToRank::Change(request));
         rig.run(100);

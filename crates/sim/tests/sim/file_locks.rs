@@ -1,15 +1,18 @@
 //! Lock tables larger than the random workload makes. Its reference knows only a file's first bytes, so these
 //! tests judge the answers themselves.
 
-use rankfs_client::machine::{Read, Value};
+use rankfs_client::{
+    Error,
+    machine::{Read, Value},
+};
 use rankfs_database::Tuning;
 use rankfs_proto::{
     Errno, Handle, Kind,
     lock::{FileLock, LockFamily, LockMode},
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, SetAttr},
 };
 use rankfs_sim::{
-    cluster::{Fault, Shape},
+    cluster::{Fault, Shape, Ways},
     dice::{Dice, seconds},
 };
 
@@ -133,4 +136,35 @@ fn locks_that_come_and_go_leave_nothing_to_compact() {
         }
     }
     assert_eq!(scene.objects("rank.0.table"), [""; 0]);
+}
+
+/// The client goes on believing in its session with the rank that the file has left.
+#[test]
+fn a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended() {
+    for ranges in [1, 100] {
+        let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 0) }, 0);
+        let dir = scene.own_dir(C, 1);
+        let file = scene.by(C).make(dir, "f", Kind::File);
+        scene.by(A).open(file);
+        // Each pair is one row at the rank.
+        for first in (0..ranges).flat_map(|n| [3 * n, 3 * n + 1]) {
+            assert_eq!(
+                take(&mut scene, A, file, record(LockMode::Exclusive, 1, first, first)),
+                Outcome::Done
+            );
+        }
+        assert_eq!(scene.by(C).change(Change::Move { dir, to: 0, pinned: true }), Outcome::Done);
+        scene.by(C).await_move(dir, 0);
+        let resize =
+            |size| Change::SetAttr { node: file, set: SetAttr { size: Some(size), ..SetAttr::default() } };
+        assert!(matches!(scene.by(A).change(resize(1)), Outcome::Node(attr) if attr.handle.rank == 0));
+
+        let (node, from) = (scene.clients[A], vec![scene.server(1)]);
+        scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+        scene.run_for(seconds(60));
+        let last = 3 * (ranges - 1);
+        assert_eq!(take(&mut scene, B, file, record(LockMode::Exclusive, 1, last, last)), Outcome::Done);
+        let late = scene.begin(A, resize(2));
+        assert_eq!(scene.answer(late), Err(Error::SessionEnded));
+    }
 }

@@ -83,7 +83,7 @@ impl Raw {
             change,
             released: Default::default(),
             kept: Default::default(),
-            is_abandoned: false,
+            proviso: <_>::default(),
         }
     }
 

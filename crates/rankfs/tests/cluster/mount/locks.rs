@@ -1,6 +1,12 @@
 //! File locks between mounts.
 
-use std::{fs::File, os::unix::fs::FileExt, thread, time::Duration};
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    process::Stdio,
+    thread,
+    time::Duration,
+};
 
 use rustix::{
     fs::{FlockOperation, fcntl_lock, flock},
@@ -98,4 +104,70 @@ fn a_lock_that_was_waited_for_is_held_though_a_copy_of_the_descriptor_was_closed
         fcntl_lock(&rival, FlockOperation::Unlock).unwrap();
     });
     assert_eq!(fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive), Err(Errno::AGAIN));
+}
+
+/// Runs one of the scenes in `locks.c`, on a cluster of its own.
+fn scene(name: &str) {
+    let mounts = Mounts::start();
+    mounts.compile("locks", include_str!("locks.c"));
+    mounts.sh(&format!("timeout -s KILL 120 ./locks {name}"));
+}
+
+#[test]
+fn a_lock_passes_on_the_open_file_beside_it() {
+    scene("beside");
+}
+
+#[test]
+fn a_job_that_exits_passes_on_its_other_files_before_its_lock() {
+    scene("exits");
+}
+
+#[test]
+fn an_unlock_passes_on_stores_through_a_mapping() {
+    scene("mapped");
+}
+
+#[test]
+fn an_exec_that_closes_a_locked_file_does_not_wait_for_itself() {
+    scene("execs");
+}
+
+#[test]
+fn a_job_that_has_lost_its_lock_changes_nothing_and_is_told_when_it_unlocks() {
+    scene("evicted");
+}
+
+#[test]
+fn a_lock_that_is_granted_after_its_descriptor_was_closed_is_not_kept() {
+    scene("closed");
+}
+
+#[test]
+fn one_of_two_processes_that_wait_for_each_other_is_told() {
+    scene("crossed");
+}
+
+#[test]
+fn a_process_can_lock_over_any_number_of_its_own_ranges() {
+    scene("ranges");
+}
+
+#[test]
+fn a_dead_rank_holds_up_no_lock_of_a_job_that_never_used_it_and_a_signal_ends_a_wait_for_one_there() {
+    let mounts = Mounts::start();
+    mounts.compile("locks", include_str!("locks.c"));
+    mounts.sh("echo old > a/one/f; touch a/one/lock");
+    let mut stranger = mounts.shell("exec ./locks stuck").stdin(Stdio::piped()).spawn().unwrap();
+    let said = |word: &str| fs::exists(mounts.cluster.scratch().join(word)).unwrap();
+    eventually("it has written", || said("written"));
+    mounts.take_down(1);
+    mounts.sh("timeout -s KILL 120 ./locks beside");
+    drop(stranger.stdin.take());
+    eventually("its wait ends", || said("interrupted"));
+
+    mounts.start_missing();
+    mounts.sh("timeout 120 flock b/one/lock true");
+    stranger.kill().unwrap();
+    stranger.wait().unwrap();
 }

@@ -127,7 +127,7 @@ fn a_read_under_a_lock_that_an_eviction_took_fails_until_the_lock_is_given_up() 
     let read = || ours.read_at(&mut [0], 0).map_err(|error| error.raw_os_error());
     assert_eq!(read(), Err(Some(Errno::IO.raw_os_error())));
     assert_eq!(fs::read(mounts.a.join("count")).unwrap(), b"1", "a later opening has lost nothing");
-    flock(&ours, FlockOperation::Unlock).unwrap();
+    assert_eq!(flock(&ours, FlockOperation::Unlock), Err(Errno::IO));
     assert_eq!(read(), Ok(1));
 }
 

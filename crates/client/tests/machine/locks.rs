@@ -1,0 +1,172 @@
+//! What becomes of changes whose file lock, or whose caller, has gone.
+
+use rankfs_client::{
+    Error,
+    contents::{Contents, Op, OpeningId, Output, Settings},
+    machine::Call,
+};
+use rankfs_proto::{
+    Attr, Caller, Errno, Handle, Now,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Answer, Change, Outcome, SetAttr},
+    session::{Proviso, ToClient, ToRank},
+};
+
+use crate::stage::*;
+
+const EVICTED: ToClient = ToClient::Evicted { committed: Some(Vec::new()) };
+
+fn user(uid: u32) -> Caller {
+    Caller { uid, ..Caller::root() }
+}
+
+fn lock(stage: &mut Stage, uid: u32, file: Handle, mode: LockMode) {
+    let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+    stage.call(Call::Change { caller: user(uid), change: Change::Lock { file, lock }, session: None });
+    let id = stage.request(file.rank).id;
+    stage.reply(file.rank, id, Outcome::Done);
+}
+
+fn emptying() -> SetAttr {
+    SetAttr { size: Some(0), ..SetAttr::default() }
+}
+
+/// A machine for contents, beside the client's.
+struct Node {
+    stage: Stage,
+    contents: Contents,
+    results: Vec<Result<(), Errno>>,
+    last_op: u64,
+}
+
+impl Node {
+    fn new() -> Node {
+        let (stage, contents) = (Stage::new(1).joined(&[0]), Contents::new(Settings::default(), [0; 32]));
+        Node { stage, contents, results: Vec::new(), last_op: 0 }
+    }
+
+    fn open(&mut self, uid: u32, file: Attr) -> OpeningId {
+        self.contents.open(&mut self.stage.machine, user(uid), file.handle)
+    }
+
+    fn submit(&mut self, op: Op) {
+        self.last_op += 1;
+        self.contents.submit(Now::default(), &mut self.stage.machine, op, self.last_op);
+        self.settle();
+    }
+
+    fn append(&mut self, uid: u32, opening: OpeningId, file: Attr) {
+        self.submit(Op::Write { opening, caller: user(uid), offset: None, data: "x".into() });
+        self.show(file);
+    }
+
+    /// Answers the question that an operation begins with, if it has been asked.
+    fn show(&mut self, file: Attr) {
+        for sent in self.stage.sent(0) {
+            let ToRank::Query { id, .. } = sent else { panic!("{sent:?}") };
+            let mut found = node(file);
+            found.core.cacheable = false;
+            self.stage.tell(0, ToClient::Answer { id, answer: Answer::Node(found) });
+        }
+        self.settle();
+    }
+
+    fn evict(&mut self) {
+        self.stage.tell(0, EVICTED);
+        self.settle();
+        self.stage.pass(100);
+        self.stage.welcome(0);
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        loop {
+            for notice in std::mem::take(&mut self.stage.notices) {
+                self.contents.on_notice(&mut self.stage.machine, &notice);
+            }
+            self.contents.poll(Now::default(), &mut self.stage.machine);
+            match self.contents.next_output() {
+                Some(Output::Call { ticket, call }) => self.stage.call_as(ticket, call),
+                Some(Output::Done { result, .. }) => self.results.push(result.map(drop)),
+                Some(Output::Transfer(_)) => {}
+                None => return,
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_under_a_lock_is_not_given_to_the_next_session_and_a_strangers_is() {
+    for mode in [LockMode::Shared, LockMode::Exclusive] {
+        let (mut stage, locked) = (Stage::new(1).joined(&[0]), handle(5, 0));
+        stage.machine.hold(locked.ino);
+        lock(&mut stage, 7, locked, mode);
+        stage.take_over(0);
+        let changes =
+            [(7, Change::SetAttr { node: locked, set: emptying() }), (7, unlink("a")), (8, unlink("b"))];
+        let tickets = changes
+            .map(|(uid, change)| stage.call(Call::Change { caller: user(uid), change, session: None }));
+        stage.tell(0, EVICTED);
+        let failed = tickets.map(|ticket| stage.result(ticket) == Some(Err(Error::SessionEnded)));
+        assert_eq!(failed, [true, mode == LockMode::Exclusive, false]);
+    }
+}
+
+#[test]
+fn what_was_written_beside_an_exclusive_lock_goes_with_the_session() {
+    let (mut node, data) = (Node::new(), file(6, 0));
+    node.open(7, file(5, 0));
+    lock(&mut node.stage, 7, handle(5, 0), LockMode::Exclusive);
+    let opening = node.open(7, data);
+    node.append(7, opening, data);
+    node.evict();
+    node.submit(Op::Flush { opening });
+    assert_eq!((node.stage.requests(0), node.results), (vec![], vec![Ok(()), Err(Errno::Io)]));
+}
+
+#[test]
+fn a_lost_lock_fails_only_its_own_users_writes() {
+    let (mut node, table) = (Node::new(), file(5, 0));
+    node.open(7, table);
+    lock(&mut node.stage, 7, table.handle, LockMode::Shared);
+    node.evict();
+    for uid in [8, 7] {
+        let opening = node.open(uid, table);
+        node.append(uid, opening, table);
+    }
+    assert_eq!(node.results, [Ok(()), Err(Errno::Io)]);
+}
+
+#[test]
+fn a_truncation_that_was_refused_is_not_sent_again_once_its_lock_has_gone() {
+    let (mut node, table) = (Node::new(), file(5, 0));
+    node.open(7, table);
+    lock(&mut node.stage, 7, table.handle, LockMode::Shared);
+    node.submit(Op::SetAttr { caller: user(7), file: table.handle, set: emptying() });
+    node.show(table);
+    let id = node.stage.request(0).id;
+    node.stage.tell(0, ToClient::Evicted { committed: Some(vec![(id, Outcome::Error(Errno::Again))]) });
+    node.settle();
+    node.stage.pass(100);
+    node.stage.welcome(0);
+    node.show(table);
+    assert_eq!((node.stage.requests(0), node.results), (vec![], vec![Err(Errno::Io)]));
+}
+
+#[test]
+fn a_killed_jobs_truncation_or_hole_happens_only_if_a_rank_has_it_already() {
+    for truncates in [true, false] {
+        let (mut node, out) = (Node::new(), file(5, 0));
+        let (opening, caller) = (node.open(7, out), user(7));
+        node.submit(match truncates {
+            true => Op::SetAttr { caller, file: out.handle, set: emptying() },
+            false => Op::Allocate { opening, caller, min_size: 0, zero: 0..9 },
+        });
+        node.show(out);
+        assert_eq!(node.stage.request(0).proviso, Proviso::None);
+        node.contents.abandon(&mut node.stage.machine, node.last_op);
+        node.stage.take_over(0);
+        node.stage.welcome(0);
+        assert_eq!(node.stage.request(0).proviso, Proviso::Abandoned);
+    }
+}

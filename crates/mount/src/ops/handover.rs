@@ -1,0 +1,223 @@
+//! What goes with a file lock from one holder to the next: all that its [job](crate::jobs) wrote, and nothing once it is lost.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rankfs_client::file::{Access, Job};
+use rankfs_proto::Errno;
+use rustc_hash::FxHashSet;
+use tokio::{
+    sync::broadcast::error::RecvError,
+    time::{sleep, timeout},
+};
+
+use super::{OpenFile, locks::Closers};
+use crate::{
+    jobs::{Process, Tenure, Writing},
+    process,
+    serve::{Call, Result, Shared},
+};
+
+/// How long a grant waits for the rank of a file that its job may never have used.
+const RANK_PATIENCE: Duration = Duration::from_millis(50);
+/// And then for the kernel to drop that file's pages, which it cannot while somebody waits to read one.
+const DROP_PATIENCE: Duration = Duration::from_millis(150);
+/// A process's mappings cannot be read while it is in `execve`, which may be waiting for this very unlock.
+const PROC_PATIENCE: Duration = Duration::from_millis(100);
+
+/// What locks, on whatever file, need to know of an opening.
+pub(super) struct Locking {
+    pub opener_thread: u32,
+    pub opener_uid: u32,
+    pub closers: Mutex<Closers>,
+    is_readable: bool,
+    is_writable: bool,
+    /// Who opened it, if it can have a mapping that writes.
+    mapper: Option<Process>,
+    is_dropping_pages: AtomicBool,
+}
+
+impl Locking {
+    pub fn new(opener: &Call, access: Access) -> Locking {
+        Locking {
+            opener_thread: opener.pid,
+            opener_uid: opener.caller.uid,
+            closers: Mutex::default(),
+            is_readable: access.read,
+            is_writable: access.write,
+            mapper: (access.read && access.write).then(|| opener.process()),
+            is_dropping_pages: AtomicBool::new(false),
+        }
+    }
+}
+
+/// The job that gives up these tenures' locks.
+#[derive(Clone)]
+pub(super) struct Leaving {
+    pub call: Call,
+    pub tenures: Vec<Tenure>,
+}
+
+impl Job for Leaving {
+    async fn pass_on(&self) -> Result<()> {
+        let mount = &self.call.mount;
+        let mut holders: Vec<_> = self.tenures.iter().flat_map(|it| it.holders.iter().cloned()).collect();
+        // The kernel tells of an opening's end in nobody's name.
+        holders.extend(Some(self.call.process()).filter(|caller| caller.id().is_some()));
+        let written_back = self.write_back_pages(&holders).await;
+
+        let since = self.tenures.iter().map(|tenure| tenure.since).min();
+        let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);
+        // A scheduler with a lock of its own must not wait for what its tasks wrote before.
+        let writings = mount.jobs.writings(|writing| {
+            let is_in_job = if is_under_lock(writing) { Process::is_or_descends_from } else { Process::is };
+            holders.iter().any(|holder| is_in_job(&writing.writer, holder))
+        });
+        let committed =
+            join_all(writings.iter().map(async |writing| match mount.open_files.get(writing.opening) {
+                Ok(open) if is_under_lock(writing) => open.file.flush().await,
+                _ => {
+                    mount.files.commit(writing.file).await;
+                    Ok(())
+                }
+            }));
+        committed.await.into_iter().collect::<Result<()>>().and(written_back)
+    }
+}
+
+impl Leaving {
+    /// Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
+    async fn write_back_pages(&self, holders: &[Process]) -> Result<()> {
+        let mount = &self.call.mount;
+        let mut files = mount.open_files.filter(|open| open.locking.mapper.is_some());
+        files.retain(|open| mount.kernel.may_have_pages(open.id));
+        if files.is_empty() {
+            return Ok(());
+        }
+        let mappers = files.iter().filter_map(|open| open.locking.mapper.as_ref());
+        let of_job = mappers.filter(|it| holders.iter().any(|holder| it.is_or_descends_from(holder)));
+        let processes: FxHashSet<_> = holders.iter().chain(of_job).map(Process::id).collect();
+        let (mut mapped, mut is_unsure) = (FxHashSet::default(), false);
+        for id in processes {
+            match timeout(PROC_PATIENCE, process::shared_mappings(id)).await {
+                Ok(Some(inodes)) => mapped.extend(inodes),
+                _ => is_unsure = true,
+            }
+        }
+        let is_users = |open: &OpenFile| holders.iter().any(|holder| holder.uid == open.locking.opener_uid);
+        files.retain(|open| {
+            mapped.contains(&open.file.handle().ino.0)
+                || mapped.contains(&open.id.0)
+                || (is_unsure && is_users(open))
+        });
+        let ids: FxHashSet<_> = files.iter().map(|open| open.id).collect();
+        join_all(ids.into_iter().map(|id| mount.kernel.drop_all_pages(id))).await.into_iter().collect()
+    }
+}
+
+impl Call {
+    pub(super) fn process(&self) -> Process {
+        self.mount.jobs.process(self.pid, self.caller.uid)
+    }
+
+    /// Flushes the opening, after which no unlock need wait for what its file was written so far.
+    pub(super) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
+        let (began, flushed) = (Instant::now(), open.file.flush().await);
+        if open.locking.is_writable {
+            self.mount.jobs.note_flushed(open.file.handle().ino, began);
+        }
+        flushed
+    }
+
+    /// Refuses a change by a job that believes in an exclusive lock which has gone, whatever file that lock is on.
+    pub fn check_job(&self) -> Result<()> {
+        let mount = &self.mount;
+        for file in mount.files.with_lost_locks() {
+            let caller = self.process();
+            let is_callers = |tenure: &Tenure| tenure.holders.iter().any(|it| caller.is_or_descends_from(it));
+            let is_lost = |tenure: &Tenure| {
+                mount
+                    .open_files
+                    .get(tenure.opening)
+                    .is_ok_and(|open| open.file.owner_has_lost_exclusive(tenure.lock))
+            };
+            if mount.jobs.tenures(file, is_callers).iter().any(is_lost) {
+                return Err(Errno::Io);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a grant. The job may go on to read any file that it has open, and it may have inherited that from its
+    /// user's other processes, or from root's.
+    pub(super) async fn refresh_others(&self, locked: &OpenFile) {
+        let mut files = self.mount.open_files.filter(|open| {
+            open.locking.is_readable
+                && !open.is_sealed
+                && open.id != locked.id
+                && [0, self.caller.uid].contains(&open.locking.opener_uid)
+        });
+        files.sort_unstable_by_key(|open| open.id);
+        join_all(files.chunk_by(|one, next| one.id == next.id).map(|openings| self.refresh_other(openings)))
+            .await;
+    }
+
+    /// The file's rank may be down, and the job may have nothing to do with it. Then the kernel drops the pages without
+    /// asking, so that only those who do read it wait.
+    async fn refresh_other(&self, openings: &[Arc<OpenFile>]) {
+        let (mount, open) = (&self.mount, &openings[0]);
+        let silence = async {
+            while timeout(RANK_PATIENCE, mount.client.core(&self.caller, open.file.handle())).await.is_ok() {
+                sleep(RANK_PATIENCE).await;
+            }
+            let caller = self.process();
+            if openings.iter().any(|open| {
+                mount.jobs.process(open.locking.opener_thread, open.locking.opener_uid).is(&caller)
+            }) {
+                std::future::pending().await
+            }
+        };
+        let is_fresh = tokio::select! {
+            biased;
+            refreshed = self.refresh(open) => refreshed.is_ok(),
+            () = silence => false,
+        };
+        if !is_fresh {
+            _ = timeout(DROP_PATIENCE, mount.drop_pages_aside(open.clone())).await;
+        }
+    }
+}
+
+impl Shared {
+    /// It goes on if nobody waits for it. It takes a thread, so an opening has only one at a time.
+    fn drop_pages_aside(self: &Arc<Self>, open: Arc<OpenFile>) -> tokio::task::JoinHandle<()> {
+        let mount = self.clone();
+        tokio::spawn(async move {
+            if !open.locking.is_dropping_pages.swap(true, Relaxed) {
+                _ = mount.kernel.drop_all_pages(open.id).await;
+                open.locking.is_dropping_pages.store(false, Relaxed);
+            }
+        })
+    }
+
+    /// A read under a lost lock must fail, and one that the kernel can answer by itself would not.
+    pub fn drop_pages_of_lost_locks(self: &Arc<Self>) {
+        let (mount, mut ends): (Weak<Shared>, _) = (Arc::downgrade(self), self.client.session_ends());
+        tokio::spawn(async move {
+            while !matches!(ends.recv().await, Err(RecvError::Closed))
+                && let Some(mount) = mount.upgrade()
+            {
+                let lost: FxHashSet<_> = mount.files.with_lost_locks().into_iter().collect();
+                let files = mount.open_files.filter(|open| lost.contains(&open.file.handle().ino));
+                files.into_iter().for_each(|open| drop(mount.drop_pages_aside(open)));
+            }
+        });
+    }
+}

@@ -1,0 +1,183 @@
+/* Scenes with file locks on the mounts `a` and `b`. The argument names one. */
+#include <assert.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define MUST(call) assert((call) >= 0)
+#define FAILS(call, error) assert((call) == -1 && errno == (error))
+
+static int opened(const char *path) {
+    int file = open(path, O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+    MUST(file);
+    return file;
+}
+
+static int record(int file, int command, short kind, off_t first, off_t length) {
+    return fcntl(file, command, &(struct flock){.l_type = kind, .l_start = first, .l_len = length});
+}
+
+static char first_byte(int file) {
+    char byte = 0;
+    MUST(pread(file, &byte, 1, 0));
+    return byte;
+}
+
+static int status_of_child(void) {
+    int status;
+    MUST(wait(&status));
+    return status;
+}
+
+static void beside(void) {
+    int locks[] = {opened("a/lock"), opened("b/lock")}, counts[] = {opened("a/count"), opened("b/count")};
+    for (char turn = 0; turn < 6; turn++) {
+        MUST(flock(locks[turn % 2], LOCK_EX));
+        assert(first_byte(counts[turn % 2]) == turn);
+        MUST(pwrite(counts[turn % 2], &(char){turn + 1}, 1, 0));
+        MUST(flock(locks[turn % 2], LOCK_UN));
+    }
+}
+
+/* The other mount asks without a pause, so it has the lock long before 8 MiB could be stored. */
+static void exits(void) {
+    static char bytes[8 << 20];
+    for (char turn = 1; turn < 6; turn++) {
+        int locked[2];
+        MUST(pipe(locked));
+        if (!fork()) {
+            MUST(record(opened("a/lock"), F_SETLKW, F_WRLCK, 0, 0));
+            MUST(write(locked[1], "", 1));
+            memset(bytes, turn, sizeof bytes);
+            MUST(pwrite(opened("a/state"), bytes, sizeof bytes - 1, 0));
+            _exit(0);
+        }
+        MUST(read(locked[0], bytes, 1));
+        int lock = opened("b/lock");
+        while (record(lock, F_SETLK, F_WRLCK, 0, 0)) {}
+        int state = opened("b/state");
+        assert(pread(state, bytes, 1, sizeof bytes - 2) == 1 && bytes[0] == turn);
+        close(state), close(lock);
+        assert(status_of_child() == 0);
+    }
+}
+
+static void mapped(void) {
+    int ours = opened("a/f"), theirs = opened("b/f");
+    MUST(ftruncate(ours, 1));
+    char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, ours, 0);
+    int locks[][2] = {{ours, theirs}, {opened("a/lock"), opened("b/lock")}};
+    for (char turn = 0; turn < 2; turn++) {
+        MUST(flock(locks[turn][0], LOCK_EX));
+        *page = 'A' + turn;
+        MUST(flock(locks[turn][0], LOCK_UN));
+        MUST(flock(locks[turn][1], LOCK_EX));
+        assert(first_byte(theirs) == 'A' + turn);
+        MUST(flock(locks[turn][1], LOCK_UN));
+    }
+}
+
+static void execs(void) {
+    int lock = opened("a/lock");
+    MUST(write(lock, "x", 1));
+    first_byte(lock);
+    MUST(record(lock, F_SETLK, F_WRLCK, 0, 0));
+    MUST(execlp("true", "true", NULL));
+}
+
+static void evicted(void) {
+    int lock = opened("a/lock"), log = opened("a/log");
+    MUST(write(lock, "x", 1));
+    MUST(fsync(lock));
+    MUST(fsync(log));
+    int reader = open("a/lock", O_RDONLY);
+    MUST(flock(reader, LOCK_EX));
+    assert(first_byte(reader) == 'x');
+    assert(system("$RANKFS client evict $(cut -d. -f1 /proc/sys/kernel/hostname)") == 0);
+    while (pread(reader, &(char){0}, 1, 0) == 1) usleep(10000);
+    FAILS(write(log, "x", 1), EIO);
+    FAILS(mkdir("a/new", 0755), EIO);
+    FAILS(flock(reader, LOCK_UN), EIO);
+    MUST(mkdir("a/new", 0755));
+}
+
+static void *wait_for_record(void *file) {
+    FAILS(record(*(int *)file, F_SETLKW, F_WRLCK, 0, 0), EBADF);
+    return NULL;
+}
+
+static void closed(void) {
+    int theirs = opened("b/lock"), ours = opened("a/lock"), copy = dup(ours);
+    pthread_t waiter;
+    MUST(record(theirs, F_SETLK, F_WRLCK, 0, 0));
+    pthread_create(&waiter, NULL, wait_for_record, &copy);
+    sleep(1);
+    close(copy);
+    MUST(record(theirs, F_SETLK, F_UNLCK, 0, 0));
+    pthread_join(waiter, NULL);
+    MUST(record(theirs, F_SETLK, F_WRLCK, 0, 0));
+}
+
+static void crossed(void) {
+    int files[] = {opened("a/one/lock"), opened("a/lock")}, ready[2][2];
+    MUST(pipe(ready[0]) + pipe(ready[1]));
+    for (int own = 0; own < 2; own++) {
+        if (!fork()) {
+            MUST(record(files[own], F_SETLK, F_WRLCK, 0, 1));
+            MUST(write(ready[own][1], "", 1) + read(ready[!own][0], &(char){0}, 1));
+            _exit(record(files[!own], F_SETLKW, F_WRLCK, 0, 1) ? errno : 0);
+        }
+    }
+    assert(status_of_child() + status_of_child() == EDEADLK << 8);
+}
+
+static void ranges(void) {
+    int ours = opened("a/table"), theirs = opened("b/table");
+    for (int n = 0; n < 1100; n++) MUST(record(ours, F_SETLK, F_WRLCK, 2 * n, 1));
+    MUST(record(ours, F_GETLK, F_WRLCK, 0, 0));
+    MUST(record(theirs, F_SETLK, F_RDLCK, 2001, 1));
+    FAILS(record(ours, F_SETLK, F_WRLCK, 0, 0), EAGAIN);
+    MUST(record(theirs, F_SETLK, F_RDLCK, 1, 1));
+    MUST(record(ours, F_SETLK, F_RDLCK, 0, 0));
+    MUST(record(theirs, F_SETLK, F_RDLCK, 0, 0));
+    FAILS(record(theirs, F_SETLK, F_WRLCK, 1999, 1), EAGAIN);
+}
+
+static void ignore(int signal) {}
+
+/* It has pages and writes of a file on rank 1. Once its input ends, that rank is down. */
+static void stuck(void) {
+    int file = opened("a/one/f"), lock = opened("a/one/lock");
+    first_byte(file);
+    MUST(write(file, "new", 3));
+    MUST(creat("written", 0644));
+    MUST(read(0, &(char){0}, 1));
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
+    ualarm(100000, 100000);
+    FAILS(flock(lock, LOCK_EX), EINTR);
+    MUST(creat("interrupted", 0644));
+    for (;;) pause();
+}
+
+#define SCENE(name) if (!strcmp(arguments[1], #name)) return name(), 0
+
+int main(int count, char **arguments) {
+    SCENE(beside);
+    SCENE(exits);
+    SCENE(mapped);
+    SCENE(execs);
+    SCENE(evicted);
+    SCENE(closed);
+    SCENE(crossed);
+    SCENE(ranges);
+    SCENE(stuck);
+    return 2;
+}
