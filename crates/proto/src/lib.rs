@@ -7,6 +7,7 @@ pub mod block;
 pub mod content;
 pub mod control;
 pub mod errno;
+pub mod hash;
 pub mod ids;
 pub mod lock;
 pub mod machine;

@@ -19,8 +19,7 @@ use std::{
 };
 
 use rankfs_database::Seq;
-use rankfs_proto::{Identity, probe::Breach};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Identity, hash::HashMap, probe::Breach};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -211,14 +210,14 @@ impl Drop for Charge {
 
 pub struct Accounts {
     limits: MemoryLimits,
-    credentials: FxHashMap<String, Arc<CredentialAccount>>,
+    credentials: HashMap<String, Arc<CredentialAccount>>,
     /// For what is kept until a record is durable.
     undurable: VecDeque<(Seq, Charge)>,
 }
 
 impl Accounts {
     pub fn new(limits: MemoryLimits) -> Accounts {
-        Accounts { limits, credentials: FxHashMap::default(), undurable: VecDeque::new() }
+        Accounts { limits, credentials: HashMap::default(), undurable: VecDeque::new() }
     }
 
     pub fn has_room_for_session(&self, credential: &str) -> bool {

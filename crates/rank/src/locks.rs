@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use rankfs_namespace::{Holders, Mode};
-use rankfs_proto::{Instant, Resource, Timestamp, TxnId};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Instant, Resource, Timestamp, TxnId, hash::HashMap};
 use smallvec::SmallVec;
 
 /// When the operation was first tried. Clocks that disagree cost fairness, nothing more.
@@ -20,9 +19,9 @@ const MOST_GATE_CLOSED: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Locks {
-    held: FxHashMap<Resource, Lock>,
+    held: HashMap<Resource, Lock>,
     /// Kept, until this time at most, for a waiter whose turn had come when it needed a block.
-    reserved: FxHashMap<Resource, Instant>,
+    reserved: HashMap<Resource, Instant>,
 }
 
 #[derive(Default)]

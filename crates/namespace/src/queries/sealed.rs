@@ -8,12 +8,12 @@ use std::{mem, sync::Arc};
 use rankfs_proto::{
     Attr, Caller, Counts, Entry, Errno, Handle, Ino, Kind, Name,
     access::{EXECUTE, READ},
+    hash::HashMap,
     mark,
     name::MAX_NAME,
     ops::{Answer, MAX_PAGE_ENTRIES},
     seal::{SealId, SealedEntry, SealedPage, Span, WriterSearch, Writers},
 };
-use rustc_hash::FxHashMap;
 
 use crate::{
     budget::cost_of_row,
@@ -35,9 +35,9 @@ type PageKey = (Ino, u64, Name);
 /// Those that were asked for longest ago are forgotten, a whole generation at a time.
 #[derive(Default)]
 pub struct ReadyPages {
-    newer: FxHashMap<PageKey, Arc<SealedPage>>,
+    newer: HashMap<PageKey, Arc<SealedPage>>,
     newer_bytes: usize,
-    older: FxHashMap<PageKey, Arc<SealedPage>>,
+    older: HashMap<PageKey, Arc<SealedPage>>,
 }
 
 impl ReadyPages {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Ino, Instant,
+    hash::{HashMap, HashSet},
     time::{EVICT_AFTER, RENEW_EVERY},
 };
-use rustc_hash::{FxHashMap, FxHashSet};
 
 /// If the clients claim to have more open than this, the census is given up.
 const MAX_HELD: usize = 1 << 24;
@@ -15,8 +15,8 @@ const MAX_HELD: usize = 1 << 24;
 pub struct Census {
     pub number: u64,
     pub began: Instant,
-    awaited: FxHashMap<SessionNo, Awaited>,
-    held: FxHashSet<Ino>,
+    awaited: HashMap<SessionNo, Awaited>,
+    held: HashSet<Ino>,
 }
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ struct Awaited {
 impl Census {
     pub fn new(number: u64, began: Instant, sessions: impl Iterator<Item = SessionNo>) -> Census {
         let awaited = sessions.map(|session| (session, Awaited::default())).collect();
-        Census { number, began, awaited, held: FxHashSet::default() }
+        Census { number, began, awaited, held: HashSet::default() }
     }
 
     /// Whether the session must be asked on its new connection.

@@ -9,8 +9,7 @@ use rankfs_namespace::{
     maintenance::Purging,
     rows::{self, SessionNo, Table},
 };
-use rankfs_proto::{Ino, Instant, control::Service, session::ToClient};
-use rustc_hash::FxHashSet;
+use rankfs_proto::{Ino, Instant, control::Service, hash::HashSet, session::ToClient};
 
 use super::{Background, census::Census, row_scan::RowScan};
 use crate::{context::Context, sessions::Sessions, tasks::Work};
@@ -26,7 +25,7 @@ pub struct Purger {
     state: State,
     last_census: u64,
     /// Sessions that have ignored a census. They are still asked, but none is waited for until it has answered one.
-    deaf: FxHashSet<SessionNo>,
+    deaf: HashSet<SessionNo>,
 }
 
 enum State {
@@ -48,7 +47,7 @@ impl Purger {
             scan,
             state: State::Resting { until: now },
             last_census: epoch << 32,
-            deaf: FxHashSet::default(),
+            deaf: HashSet::default(),
         }
     }
 

@@ -8,10 +8,10 @@ use std::{sync::Arc, time::Duration};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Ino, Instant,
+    hash::HashSet,
     session::ToClient,
     token::{Access, OpenToken},
 };
-use rustc_hash::FxHashSet;
 
 use super::{Background, census::Census};
 use crate::{context::Context, sessions::Sessions};
@@ -26,7 +26,7 @@ pub struct WriterCensus {
     /// The last that ended, and its files in order.
     ended: (u64, Arc<[Ino]>),
     /// Sessions that have ignored one. They are not waited for until they have answered.
-    deaf: FxHashSet<SessionNo>,
+    deaf: HashSet<SessionNo>,
 }
 
 impl WriterCensus {

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 
 use rankfs_database::{Database, Miss};
 use rankfs_namespace::{Area, rows::SessionNo};
-use rankfs_proto::{Ino, RankId, mark, probe::Breach};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Ino, RankId, hash::HashMap, mark, probe::Breach};
 use smallvec::SmallVec;
 
 use super::{Coherence, intents::search_upwards};
@@ -19,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub struct Absent {
     /// The intents of those that owe replays, by directory.
-    intents: FxHashMap<Ino, SmallVec<[(SessionNo, Reach); 2]>>,
+    intents: HashMap<Ino, SmallVec<[(SessionNo, Reach); 2]>>,
     has_subtrees: bool,
     absent: BTreeSet<SessionNo>,
 }

@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, mark, probe::Breach};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rankfs_proto::{
+    Ino,
+    hash::{HashMap, HashSet},
+    mark,
+    probe::Breach,
+};
 use smallvec::SmallVec;
 
 use super::{Coherence, absent::Absent};
@@ -18,9 +22,9 @@ pub struct AbsentReaders {
     /// Every absent session is in one of these three.
     unindexed: Vec<SessionNo>,
     roamers: Vec<SessionNo>,
-    by_directory: FxHashMap<Ino, SmallVec<[SessionNo; 2]>>,
+    by_directory: HashMap<Ino, SmallVec<[SessionNo; 2]>>,
     /// Directories in which a change has waited for one of them.
-    contested: FxHashSet<Ino>,
+    contested: HashSet<Ino>,
 }
 
 impl AbsentReaders {

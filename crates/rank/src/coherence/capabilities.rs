@@ -3,8 +3,9 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use rankfs_namespace::{Mode, rows::SessionNo};
-use rankfs_proto::{Instant, Resource, session::MAX_CAPABILITIES, time::SLOW_STORE_CACHE_LEASE};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{
+    Instant, Resource, hash::HashMap, session::MAX_CAPABILITIES, time::SLOW_STORE_CACHE_LEASE,
+};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,14 +41,14 @@ struct Contention {
 pub struct Capabilities {
     /// `shards` and `reclaimed` hold resources as scrambled with this.
     seed: u64,
-    shards: Vec<FxHashMap<Resource, Holders>>,
+    shards: Vec<HashMap<Resource, Holders>>,
     reclaimed: Reclaimed,
-    caches: FxHashMap<CacheId, Cache>,
+    caches: HashMap<CacheId, Cache>,
     last_cache: CacheId,
     /// Resources that a change is waiting for. They are not leased, so readers cannot starve it.
-    contended: FxHashMap<Resource, Contention>,
+    contended: HashMap<Resource, Contention>,
     /// How many clients have yet to answer a revoke of each resource.
-    revoking: FxHashMap<Resource, u32>,
+    revoking: HashMap<Resource, u32>,
     next_sweep: usize,
     sweeps_due: usize,
 }
@@ -65,12 +66,12 @@ impl Capabilities {
     pub fn new(seed: u64) -> Capabilities {
         Capabilities {
             seed,
-            shards: (0..SHARDS).map(|_| FxHashMap::default()).collect(),
+            shards: (0..SHARDS).map(|_| HashMap::default()).collect(),
             reclaimed: Reclaimed::default(),
-            caches: FxHashMap::default(),
+            caches: HashMap::default(),
             last_cache: 0,
-            contended: FxHashMap::default(),
-            revoking: FxHashMap::default(),
+            contended: HashMap::default(),
+            revoking: HashMap::default(),
             next_sweep: 0,
             sweeps_due: 0,
         }

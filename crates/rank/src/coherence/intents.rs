@@ -17,8 +17,7 @@ use rankfs_namespace::{
     Mode, Plan,
     rows::{self, Key, Place, SessionNo},
 };
-use rankfs_proto::{Identity, Ino, Instant, Name, Resource, mark, probe::Breach};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Identity, Ino, Instant, Name, Resource, hash::HashMap, mark, probe::Breach};
 use smallvec::SmallVec;
 
 use super::{Coherence, undurable::Grant};
@@ -39,10 +38,10 @@ const BRANCHES_COUNT_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Intents {
     /// For each intent, and for each directory in which a session has made one change without one.
-    idle_at: FxHashMap<(SessionNo, Ino), Instant>,
-    branches: FxHashMap<(SessionNo, Ino), Branches>,
+    idle_at: HashMap<(SessionNo, Ino), Instant>,
+    branches: HashMap<(SessionNo, Ino), Branches>,
     /// By directory, who last linked or unlinked one of its files that have several names.
-    linkers: FxHashMap<Ino, Linker>,
+    linkers: HashMap<Ino, Linker>,
 }
 
 /// The subdirectories of one directory below which one session has lately lacked an intent.

@@ -20,8 +20,7 @@ use std::collections::BTreeSet;
 
 use rankfs_database::Seq;
 use rankfs_namespace::{Mode, Plan, rows::SessionNo};
-use rankfs_proto::{Ino, Instant, Resource};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Ino, Instant, Resource, hash::HashMap};
 
 use self::{
     absent::Absent,
@@ -39,7 +38,7 @@ pub use self::{
 use crate::context::Context;
 
 pub struct Coherence {
-    sessions: FxHashMap<SessionNo, SessionCache>,
+    sessions: HashMap<SessionNo, SessionCache>,
     capabilities: Capabilities,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
@@ -57,7 +56,7 @@ pub struct Coherence {
 impl Coherence {
     pub fn new(cx: &Context) -> Coherence {
         Coherence {
-            sessions: FxHashMap::default(),
+            sessions: HashMap::default(),
             capabilities: Capabilities::new(cx.key.hash_seed()),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),

@@ -4,8 +4,7 @@ use std::hash::Hash;
 
 use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, Resource, probe::Breach};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Ino, Resource, hash::HashMap, probe::Breach};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Grant {
@@ -17,8 +16,8 @@ pub enum Grant {
 
 #[derive(Default)]
 pub struct Undurable {
-    resources: FxHashMap<Resource, Uses>,
-    grants: FxHashMap<Grant, Seq>,
+    resources: HashMap<Resource, Uses>,
+    grants: HashMap<Grant, Seq>,
     /// The last record that could bear on any resource.
     everything: Seq,
 }

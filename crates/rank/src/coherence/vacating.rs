@@ -7,8 +7,11 @@
 use std::time::Duration;
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, Instant, mark};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rankfs_proto::{
+    Ino, Instant,
+    hash::{HashMap, HashSet},
+    mark,
+};
 
 use super::Coherence;
 use crate::{context::Context, tasks::Wait};
@@ -21,9 +24,9 @@ const REST_PER_GRANT: Duration = Duration::from_nanos(500);
 /// No read grant is given in any of these directories.
 #[derive(Default)]
 pub struct Vacating {
-    occupied: FxHashSet<Ino>,
+    occupied: HashSet<Ino>,
     /// With the time at which each is given up.
-    vacant: FxHashMap<Ino, Instant>,
+    vacant: HashMap<Ino, Instant>,
     next_look: Instant,
 }
 
@@ -73,8 +76,8 @@ impl Coherence {
     }
 
     /// The sessions with a read grant in any of `dirs`, where those are, and how many grants it took to tell.
-    fn readers_in(&self, cx: &Context, dirs: &FxHashSet<Ino>) -> (Vec<SessionNo>, FxHashSet<Ino>, u32) {
-        let (mut readers, mut read, mut compared) = (Vec::new(), FxHashSet::default(), 0);
+    fn readers_in(&self, cx: &Context, dirs: &HashSet<Ino>) -> (Vec<SessionNo>, HashSet<Ino>, u32) {
+        let (mut readers, mut read, mut compared) = (Vec::new(), HashSet::default(), 0);
         for (&no, record) in &cx.db.ledger().sessions {
             // Until it has emptied its cache, it may have anything under a grant that a predecessor lost.
             if record.roams && self.sessions.get(&no).is_some_and(|session| session.revokes.is_emptying()) {

@@ -6,11 +6,11 @@ use rankfs_namespace::rows::BlockIds;
 use rankfs_proto::{
     Ino, RankId,
     block::Place,
+    hash::{HashMap, HashSet},
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
 };
-use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -31,11 +31,11 @@ pub(crate) struct SessionRecord {
     pub results: BTreeMap<RequestId, Outcome>,
     /// By the high bits of the request ids that they serve.
     ranges: BTreeMap<u64, u64>,
-    pub read_grants: Arc<FxHashSet<Ino>>,
+    pub read_grants: Arc<HashSet<Ino>>,
     /// It may have capabilities under read grants that are not durable yet, and so anywhere.
     pub roams: bool,
     /// The directories in which it may have been answered early.
-    pub intents: Arc<FxHashMap<Ino, Reach>>,
+    pub intents: Arc<HashMap<Ino, Reach>>,
     /// Reserved, and not yet part of a file.
     pub blocks: BlockIds,
     pub absence: Absence,

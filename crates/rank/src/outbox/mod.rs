@@ -13,6 +13,7 @@ use rankfs_database::{Database, Done, Seq};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Epoch, Identity, Instant, Message, RankId, Role, TxnId,
+    hash::HashMap,
     machine::{Conn, Effect, Job},
     mark,
     probe::Breach,
@@ -20,7 +21,6 @@ use rankfs_proto::{
     witness::FromWitness,
 };
 use rankfs_witness::Streams;
-use rustc_hash::FxHashMap;
 
 pub use self::lease::Lease;
 use self::lines::{Lines, Needs};
@@ -64,7 +64,7 @@ pub enum Held {
 }
 
 pub struct Outbox {
-    links: FxHashMap<Conn, Link>,
+    links: HashMap<Conn, Link>,
     /// With the record that each waits for, and when it was made.
     held: Vec<(Seq, Instant, Held)>,
     /// The results of transactions that must not be told yet, and where to tell each.

@@ -19,6 +19,7 @@ use rankfs_namespace::{
 use rankfs_proto::{
     Core, Counts, Epoch, Handle, Ino, Instant, Kind, Message, Now, RankId,
     control::{Phase, RankCounters, RankMap},
+    hash::HashMap,
     machine::{Effect, Event, Machine},
     probe::Breach,
     session::ToClient,
@@ -26,7 +27,6 @@ use rankfs_proto::{
 };
 use rankfs_store::SharedStore;
 use rankfs_witness::{Cover, Streams};
-use rustc_hash::FxHashMap;
 
 use crate::{
     accounts::{Accounts, MemoryLimits},
@@ -233,7 +233,7 @@ impl Rank {
 
     fn release_durable(&mut self) {
         // One `Safe` stands for all the earlier ones on its connection.
-        let mut safe = FxHashMap::default();
+        let mut safe = HashMap::default();
         for (made, released) in self.cx.outbox.release(self.durable) {
             match released {
                 Held::Send(conn, message) => {

@@ -14,11 +14,11 @@ use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Identity, Instant, RankId, Role, Timestamp,
+    hash::HashMap,
     machine::Conn,
     session::{Acked, Request, RequestId, ToClient},
     time::outwait,
 };
-use rustc_hash::FxHashMap;
 
 use crate::{
     accounts::{Account, Charge},
@@ -38,7 +38,7 @@ impl Violation {
 }
 
 pub struct Sessions {
-    sessions: FxHashMap<SessionNo, Session>,
+    sessions: HashMap<SessionNo, Session>,
     /// When a client was last heard that may have been kept waiting.
     last_straggler: Instant,
     pub waiters: waiters::Waiters,
@@ -55,7 +55,7 @@ struct Session {
     /// How long it was silent to predecessors, until this holder first hears it.
     inherited_silence: Option<Absence>,
     /// Changes that have no result yet, and where to send it.
-    running: FxHashMap<RequestId, Conn>,
+    running: HashMap<RequestId, Conn>,
     open_queries: u64,
     /// The record that gave it its newest range of inode numbers.
     range_journaled: Seq,
@@ -91,7 +91,7 @@ impl Session {
             account,
             heard: now,
             inherited_silence: None,
-            running: FxHashMap::default(),
+            running: HashMap::default(),
             open_queries: 0,
             range_journaled: 0,
             last_early: 0,

@@ -5,16 +5,17 @@
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Instant, mark,
+    Instant,
+    hash::HashSet,
+    mark,
     probe::Breach,
     time::{HOLDER_LEASE, outwait},
 };
-use rustc_hash::FxHashSet;
 
 use super::Waiting;
 
 pub struct Reconnect {
-    missing: FxHashSet<SessionNo>,
+    missing: HashSet<SessionNo>,
     /// None after a handover.
     lease_ends: Option<Instant>,
 }

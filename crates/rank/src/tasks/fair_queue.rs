@@ -5,18 +5,18 @@ use std::{
     hash::Hash,
 };
 
-use rustc_hash::FxHashMap;
+use rankfs_proto::hash::HashMap;
 
 pub struct FairQueue<K, T> {
     /// Each sender's oldest item.
     line: VecDeque<(K, T)>,
     /// The rest, for every sender in the line.
-    behind: FxHashMap<K, VecDeque<T>>,
+    behind: HashMap<K, VecDeque<T>>,
 }
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        FairQueue { line: VecDeque::new(), behind: FxHashMap::default() }
+        FairQueue { line: VecDeque::new(), behind: HashMap::default() }
     }
 }
 

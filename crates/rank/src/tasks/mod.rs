@@ -14,8 +14,7 @@ use std::{
 };
 
 use rankfs_namespace::RemoteRows;
-use rankfs_proto::{Instant, Now, Resource, Timestamp, ops::Query, session::Request};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Instant, Now, Resource, Timestamp, hash::HashMap, ops::Query, session::Request};
 
 use self::ready::{Class, ReadyQueue};
 pub use self::{
@@ -50,7 +49,7 @@ pub struct Tasks {
     /// These reveal nothing until they are durable, so they run in any phase.
     settling: VecDeque<Task>,
     ready: ReadyQueue,
-    parked: FxHashMap<Wait, Vec<Task>>,
+    parked: HashMap<Wait, Vec<Task>>,
     alarms: BTreeSet<(Instant, Wait)>,
     /// A connection or a session has ended while it had requests open.
     may_have_orphans: bool,

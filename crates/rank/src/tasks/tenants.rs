@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use rankfs_namespace::rows::SessionNo;
-use rustc_hash::FxHashMap;
+use rankfs_proto::hash::HashMap;
 
 use super::fair_queue::FairQueue;
 use crate::accounts::Tenant;
@@ -25,7 +25,7 @@ struct Share<T> {
 }
 
 pub struct Tenants<T> {
-    shares: FxHashMap<Tenant, Share<T>>,
+    shares: HashMap<Tenant, Share<T>>,
     /// Those with tasks or a debt. It is the first one's turn.
     line: VecDeque<Tenant>,
     waiting: usize,
@@ -35,7 +35,7 @@ pub struct Tenants<T> {
 
 impl<T> Default for Tenants<T> {
     fn default() -> Self {
-        Tenants { shares: FxHashMap::default(), line: VecDeque::new(), waiting: 0, running: false }
+        Tenants { shares: HashMap::default(), line: VecDeque::new(), waiting: 0, running: false }
     }
 }
 

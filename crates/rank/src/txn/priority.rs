@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use rankfs_database::Seq;
 use rankfs_namespace::{Mode, Plan};
-use rankfs_proto::{Instant, Resource, Timestamp, mark};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Instant, Resource, Timestamp, hash::HashMap, mark};
 
 use super::Transactions;
 use crate::{
@@ -24,7 +23,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(20);
 
 /// For each resource, the oldest operation that has lost there lately.
 #[derive(Default)]
-pub struct Priorities(FxHashMap<Resource, Loser>);
+pub struct Priorities(HashMap<Resource, Loser>);
 
 struct Loser {
     /// It tells the operation from others, whichever transaction it is tried as.

@@ -107,6 +107,7 @@ pub struct World<W> {
 
 impl<W: Watcher> World<W> {
     pub fn new(dice: Dice, weather: Weather, watcher: W, trace: Trace) -> World<W> {
+        rankfs_proto::hash::fix_seed();
         let (now, agenda, nodes, links, stuck, stalled, outbox, ran, requests, outputs) = Default::default();
         let cuts = vec![0; MAX_NODES * MAX_NODES];
         World {
