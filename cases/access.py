@@ -189,7 +189,6 @@ class Raw:
 
 
 @case("H1")
-@expected_to_fail
 def one_answer_to_a_census_hangs_a_server(cluster, a, b):
     """A read-only credential that is confined to a path which does not exist answers the census of open files with 400,000
     inode numbers that share a bucket of the rank's hash table. It does so at each new holder. No holder should hang, and a
@@ -310,7 +309,6 @@ def chattr_deadlocks_with_the_mounts_helper(cluster, a, b):
 
 
 @case("D7")
-@expected_to_fail
 def a_seal_fills_the_mounts_memory(cluster, a, b):
     """An ordinary user seals a tree of 5,000 empty directories, most of them 1,000 levels down. The mount, which all users
     share, should stay within the 2 GiB that it is to be allowed."""
@@ -334,7 +332,6 @@ def a_seal_fills_the_mounts_memory(cluster, a, b):
 
 
 @case("H4")
-@expected_to_fail
 def many_open_files_cut_a_confined_mount_off(cluster, a, b):
     """On a mount with `--path`, an ordinary user holds 551,000 files of rank 1 open, in 29 processes. A file is then deleted
     elsewhere. The rank should not keep closing the mount's connection, and another user of the mount should not wait."""
@@ -442,7 +439,6 @@ def any_user_can_read_the_ceph_keys(cluster, a, b):
 
 
 @case("D12")
-@expected_to_fail
 def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
     """While root seals a tree of its own, a user of a mount that squashes root calls chown(-1, -1) on one of its files, again
     and again. That is said to do nothing, and neither that user nor that credential can write the file. The seal should succeed."""

@@ -153,7 +153,6 @@ def confine(cluster, name, path):
 
 
 @case("D6")
-@expected_to_fail
 def credential_inside_a_sealed_tree(cluster, a, b):
     """A credential is confined to one directory of a tree of references. Sealing the tree should not shut it out."""
     (a / "references/human").mkdir(parents=True)
@@ -170,7 +169,6 @@ def credential_inside_a_sealed_tree(cluster, a, b):
 
 
 @case("D5")
-@expected_to_fail
 def removed_tree_goes_from_under_a_mount(cluster, a, b):
     """A directory of a tree is mounted, and the tree is then sealed and removed. It should last while it is mounted: by a credential
     that is confined one level below the top, by one that is three levels below, and if the directory was moved into the tree after it was mounted."""
@@ -207,7 +205,6 @@ def drain_beside(cluster, job):
 
 
 @case("D8")
-@expected_to_fail
 def reader_keeps_a_drain_going(cluster, a, b):
     """A job looks at ten files a second, by hard links on rank 0 to files on rank 1. It locks and changes nothing.
     A drain of rank 1 should end."""
@@ -220,7 +217,6 @@ def reader_keeps_a_drain_going(cluster, a, b):
 
 
 @case("D8")
-@expected_to_fail
 def df_keeps_a_drain_going(cluster, a, b):
     """Twelve mounts are each asked `df` every three seconds, as by a monitoring agent. A drain of an empty rank should end."""
     mounts = [a, b] + [cluster.mount(f"node{n}") for n in range(10)]
@@ -228,7 +224,6 @@ def df_keeps_a_drain_going(cluster, a, b):
 
 
 @case("D9")
-@expected_to_fail
 def waiting_drain_stops_all_freeing(cluster, a, b):
     """A drain of rank 1 waits for a job's file lock, as it may for days. A file that was always on rank 0, the heir,
     is deleted meanwhile. Its space should come back, as it does within 20 s with no drain."""
@@ -247,7 +242,6 @@ def waiting_drain_stops_all_freeing(cluster, a, b):
 
 
 @case("D10")
-@expected_to_fail
 def removed_tree_stays_for_ever(cluster, a, b):
     """A file of a tree is opened for reading before the seal, and closed a few seconds after the tree's removal.
     The tree should then be freed, so that a file which was linked into it can be changed again."""
@@ -269,7 +263,6 @@ def removed_tree_stays_for_ever(cluster, a, b):
 
 
 @case("D11")
-@expected_to_fail
 def retired_tree_stays_for_a_confined_mount(cluster, a, b):
     """A confined mount has once read a sealed tree. Root moves the tree out of that path, and removes it. No job uses it,
     so it should be freed, and a file that was linked into it should be changeable again."""
@@ -285,7 +278,6 @@ def retired_tree_stays_for_a_confined_mount(cluster, a, b):
 
 
 @case("D14")
-@expected_to_fail
 def healthy_while_a_seal_waits(cluster, a, b):
     """A mount is killed, and a user then seals a tree on another, where a second job reads a file of it.
     `status` should not say healthy once they have waited 10 s."""
@@ -303,7 +295,6 @@ def healthy_while_a_seal_waits(cluster, a, b):
 
 
 @case("H5")
-@expected_to_fail
 def one_session_stops_all_seals_and_purges(cluster, a, b):
     """A read-only credential, confined to a path that does not exist, opens one session on rank 0. It keeps that alive, answers no
     census, and connects again every 20 s. It may hold up a stranger's seal, and the purge of deleted files, for 45 s and no longer."""
@@ -329,7 +320,6 @@ def one_session_stops_all_seals_and_purges(cluster, a, b):
 
 
 @case("D13")
-@expected_to_fail
 def sealed_file_waits_for_another_rank(cluster, a, b):
     """Two directories on rank 0 each have a file of their own, and a hard link to a file on rank 1. One is sealed.
     While rank 1 is down, their own files should both be readable."""
@@ -348,7 +338,6 @@ def sealed_file_waits_for_another_rank(cluster, a, b):
 
 
 @case("D3")
-@expected_to_fail
 def refused_import_lands_in_the_root(cluster, a, b):
     """An import is aimed at a sealed directory, below one that only root may enter. It should fail and leave nothing."""
     (a / "private/sealed").mkdir(parents=True)

@@ -349,7 +349,6 @@ def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
 
 
 @case("D2")
-@expected_to_fail
 def owner_of_a_top_removes_others_files(cluster, a, b):
     """A user owns a directory with another's private one inside, which it cannot remove. Root seals the tree. The user should still
     be unable to destroy the other's files. (journal 103)"""
@@ -364,7 +363,6 @@ def owner_of_a_top_removes_others_files(cluster, a, b):
 
 
 @case("D1")
-@expected_to_fail
 def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
     """A job has 17,000 files open for writing, and has written to the one of them that is in a tree. Another node seals that tree.
     The seal should fail, as it does if the job has a few files open. (promise S3)"""
@@ -389,7 +387,6 @@ def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
 
 
 @case("D4")
-@expected_to_fail
 def removed_tree_goes_from_under_a_job(cluster, a, b):
     """A job works in a directory of a tree, which another node then seals and removes. The tree should last until the job has left it. (promise S5)"""
     (a / "tree/lib").mkdir(parents=True), (a / "tree/lib/module").write_text("code")

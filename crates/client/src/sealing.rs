@@ -3,6 +3,8 @@
 //! Ranks check every step, and nothing shows until the last. So the walk may stop anywhere, and leaves nothing to undo.
 
 use std::{
+    iter::successors,
+    ops::Range,
     sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -27,6 +29,7 @@ pub trait Calls {
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
     /// All that have not retired.
     fn ranks(&self) -> Vec<RankId>;
+    fn is_any_draining(&self) -> bool;
 }
 
 /// For another task to watch.
@@ -95,10 +98,32 @@ impl SealError {
     }
 }
 
-#[derive(Clone)]
-struct Directory {
+/// It has no path, since those of a deep tree would take far more memory than its names.
+struct Listed {
     handle: Handle,
-    path: String,
+    name: Name,
+    /// Its place among all that have been listed.
+    parent: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Directory<'a> {
+    /// The top comes first, and each level follows the one above it.
+    all: &'a [Listed],
+    place: usize,
+}
+
+impl Directory<'_> {
+    fn handle(self) -> Handle {
+        self.all[self.place].handle
+    }
+
+    fn path(self) -> String {
+        let places = successors(Some(self.place), |&place| (place > 0).then(|| self.all[place].parent));
+        let mut names: Vec<_> = places.map(|place| String::from_utf8_lossy(&self.all[place].name)).collect();
+        names.reverse();
+        names.join("/")
+    }
 }
 
 struct Walk<'a, C> {
@@ -117,57 +142,79 @@ pub async fn seal(
     if top.ino == Ino::ROOT {
         return Err(SealError::Root);
     }
-    let (walk, top) = (Walk { calls, caller, progress }, Directory { handle: top, path: ".".to_owned() });
-    if walk.core(top.handle).await.is_ok_and(|core| core.seal == Seal::Top) {
+    let walk = Walk { calls, caller, progress };
+    if walk.core(top).await.is_ok_and(|core| core.seal == Seal::Top) {
         return Ok(());
     }
-    let Outcome::Sealing { seal, .. } = walk.step(&top, SealStep::Begin).await? else {
-        return Err(SealError::Failed(top.path, Errno::Io.into()));
+    let mut all = vec![Listed { handle: top, name: Name::new("."), parent: 0 }];
+    let Outcome::Sealing { seal, .. } = walk.step(Directory { all: &all, place: 0 }, SealStep::Begin).await?
+    else {
+        return Err(SealError::Failed(".".to_owned(), Errno::Io.into()));
     };
 
     progress.begin(Stage::Listing);
     progress.inodes.store(0, Relaxed);
-    let mut levels = vec![vec![top.clone()]];
-    while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
-        let mut below = Vec::new();
-        for dirs in level.chunks(DIRECTORIES_AT_ONCE) {
-            let entering: Vec<_> = dirs.iter().map(|dir| walk.enter(seal, dir)).collect();
-            below.extend(try_join_all(entering).await?.into_iter().flatten());
+    let (mut levels, mut level) = (Vec::new(), 0..1);
+    while !level.is_empty() {
+        for places in batches(level.clone()) {
+            let entering: Vec<_> =
+                places.map(|place| walk.enter(seal, Directory { all: &all, place })).collect();
+            let below = try_join_all(entering).await?;
+            all.extend(below.into_iter().flatten());
         }
-        levels.push(below);
+        let next = level.end..all.len();
+        levels.push(std::mem::replace(&mut level, next));
     }
 
     progress.begin(Stage::Marking);
     progress.inodes.store(0, Relaxed);
-    for level in levels.iter().rev() {
-        for dirs in level.chunks(DIRECTORIES_AT_ONCE) {
-            let marking: Vec<_> = dirs.iter().map(|dir| walk.mark(seal, dir)).collect();
+    for level in levels.into_iter().rev() {
+        for places in batches(level) {
+            let marking: Vec<_> =
+                places.map(|place| walk.mark(seal, Directory { all: &all, place })).collect();
             try_join_all(marking).await?;
         }
     }
 
     progress.begin(Stage::Writers);
-    let searches: Vec<_> = calls.ranks().into_iter().map(|rank| walk.find_writer(seal, rank)).collect();
-    let found = try_join_all(searches).await.map_err(|error| failure(&top, error))?;
-    if let Some(file) = found.into_iter().flatten().next() {
-        return Err(SealError::OpenForWriting(walk.path_of(file, levels.concat()).await));
+    let top = Directory { all: &all, place: 0 };
+    let ranks = calls.ranks();
+    let mut writer = walk.find_writer_anywhere(seal).await;
+    // A writer may have come to an heir after its census, and left the drained rank before that one's.
+    if writer == Ok(None) && (calls.is_any_draining() || calls.ranks() != ranks) {
+        writer = walk.find_writer_anywhere(seal).await;
     }
-    walk.step(&top, SealStep::Publish(seal)).await.map(drop)
+    if let Some(file) = writer.map_err(|error| failure(top, error))? {
+        return Err(SealError::OpenForWriting(walk.path_of(file, &all).await));
+    }
+    walk.step(top, SealStep::Publish(seal)).await.map(drop)
+}
+
+fn batches(level: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    level
+        .clone()
+        .step_by(DIRECTORIES_AT_ONCE)
+        .map(move |first| first..level.end.min(first + DIRECTORIES_AT_ONCE))
 }
 
 impl<C: Calls> Walk<'_, C> {
     /// Marks a directory, and returns those in it.
-    async fn enter(&self, seal: SealId, dir: &Directory) -> Result<Vec<Directory>, SealError> {
-        if dir.handle.ino != seal.top.ino {
+    async fn enter(&self, seal: SealId, dir: Directory<'_>) -> Result<Vec<Listed>, SealError> {
+        if dir.place > 0 {
             self.step(dir, SealStep::Enter(seal)).await?;
         }
-        let entries = self.list(dir).await.map_err(|error| failure(dir, error))?;
-        self.progress.inodes.fetch_add(entries.len() as u64, Relaxed);
-        let below = entries.into_iter().filter(|it| it.entry.kind == Kind::Directory);
-        Ok(below.map(|it| Directory { handle: it.entry.handle, path: path_in(dir, &it.name) }).collect())
+        let is_directory = |it: &PageEntry| {
+            self.progress.inodes.fetch_add(1, Relaxed);
+            it.entry.kind == Kind::Directory
+        };
+        let below = self.list(dir, is_directory).await.map_err(|error| failure(dir, error))?;
+        Ok(below
+            .into_iter()
+            .map(|it| Listed { handle: it.entry.handle, name: it.name, parent: dir.place })
+            .collect())
     }
 
-    async fn mark(&self, seal: SealId, dir: &Directory) -> Result<(), SealError> {
+    async fn mark(&self, seal: SealId, dir: Directory<'_>) -> Result<(), SealError> {
         while let Outcome::Sealing { marked, complete, .. } = self.step(dir, SealStep::Mark(seal)).await? {
             self.progress.inodes.fetch_add(marked.into(), Relaxed);
             if complete {
@@ -175,6 +222,12 @@ impl<C: Calls> Walk<'_, C> {
             }
         }
         Ok(())
+    }
+
+    async fn find_writer_anywhere(&self, seal: SealId) -> Result<Option<Ino>> {
+        let searches: Vec<_> =
+            self.calls.ranks().into_iter().map(|rank| self.find_writer(seal, rank)).collect();
+        Ok(try_join_all(searches).await?.into_iter().flatten().next())
     }
 
     async fn find_writer(&self, seal: SealId, rank: RankId) -> Result<Option<Ino>> {
@@ -194,9 +247,9 @@ impl<C: Calls> Walk<'_, C> {
         }
     }
 
-    async fn step(&self, dir: &Directory, step: SealStep) -> Result<Outcome, SealError> {
+    async fn step(&self, dir: Directory<'_>, step: SealStep) -> Result<Outcome, SealError> {
         let marks_files = matches!(step, SealStep::Mark(_));
-        let change = Change::Seal { node: dir.handle, step };
+        let change = Change::Seal { node: dir.handle(), step };
         let error = match self
             .calls
             .call(Call::Change { caller: self.caller.clone(), change, session: None })
@@ -210,20 +263,20 @@ impl<C: Calls> Walk<'_, C> {
         let explained = match error {
             Error::Errno(Errno::NotPermitted | Errno::Io) if marks_files => self.blame_a_file(dir).await,
             Error::Errno(Errno::NotPermitted) => self.blame_directory(dir).await,
-            Error::Errno(Errno::TooManyLinks) => Some(SealError::InTooManyTrees(dir.path.clone())),
-            Error::Errno(Errno::Busy) => Some(SealError::Sealed(dir.path.clone())),
+            Error::Errno(Errno::TooManyLinks) => Some(SealError::InTooManyTrees(dir.path())),
+            Error::Errno(Errno::Busy) => Some(SealError::Sealed(dir.path())),
             _ => None,
         };
         Err(explained.unwrap_or_else(|| failure(dir, error)))
     }
 
-    async fn blame_directory(&self, dir: &Directory) -> Option<SealError> {
-        let is_permanent = self.core(dir.handle).await.ok()?.seal == Seal::Permanent;
-        Some(if is_permanent { SealError::Permanent } else { SealError::NotOwned }(dir.path.clone()))
+    async fn blame_directory(&self, dir: Directory<'_>) -> Option<SealError> {
+        let is_permanent = self.core(dir.handle()).await.ok()?.seal == Seal::Permanent;
+        Some(if is_permanent { SealError::Permanent } else { SealError::NotOwned }(dir.path()))
     }
 
-    async fn blame_a_file(&self, dir: &Directory) -> Option<SealError> {
-        for PageEntry { name, entry, .. } in self.list(dir).await.ok()? {
+    async fn blame_a_file(&self, dir: Directory<'_>) -> Option<SealError> {
+        for PageEntry { name, entry, .. } in self.list(dir, |_| true).await.ok()? {
             let core = self.core(entry.handle).await.ok()?;
             if !self.caller.owns(&core) {
                 return Some(SealError::NotOwned(path_in(dir, &name)));
@@ -235,22 +288,27 @@ impl<C: Calls> Walk<'_, C> {
     }
 
     /// The walk keeps no list of files, which only a failure would need.
-    async fn path_of(&self, file: Ino, dirs: Vec<Directory>) -> String {
-        for dir in dirs {
-            let entries = self.list(&dir).await.unwrap_or_default();
-            if let Some(found) = entries.iter().find(|it| it.entry.handle.ino == file) {
-                return path_in(&dir, &found.name);
+    async fn path_of(&self, file: Ino, all: &[Listed]) -> String {
+        for place in 0..all.len() {
+            let dir = Directory { all, place };
+            let names = self.list(dir, |it| it.entry.handle.ino == file).await.unwrap_or_default();
+            if let Some(found) = names.first() {
+                return path_in(dir, &found.name);
             }
         }
         format!("inode {}", file.0)
     }
 
-    async fn list(&self, dir: &Directory) -> Result<Vec<PageEntry>> {
+    async fn list(
+        &self,
+        dir: Directory<'_>,
+        is_wanted: impl Fn(&PageEntry) -> bool,
+    ) -> Result<Vec<PageEntry>> {
         let (mut all, mut next) = (Vec::new(), Some(Name::default()));
         while let Some(after) = next {
-            let list = Read::List { dir: dir.handle, after, limit: MAX_PAGE_ENTRIES, attrs: false };
+            let list = Read::List { dir: dir.handle(), after, limit: MAX_PAGE_ENTRIES, attrs: false };
             let Value::Page(page) = self.read(list).await? else { return Err(Errno::Io.into()) };
-            all.extend(page.entries);
+            all.extend(page.entries.into_iter().filter(&is_wanted));
             next = page.next;
         }
         Ok(all)
@@ -268,13 +326,13 @@ impl<C: Calls> Walk<'_, C> {
     }
 }
 
-fn path_in(dir: &Directory, name: &Name) -> String {
-    format!("{}/{}", dir.path, String::from_utf8_lossy(name))
+fn path_in(dir: Directory<'_>, name: &Name) -> String {
+    format!("{}/{}", dir.path(), String::from_utf8_lossy(name))
 }
 
-fn failure(dir: &Directory, error: Error) -> SealError {
+fn failure(dir: Directory<'_>, error: Error) -> SealError {
     match error {
         Error::Errno(Errno::Again | Errno::NotFound | Errno::Stale) => SealError::Changed,
-        error => SealError::Failed(dir.path.clone(), error),
+        error => SealError::Failed(dir.path(), error),
     }
 }

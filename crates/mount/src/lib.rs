@@ -76,10 +76,9 @@ impl Mount {
         let sealed = Sealed::new(options.sealed && root_reads_all);
         let shared =
             Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions(), sealed));
-        match top {
-            Some(top) => shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?,
-            // In the background, since a mount must not wait for the ranks above its root.
-            None => drop(tokio::spawn(shared.clone().hold_way_to(root))),
+        shared.hold_what_the_kernel_has(root);
+        if let Some(top) = top {
+            shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
         }
         shared.drop_pages_of_lost_locks();
         shared.client.connect_to_data_pool();

@@ -74,7 +74,8 @@ pub fn fate(view: &mut View, top: Ino) -> Step<Reply> {
     Ok(Reply::Attached { parent: top.inode.parent, name })
 }
 
-/// Gives an imported tree its name. It is too late to fail, so if the place is gone it takes another.
+/// Gives an imported tree its name. It is too late to fail, so if the place is gone it takes one
+/// in the root, which only root may enter.
 /// The layer that holds the tree must be `published` first.
 pub fn attach(view: &mut View, top: Ino, published: bool) -> Step<()> {
     let (here, key) = (view.rank, Key::Arrival(top));
@@ -83,7 +84,7 @@ pub fn attach(view: &mut View, top: Ino, published: bool) -> Step<()> {
         return Err(Stop::Retry);
     }
     mark!("rank: attaches an imported tree");
-    let mut top = view.home(top)?;
+    let (ino, mut top) = (top, view.home(top)?);
     let wanted = existing(view.node(top.parent()))?;
     let parent = match wanted.filter(|dir| dir.directory().is_ok_and(|dir| !dir.removed)) {
         Some(mut parent) => match view.unmark(&mut parent) {
@@ -92,10 +93,15 @@ pub fn attach(view: &mut View, top: Ino, published: bool) -> Step<()> {
         },
         None => view.node(Handle::ROOT)?,
     };
-    let (mut name, mut clashes) = (top.directory()?.name.clone(), 0);
+    let mut spare_names = (0..).map(|clashes| Name::new(format!("imported-{ino}-{clashes}")));
+    let mut name = top.directory()?.name.clone();
+    if parent.ino != top.inode.parent {
+        // The directories that were to be above it may have kept others out, even of its name.
+        (top.inode.core.uid, top.inode.core.mode) = (0, 0o700);
+        name = spare_names.next().expect("they have no end");
+    }
     while view.entry(&parent, &name)?.is_some() {
-        name = Name::new(format!("imported-{}-{clashes}", top.ino));
-        clashes += 1;
+        name = spare_names.next().expect("they have no end");
     }
     top.directory_mut()?.name = name.clone();
     shadows::settle(view, &mut top, parent.handle())?;

@@ -38,6 +38,7 @@ pub enum Query {
         dir: Ino,
         name: Name,
     },
+    /// Without `counts` it is what an open asks, so it keeps an inode with no name through the census that is under way.
     GetAttr {
         node: Ino,
         counts: bool,
@@ -95,6 +96,7 @@ pub enum Query {
     /// For administrators: a step of a bulk import, as the rank's own module encodes it. The answer is `Bytes`.
     Import(Bytes),
     /// Names of a sealed directory, with their attributes. `Stale` if it is not, or is being taken apart.
+    /// A page gives `Again` if it would have to wait for a rank that is down.
     Sealed {
         dir: Ino,
         span: Span,
@@ -106,6 +108,11 @@ pub enum Query {
     },
     /// For rank 0. The answer is `Snapshots`.
     Snapshots(SnapshotRequest),
+    /// As an `Entry` whose rank means nothing: the last directory before the root on the way up from this one. In a
+    /// removed sealed tree, that is the top.
+    Outermost {
+        dir: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.

@@ -129,6 +129,8 @@ pub enum Breach {
     WriteThroughSeal,
     /// A removed sealed tree is taken apart although a client holds it.
     HeldTreeGoes,
+    /// An answer to the census stays good, although its client has opened the file since.
+    StaleCensus,
     /// Ranks cut a snapshot as soon as they are told to, and go on with their changes and transactions.
     UnpausedSnapshot,
     /// A snapshot does not wait for clients that alone know of their early replies.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attr, Handle, Ino, Name, RankId, name::MAX_NAME};
 
-/// A client names no more files than this in a census of writers.
+/// A client names no more files than this in one answer to a census of writers.
 pub const MAX_WRITERS: usize = 16 << 10;
 
 /// What sealing has made of an inode.

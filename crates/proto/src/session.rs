@@ -15,8 +15,11 @@
 //! `Welcome` and `Renewed`. So a cache that is not in use costs nothing, and one that is costs a miss a second at most.
 //! A lapse does not empty the cache. The client handles a `Revoke` before anything that follows on the connection, and
 //! a new connection begins with those that are unanswered, so no renewal overtakes one.
+//!
+//! **A census** asks its questions one at a time, and the open one again on each new connection. A question may come
+//! before `Welcome`, and overtakes whatever waits at the rank. A session that stays in touch and will not answer is evicted.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -35,6 +38,9 @@ pub const WINDOW: u64 = 1024;
 pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
+
+/// The most inodes that one question of a census names.
+pub const MAX_CANDIDATES: usize = 4 << 10;
 
 pub type RequestId = u64;
 
@@ -63,6 +69,29 @@ impl Acked {
             std::mem::swap(self, &mut other);
         }
         self.except.retain(|&id| !other.covers(id));
+    }
+}
+
+/// Inodes in rising order. Every session is sent them, so each is given as its distance from the last, which is short.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidates {
+    distances: Arc<[u64]>,
+    /// They are the tops of removed sealed trees.
+    pub are_trees: bool,
+}
+
+impl Candidates {
+    pub fn new(inodes: &[Ino], are_trees: bool) -> Candidates {
+        let before = [&Ino(0)].into_iter().chain(inodes);
+        let distances = inodes.iter().zip(before).map(|(ino, before)| ino.0.wrapping_sub(before.0)).collect();
+        Candidates { distances, are_trees }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Ino> {
+        self.distances.iter().scan(Ino(0), |ino, distance| {
+            ino.0 = ino.0.wrapping_add(*distance);
+            Some(*ino)
+        })
     }
 }
 
@@ -147,7 +176,8 @@ pub enum ToRank {
     /// Capabilities dropped to save memory. The client takes none from the answers to requests that
     /// it sent before this.
     Release(Vec<Resource>),
-    /// Answers a census: every inode that the client has open, on whatever rank.
+    /// Answers a census: which of its candidates the client has open. It has dropped what it had cached of the cores of
+    /// them all, so it cannot open another without asking.
     Holding {
         census: u64,
         open: Vec<Ino>,
@@ -156,7 +186,8 @@ pub enum ToRank {
     Goodbye,
     /// Somebody waits for the early replies so far to be safe. Without this they take a few milliseconds longer.
     Flush,
-    /// Answers a census of writers: the files that the client has open for writing, each with its token if it has one.
+    /// Answers a census of writers: the files that the client has open for writing, in order, each with its token if it
+    /// has one. If they are [`MAX_WRITERS`](crate::seal::MAX_WRITERS), the rank asks for more.
     Writing {
         census: u64,
         open: Vec<(Ino, Option<OpenToken>)>,
@@ -205,7 +236,7 @@ pub enum ToClient {
         serial: u64,
         resources: Vec<Resource>,
     },
-    /// The rank wants to purge unlinked inodes. Answer with `Holding`.
+    /// The rank wants to purge the `Candidates` that it has just named. Answer with `Holding`.
     Census(u64),
     /// The rank is being retired. Finish what is open, say `Goodbye`, and open no new session here
     /// unless a request needs one.
@@ -219,6 +250,13 @@ pub enum ToClient {
     Busy(Deferred),
     /// Somebody is about to seal a tree. Answer with `Writing`.
     WriterCensus(u64),
+    /// The same for the files after this one.
+    MoreWriters {
+        census: u64,
+        after: Ino,
+    },
+    /// For the `Census` that follows.
+    Candidates(Candidates),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use crate::{
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
-    session::{Acked, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW},
+    session::{Acked, MAX_CANDIDATES, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW},
     snapshot::{self, SnapshotRequest},
 };
 
@@ -58,7 +58,7 @@ impl ToRank {
             ToRank::Rejoin(resources) | ToRank::Release(resources) => {
                 at_most(resources, MAX_RESOURCES, Errno::TooBig)
             }
-            ToRank::Holding { open, .. } => Ok(size_of_val(&open[..])),
+            ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),
@@ -109,6 +109,7 @@ impl Query {
             Query::GetAttr { .. }
             | Query::Snapshots(_)
             | Query::Parent { .. }
+            | Query::Outermost { .. }
             | Query::Directory { .. }
             | Query::ReadLink { .. }
             | Query::ListXattrs { .. }

@@ -119,6 +119,10 @@ impl Host for RankHost<'_> {
         self.coherence.is_vacant(dir, self.now)
     }
 
+    fn is_unclaimed(&self, ino: Ino) -> bool {
+        self.coherence.unclaimed.includes(Resource::core(ino))
+    }
+
     fn is_reserved(&self, block: BlockId) -> bool {
         let record = self.actor.and_then(|no| self.db.ledger().sessions.get(&no));
         record.is_some_and(|record| record.blocks.contains(block))

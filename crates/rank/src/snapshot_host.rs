@@ -71,6 +71,10 @@ impl Host for SnapshotHost<'_> {
         false
     }
 
+    fn is_unclaimed(&self, _: Ino) -> bool {
+        false
+    }
+
     fn is_reserved(&self, _: BlockId) -> bool {
         false
     }

@@ -19,7 +19,10 @@ use rankfs_namespace::{
     import::{MAX_INODES, Reply, Request},
     rows::decode,
 };
-use rankfs_proto::{Errno, Ino, Name, RankId, ops::Answer};
+use rankfs_proto::{
+    Errno, Ino, Name, RankId,
+    ops::{Answer, SetAttr},
+};
 use rankfs_store::SharedStore;
 use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
 
@@ -66,6 +69,11 @@ pub async fn import(
         Err(error) if error.errno() == Errno::NotFound => name.check()?,
         other => bail!(other.map(|_| "it exists already, and an import makes a new directory")?),
     }
+    // Only a change can tell whether a mark belongs to a finished seal.
+    if client.core(paths.caller(), parent).await?.seal.has_marks() {
+        let probed = client.setattr(paths.caller(), parent, SetAttr::default()).await;
+        probed.context("nothing can be imported into a sealed tree")?;
+    }
     let rank = rank.unwrap_or(parent.rank);
     let serves = client.map().serving().any(|serving| serving == rank);
     ensure!(serves, "rank {rank} does not exist or is being drained: see `rankfs status`");
@@ -82,7 +90,11 @@ pub async fn import(
         lost = keep_reserved(client, rank, layer) => return Err(lost),
     };
     let (dir, got) = commit(client, rank, &layer, first).await?;
-    let within = if dir == parent.ino { "the same directory" } else { "the root" };
+    let within = if dir == parent.ino {
+        "the same directory"
+    } else {
+        "the root, with root as its owner and mode 700"
+    };
     ensure!((dir, &got) == (parent.ino, &name), "its place went meanwhile, so it is {got:?} in {within}");
     Ok(Imported { rank, inodes, stored_bytes: layer.bytes() })
 }

@@ -15,7 +15,10 @@ use std::{
 };
 
 use rankfs_net::{ClusterConfig, Credential, Driver};
-use rankfs_proto::{Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, snapshot::SnapshotId};
+use rankfs_proto::{
+    Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, session::Candidates,
+    snapshot::SnapshotId,
+};
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
     sync::{Semaphore, broadcast, oneshot},
@@ -203,10 +206,30 @@ impl Client {
     }
 
     /// Keeps an inode from being purged after its last name goes. Hold it first, and read its
-    /// attributes afterwards: if it still has a link then, the hold came in time.
+    /// [`core`](Client::core) afterwards: if that is still there, the hold came in time.
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
         Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go }
+    }
+
+    /// For a caller that uses inodes without holding them. Before a rank purges any, `in_use` picks those that it
+    /// must keep for now, in their order.
+    pub fn also_hold(&self, in_use: impl Fn(&Candidates) -> Vec<Ino> + Send + 'static) {
+        let mut questions = self.0.driver.read(|shell, _| shell.refer_censuses());
+        let client = Arc::downgrade(&self.0);
+        tokio::spawn(async move {
+            while let Some(question) = questions.recv().await
+                && let Some(client) = client.upgrade()
+            {
+                let in_use = in_use(&question.candidates);
+                client.driver.with(|shell, _, out| shell.machine.answer_census(question, &in_use, out));
+            }
+        });
+    }
+
+    /// If this has not risen since before an inode was made, a hold of that has come in time.
+    pub(crate) fn missed_holds(&self) -> u64 {
+        self.0.driver.read(|shell, _| shell.machine.missed_holds())
     }
 
     /// Keeps a file from being sealed. Hold it first, and read its core afterwards, to see whether it is marked already.

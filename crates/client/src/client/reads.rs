@@ -66,7 +66,7 @@ impl Client {
         read!(self, caller, Read::SealedLookup { dir, name: Name::new(name) }, Attr)
     }
 
-    /// The same for a page of names, each with its attributes. It needs read and search permission.
+    /// The same for a page of names, with their attributes unless a rank is down. It needs read and search permission.
     pub async fn sealed_list(&self, caller: &Caller, dir: Handle, after: &[u8]) -> Result<Page> {
         read!(self, caller, Read::SealedList { dir, after: Name::new(after) }, Page)
     }

@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use rankfs_proto::{Caller, Handle, Ino, Name, RankId, ops::Change, seal::SealStep, token::OpenToken};
+use rankfs_proto::{
+    Caller, Errno, Handle, Ino, Name, RankId,
+    ops::{Answer, Change, Query},
+    seal::SealStep,
+    token::OpenToken,
+};
 
 use super::Client;
 use crate::{
@@ -28,6 +33,18 @@ impl Client {
     /// The error is `Invalid` if the name is not that of a top.
     pub async fn remove_sealed(&self, caller: &Caller, dir: Handle, name: &[u8]) -> Result<()> {
         self.seal_step(caller, dir, SealStep::Remove(Name::new(name))).await
+    }
+
+    /// The last directory before the root on the way up from this one. In a removed tree, that is the top.
+    pub async fn outermost(&self, mut dir: Handle) -> Result<Ino> {
+        loop {
+            match self.query(dir.rank, Query::Outermost { dir: dir.ino }).await? {
+                Answer::Entry(entry) => return Ok(entry.handle.ino),
+                Answer::Moved(rank) => dir.rank = rank,
+                Answer::Error(errno) => return Err(errno.into()),
+                _ => return Err(Errno::Io.into()),
+            }
+        }
     }
 
     /// For administrators: makes a directory's name, owner and mode permanent. The error is `Invalid` if its
@@ -63,5 +80,10 @@ impl Calls for Client {
 
     fn ranks(&self) -> Vec<RankId> {
         self.map().living().collect()
+    }
+
+    fn is_any_draining(&self) -> bool {
+        let map = self.map();
+        map.living().ne(map.serving())
     }
 }

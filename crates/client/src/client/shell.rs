@@ -8,13 +8,13 @@ use rankfs_proto::{
 };
 use rankfs_store::Watch;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot};
 
 use super::{contents::ContentsShell, reply::Fate};
 use crate::{
     Ending, Lost, Result, SessionEnd, Ticket, Value,
     contents::FIRST_TICKET,
-    machine::{Call, ClientMachine, Notice, Out},
+    machine::{Call, ClientMachine, Notice, Out, Question},
 };
 
 /// How many ended sessions a slow listener may fall behind by.
@@ -46,6 +46,8 @@ pub(super) struct Shell {
     /// Told of the first map.
     mapped: Option<oneshot::Sender<()>>,
     session_ends: Option<broadcast::Sender<SessionEnd>>,
+    /// A rank asks one at a time.
+    questions: Option<mpsc::UnboundedSender<Question>>,
 }
 
 impl Shell {
@@ -60,6 +62,7 @@ impl Shell {
             unsettled: FxHashMap::default(),
             mapped: Some(mapped),
             session_ends: None,
+            questions: None,
         }
     }
 
@@ -72,6 +75,13 @@ impl Shell {
 
     pub fn session_ends(&mut self) -> broadcast::Receiver<SessionEnd> {
         self.session_ends.get_or_insert_with(|| broadcast::Sender::new(SESSION_ENDS_KEPT)).subscribe()
+    }
+
+    pub fn refer_censuses(&mut self) -> mpsc::UnboundedReceiver<Question> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.questions = Some(sender);
+        self.machine.refer_censuses();
+        receiver
     }
 
     fn watch_contents(&mut self, now: Instant) {
@@ -145,6 +155,11 @@ impl Machine for Shell {
                 break wake;
             }
         };
+        while let Some(questions) = &self.questions
+            && let Some(question) = self.machine.next_question()
+        {
+            _ = questions.send(question);
+        }
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());
         }

@@ -136,8 +136,19 @@ impl Files {
         exclusive: bool,
     ) -> Result<(File, Attr)> {
         loop {
+            let missed_holds = self.0.client.missed_holds();
             match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
-                Ok(made) => return Ok((self.share(caller, made.outcome.handle, access), made.outcome)),
+                Ok(made) => {
+                    let file = self.share(caller, made.outcome.handle, access);
+                    // Somebody may have removed or marked the file since, and a census have found it closed.
+                    if self.0.client.missed_holds() != missed_holds {
+                        let core = self.0.client.core(caller, file.handle()).await?;
+                        if access.write && core.seal.has_marks() {
+                            self.0.client.seal_step(caller, file.handle(), SealStep::OpenForWriting).await?;
+                        }
+                    }
+                    return Ok((file, made.outcome));
+                }
                 Err(Errno::Exists) if !exclusive => {}
                 Err(errno) => return Err(errno),
             }

@@ -95,7 +95,7 @@ pub enum Read {
     Lookup { dir: Handle, name: Name },
     /// `Attr`, as it was at sealing. `dir` must have been reached through a sealed top.
     SealedLookup { dir: Handle, name: Name },
-    /// `Page`, whose entries all have such attributes.
+    /// `Page`, whose entries all have such attributes, or none while a rank that has some of them is down.
     SealedList { dir: Handle, after: Name },
     /// `Attr`.
     GetAttr { node: Handle },

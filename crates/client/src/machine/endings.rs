@@ -62,10 +62,12 @@ impl ClientMachine {
             mark!("client: was evicted");
             self.env.stats.evictions += 1;
         }
+        self.censuses.note_missed_holds();
         // Without a session, no census would ask what we hold open.
         if failure.is_none() && matches!(self.life, Life::Open) {
-            if why == Ending::Evicted {
-                self.session(self.routes.map.resolve(rank));
+            let heir = self.routes.map.resolve(rank);
+            if why == Ending::Evicted || (heir != rank && self.may_hold_any()) {
+                self.session(heir);
             } else if self.sessions.is_empty() {
                 self.session(Handle::ROOT.rank);
             }
@@ -163,7 +165,7 @@ impl ClientMachine {
     /// And a drain is in no hurry, so it waits for the session's file locks and uncommitted blocks rather than
     /// take them from a running job.
     fn try_to_leave(&mut self, rank: RankId) {
-        let stays_known = self.held.is_empty()
+        let stays_known = !self.may_hold_any()
             || match self.routes.map.service(rank) {
                 Some(Service::Draining { heir }) => !self.session(heir).0.new,
                 _ => false,

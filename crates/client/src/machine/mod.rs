@@ -13,11 +13,13 @@
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `losses` | what has been lost, and who has yet to hear of it |
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
+//! | `censuses` | tells the ranks what is open |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod cache;
 mod call;
+mod censuses;
 mod changes;
 mod deferrals;
 mod endings;
@@ -45,6 +47,7 @@ mod window;
 
 use std::{
     collections::{BTreeMap, btree_map},
+    ops::Bound,
     sync::Arc,
     time::Duration,
 };
@@ -55,14 +58,15 @@ use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
-    seal::MAX_WRITERS,
-    session::{ToClient, ToRank},
+    session::ToClient,
     time::CACHE_LEASE,
     token::OpenToken,
 };
 use rustc_hash::FxHashMap;
 
+pub use self::censuses::Question;
 use self::{
+    censuses::Censuses,
     endings::{Life, REVOKED},
     env::{Env, Peer},
     goodbyes::Goodbyes,
@@ -107,6 +111,7 @@ pub struct ClientMachine {
     held: BTreeMap<Ino, usize>,
     /// How often each file is open for writing.
     writing: BTreeMap<Ino, usize>,
+    censuses: Censuses,
     sealed: SealedCache,
     goodbyes: Goodbyes,
     life: Life,
@@ -134,6 +139,7 @@ impl ClientMachine {
             locks: Locks::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
+            censuses: Censuses::default(),
             goodbyes: Goodbyes::default(),
             life: Life::Open,
             revoked: false,
@@ -205,6 +211,7 @@ impl ClientMachine {
     pub fn hold(&mut self, ino: Ino) {
         *self.held.entry(ino).or_default() += 1;
         self.tokens.hold(ino);
+        self.routes.hold(ino);
     }
 
     pub fn let_go(&mut self, ino: Ino) {
@@ -213,6 +220,7 @@ impl ClientMachine {
             if *holds.get() == 0 {
                 holds.remove();
                 self.tokens.let_go(ino);
+                self.routes.let_go(ino);
                 self.locks.closed(ino);
                 self.losses.on_closed(ino);
             }
@@ -367,14 +375,11 @@ impl ClientMachine {
             }
             ToClient::Renewed { lease: None, .. } | ToClient::Farewell => {}
             ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
-            ToClient::Census(census) => {
-                // What is open in a snapshot needs nothing of the inode as it is now.
-                let open = self.held.keys().copied().filter(|_| env.config.snapshot.is_none()).collect();
-                env.send(conn, ToRank::Holding { census, open });
-            }
-            ToClient::WriterCensus(census) => {
-                let open = self.writing.keys().take(MAX_WRITERS).map(|&file| (file, self.tokens.get(file)));
-                env.send(conn, ToRank::Writing { census, open: open.collect() });
+            ToClient::Candidates(candidates) => session.candidates = candidates,
+            ToClient::Census(census) => self.on_census(rank, conn, census),
+            ToClient::WriterCensus(census) => self.on_writer_census(conn, census, Bound::Unbounded),
+            ToClient::MoreWriters { census, after } => {
+                self.on_writer_census(conn, census, Bound::Excluded(after))
             }
             ToClient::Leave => {
                 session.leaving = true;

@@ -3,7 +3,7 @@
 
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
-    ops::{Answer, Listed, Node, Query, WholeDirectory},
+    ops::{Answer, Listed, MAX_PAGE_ENTRIES, Node, Query, WholeDirectory},
     seal::Span,
 };
 
@@ -267,7 +267,7 @@ impl ClientMachine {
         self.env.finish(ticket, result);
     }
 
-    /// A look-up asks for one page, and then for its name alone if that page lacks it or may not be read.
+    /// A look-up asks for one page, and then for its name alone if that page lacks it or cannot be had.
     fn advance_sealed(
         &mut self,
         ticket: Ticket,
@@ -289,10 +289,21 @@ impl ClientMachine {
             (Answer::Sealed { page, .. }, Some(name)) if page.reaches(name) => {
                 page.find(name).map(|found| sealed::looked_up(&open.read, found.attr)).ok_or(Errno::NotFound)
             }
-            (Answer::Sealed { .. } | Answer::Error(Errno::Denied), Some(name))
+            (Answer::Sealed { .. } | Answer::Error(Errno::Denied | Errno::Again), Some(name))
                 if matches!(span, Span::After(_)) =>
             {
                 open.sealed = Some((dir, Span::Only(name.clone())));
+                return self.ask(ticket, open);
+            }
+            // Some of the page's files are on a rank that is down. Their names are not.
+            (Answer::Error(Errno::Again), None) => {
+                open.read = match open.read {
+                    Read::SealedList { dir, after } => {
+                        Read::List { dir, after, limit: MAX_PAGE_ENTRIES, attrs: false }
+                    }
+                    Read::List { dir, after, limit, .. } => Read::List { dir, after, limit, attrs: false },
+                    read => read,
+                };
                 return self.ask(ticket, open);
             }
             (Answer::Error(Errno::Stale), _) if std::mem::take(&mut open.diverted) => {

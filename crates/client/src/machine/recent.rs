@@ -1,4 +1,5 @@
 //! A bounded map for hints: what was noted longest ago is forgotten, a whole generation at a time.
+//! What is noted of an inode that is held is never forgotten.
 
 use std::mem;
 
@@ -10,18 +11,24 @@ pub(super) struct Recent<V> {
     generation: usize,
     newer: FxHashMap<Ino, V>,
     older: FxHashMap<Ino, V>,
+    held: FxHashMap<Ino, Option<V>>,
 }
 
-impl<V> Recent<V> {
+impl<V: Copy> Recent<V> {
     pub fn new(generation: usize) -> Recent<V> {
-        Recent { generation, newer: FxHashMap::default(), older: FxHashMap::default() }
+        let (newer, older, held) = Default::default();
+        Recent { generation, newer, older, held }
     }
 
-    pub fn get(&self, ino: Ino) -> Option<&V> {
-        self.newer.get(&ino).or_else(|| self.older.get(&ino))
+    pub fn get(&self, ino: Ino) -> Option<V> {
+        let recent = || self.newer.get(&ino).or_else(|| self.older.get(&ino)).copied();
+        self.held.get(&ino).copied().unwrap_or_else(recent)
     }
 
     pub fn insert(&mut self, ino: Ino, value: V) {
+        if let Some(held) = self.held.get_mut(&ino) {
+            return *held = Some(value);
+        }
         if self.newer.len() >= self.generation {
             self.older = mem::take(&mut self.newer);
         }
@@ -31,5 +38,16 @@ impl<V> Recent<V> {
     pub fn remove(&mut self, ino: Ino) {
         self.newer.remove(&ino);
         self.older.remove(&ino);
+        self.held.entry(ino).and_modify(|held| *held = None);
+    }
+
+    pub fn hold(&mut self, ino: Ino) {
+        self.held.insert(ino, self.get(ino));
+    }
+
+    pub fn let_go(&mut self, ino: Ino) {
+        if let Some(Some(value)) = self.held.remove(&ino) {
+            self.insert(ino, value);
+        }
     }
 }

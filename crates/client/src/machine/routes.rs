@@ -50,12 +50,21 @@ impl Routes {
         self.moved.remove(ino);
     }
 
+    /// An inode that is opened by way of a note has no claim on the stub that the note came from.
+    pub fn hold(&mut self, ino: Ino) {
+        self.moved.hold(ino);
+    }
+
+    pub fn let_go(&mut self, ino: Ino) {
+        self.moved.let_go(ino);
+    }
+
     pub fn is_diverted(&self, handle: Handle) -> bool {
         self.rank_of(handle) != self.map.resolve(handle.rank)
     }
 
     fn moved_to(&self, ino: Ino) -> Option<RankId> {
-        self.moved.get(ino).copied()
+        self.moved.get(ino)
     }
 }
 

@@ -4,12 +4,12 @@ use std::{mem, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
-    Caller, Instant, RankId, Resource,
+    Caller, Ino, Instant, RankId, Resource,
     control::RankMap,
     mark,
     ops::{Answer, Query},
     probe::Breach,
-    session::{Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
+    session::{Candidates, Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
     time::CACHE_LEASE,
 };
 use rustc_hash::FxHashMap;
@@ -61,6 +61,8 @@ pub(super) struct Session {
     pub stays: usize,
     pub link: Link,
     pub cache: Table,
+    /// For the census that follows them.
+    pub candidates: Candidates,
     pub window: Window,
     /// Queries that have been sent, and when. The stamp is also the query's id.
     asked: FxHashMap<Stamp, (Instant, Asked)>,
@@ -85,6 +87,7 @@ impl Session {
             stays: 0,
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),
+            candidates: Candidates::default(),
             window: Window::default(),
             asked: FxHashMap::default(),
             unasked: Shares::new(WINDOW as usize),
@@ -220,6 +223,12 @@ impl Session {
         let released = self.cache.revoke(resources, answers_due);
         self.link.send(ToRank::Revoked { serial }, env);
         self.give_back(&released, env);
+    }
+
+    /// So that opening any of these asks the rank. It is not told, and revokes them as if we still had them.
+    pub fn forget_cores(&mut self, inodes: impl Iterator<Item = Ino>) {
+        let answers_due = !self.asked.is_empty() || !self.window.is_empty();
+        inodes.for_each(|ino| self.cache.forget(Resource::core(ino), answers_due));
     }
 
     /// Gives back capabilities of about this much weight.

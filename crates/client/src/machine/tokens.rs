@@ -7,7 +7,6 @@ use rankfs_proto::{
     Caller, Core, Ino, Kind,
     token::{Access, OpenToken},
 };
-use rustc_hash::FxHashMap;
 
 use super::{Config, recent::Recent};
 
@@ -15,8 +14,6 @@ pub(super) struct Tokens {
     /// Otherwise no rank gives any, or asks for one.
     needed: bool,
     root_squash: bool,
-    /// Of the files that are held open. These are never forgotten.
-    held: FxHashMap<Ino, Option<OpenToken>>,
     recent: Recent<OpenToken>,
 }
 
@@ -25,7 +22,6 @@ impl Tokens {
         Tokens {
             needed: config.confined || config.root_squash,
             root_squash: config.root_squash,
-            held: FxHashMap::default(),
             recent: Recent::new(config.cache_entries.max(1024)),
         }
     }
@@ -33,22 +29,17 @@ impl Tokens {
     /// A lesser token does not replace a greater, since the file may have been opened before a `chmod`.
     pub fn learn(&mut self, token: OpenToken) {
         let best = self.get(token.file).filter(|known| known.access > token.access).unwrap_or(token);
-        match self.held.get_mut(&token.file) {
-            Some(held) => *held = Some(best),
-            None => self.recent.insert(token.file, best),
-        }
+        self.recent.insert(token.file, best);
     }
 
     pub fn hold(&mut self, file: Ino) {
         if self.needed {
-            self.held.insert(file, self.get(file));
+            self.recent.hold(file);
         }
     }
 
     pub fn let_go(&mut self, file: Ino) {
-        if let Some(Some(token)) = self.held.remove(&file) {
-            self.recent.insert(file, token);
-        }
+        self.recent.let_go(file);
     }
 
     /// Whether it has all the proof that a rank would send with this name, or with this core. If so it keeps that.
@@ -65,6 +56,6 @@ impl Tokens {
     }
 
     pub fn get(&self, file: Ino) -> Option<OpenToken> {
-        self.held.get(&file).copied().unwrap_or_else(|| self.recent.get(file).copied())
+        self.recent.get(file)
     }
 }

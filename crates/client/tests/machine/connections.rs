@@ -4,7 +4,7 @@ use rankfs_client::Read;
 use rankfs_proto::{
     Ino,
     ops::{Outcome, Query},
-    session::{ToClient, ToRank},
+    session::{Candidates, ToClient, ToRank},
 };
 
 use crate::stage::*;
@@ -137,10 +137,11 @@ fn a_holder_that_renews_may_keep_a_hello_waiting() {
 }
 
 #[test]
-fn a_census_hears_of_every_held_inode() {
+fn a_census_hears_of_every_held_candidate() {
     let mut stage = Stage::new(1).joined(&[0]);
-    [5, 6, 6, 7].into_iter().for_each(|ino| stage.machine.hold(Ino(ino)));
+    [4, 5, 6, 6, 7].into_iter().for_each(|ino| stage.machine.hold(Ino(ino)));
     [6, 7].into_iter().for_each(|ino| stage.machine.let_go(Ino(ino)));
+    stage.tell(0, ToClient::Candidates(Candidates::new(&[5, 6, 7, 8].map(Ino), false)));
     stage.tell(0, ToClient::Census(3));
     assert_eq!(stage.sent(0), [ToRank::Holding { census: 3, open: vec![Ino(5), Ino(6)] }]);
 }

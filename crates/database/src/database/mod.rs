@@ -84,6 +84,7 @@ pub struct Database<L: Ledger> {
     /// The journal once had this record, by a witness's account.
     witnessed: Seq,
     largest_record: usize,
+    rows_written: u64,
     /// One for each lane of jobs.
     backoffs: [Backoff; Lane::ALL.len()],
     throttled_since: Option<Instant>,
@@ -193,6 +194,7 @@ impl<L: Ledger> Database<L> {
             sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
             handover: None,
             largest_record: 0,
+            rows_written: 0,
             backoffs: Default::default(),
             throttled_since: None,
             last_poll: end.sealed_at,
@@ -231,6 +233,7 @@ impl<L: Ledger> Database<L> {
     ) -> Seq {
         let start = self.journal.unsent.bytes();
         for (key, value) in rows {
+            self.rows_written += 1;
             let (hashed, value) = (Hashed::new(&key), value.as_deref());
             self.journal.unsent.put_row(Row::new(&key, value));
             // The row cache has no room for long keys, and those of temporary files often are.
@@ -254,6 +257,11 @@ impl<L: Ledger> Database<L> {
             self.freeze_memtable();
         }
         self.journal.unsent.last()
+    }
+
+    /// By this holder, deletions included.
+    pub fn rows_written(&self) -> u64 {
+        self.rows_written
     }
 
     /// In bytes, of those that this holder has committed.

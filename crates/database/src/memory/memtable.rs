@@ -5,7 +5,10 @@
 //!
 //! A row that is made and deleted here leaves no tombstone, so temporary files do not slow later listings.
 
+use std::hash::BuildHasher;
+
 use hashbrown::{HashTable, hash_table::Entry};
+use rankfs_proto::hash::Seeded;
 
 use crate::format::{
     filter::Hashed,
@@ -26,6 +29,8 @@ pub struct Memtable {
     latest: Vec<usize>,
     lives: Vec<Life>,
     by_hash: HashTable<u32>,
+    /// A client chooses names, and knows the hash that tables store.
+    hasher: Seeded,
     order: Vec<Ordered>,
     /// Where each sorted stretch of `order` ends.
     sorted_ends: Vec<usize>,
@@ -61,6 +66,7 @@ impl Memtable {
             latest: Vec::with_capacity(rows),
             lives: Vec::with_capacity(rows),
             by_hash: HashTable::with_capacity(rows),
+            hasher: Seeded::default(),
             order: Vec::with_capacity(rows),
             sorted_ends: Vec::new(),
         }
@@ -77,9 +83,9 @@ impl Memtable {
         Row::new(key.key, value).put(&mut self.log);
         let key_of = |number: &u32| Row::at(&self.log, self.latest[*number as usize]).key;
         let number = match self.by_hash.entry(
-            key.hash,
+            self.hasher.hash_one(key.key),
             |other| key_of(other) == key.key,
-            |other| Hashed::new(key_of(other)).hash,
+            |other| self.hasher.hash_one(key_of(other)),
         ) {
             Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => {
@@ -105,7 +111,9 @@ impl Memtable {
 
     #[inline]
     pub fn get(&self, key: Hashed) -> Option<Row<'_>> {
-        self.by_hash.find(key.hash, |number| self.row(*number).key == key.key).map(|number| self.row(*number))
+        self.by_hash
+            .find(self.hasher.hash_one(key.key), |number| self.row(*number).key == key.key)
+            .map(|number| self.row(*number))
     }
 
     /// Must be called between `insert` and `rows_from`.

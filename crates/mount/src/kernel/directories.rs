@@ -50,6 +50,15 @@ impl Directories {
         place.filter(|place| self.by_name.get(place) == Some(&id))
     }
 
+    /// `dirs` are in order.
+    pub fn ids_of(&self, dirs: &[Ino]) -> Vec<INodeNo> {
+        self.positions
+            .iter()
+            .filter(|(_, position)| dirs.binary_search(&position.ino).is_ok())
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
     /// Inode numbers count up from each rank's base, and never get this far.
     pub fn spare_id(&mut self) -> INodeNo {
         self.spare_ids_used += 1;

@@ -197,13 +197,26 @@ impl Inodes {
         self.shard(id).lock().known.get_mut(&id).map(act).unwrap_or_default()
     }
 
+    /// The inodes that are wanted, each with the directory and name by which it was last found.
+    pub fn last_found(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, (INodeNo, Name))> {
+        let mut found = Vec::new();
+        for shard in &self.shards {
+            let shard = shard.lock();
+            let wanted = shard.known.iter().filter(|(_, known)| is_wanted(known));
+            found.extend(wanted.map(|(id, known)| (*id, known.found_as.clone())));
+        }
+        found
+    }
+
     /// Where the kernel has the directories and sealed files that are wanted.
     pub fn places(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, (INodeNo, Name))> {
-        let mut ids = Vec::new();
-        for shard in &self.shards {
-            ids.extend(shard.lock().known.iter().filter(|(_, known)| is_wanted(known)).map(|(id, _)| *id));
-        }
-        ids.into_iter().filter_map(|id| Some((id, self.directories.lock().place(id)?))).collect()
+        let found = self.last_found(is_wanted).into_iter();
+        found.filter_map(|(id, _)| Some((id, self.directories.lock().place(id)?))).collect()
+    }
+
+    /// The node ids that these directories have.
+    pub fn ids_of(&self, dirs: &[Ino]) -> Vec<INodeNo> {
+        self.directories.lock().ids_of(dirs)
     }
 
     fn count(

@@ -11,6 +11,7 @@
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
 //! | One place for each directory | ESTALE from `rename` | [`directories`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
+//! | A file that it uses without opening it | ESTALE once that has been replaced and purged | [`unlinked`] |
 //! | The names of a sealed tree | Space that its removal does not free | [`sealed`] |
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
@@ -25,6 +26,7 @@ mod sealed;
 mod sizes;
 mod stale;
 mod stand_ins;
+mod unlinked;
 
 use std::{
     path::PathBuf,
@@ -43,6 +45,7 @@ use self::{
     lookups::LastLookups,
     stale::{Obstacles, ToldStale},
     stand_ins::StandIns,
+    unlinked::CannotForget,
 };
 pub use self::{
     helper::{HELPER_COMMAND, HelperLookup, run_helper},
@@ -56,6 +59,7 @@ pub struct Kernel {
     stand_ins: StandIns,
     told_stale: ToldStale,
     obstacles: Obstacles,
+    cannot_forget: CannotForget,
     helper: Helper,
     notifier: OnceLock<Notifier>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
@@ -106,6 +110,7 @@ impl Kernel {
             stand_ins: StandIns::default(),
             told_stale: ToldStale::default(),
             obstacles: Obstacles::default(),
+            cannot_forget: CannotForget::default(),
             helper: Helper::new(mount_point),
             notifier: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),

@@ -14,7 +14,7 @@ use std::{
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::Held;
-use rankfs_proto::{Attr, Errno, Ino, Kind, Name, token::OpenToken};
+use rankfs_proto::{Attr, Errno, Handle, Ino, Kind, Name, token::OpenToken};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Found, Kernel, Node, inodes::Known};
@@ -28,12 +28,18 @@ pub struct Tree {
     /// Names that lead to no node of the tree's own: absent ones, pipes, and those in a directory that was entered
     /// before the seal. The kernel keeps a directory while it remembers any name in it, and never says that it has stopped.
     loose_names: Mutex<FxHashSet<(INodeNo, Name)>>,
+    is_removed: AtomicBool,
     is_lost: AtomicBool,
 }
 
 impl Tree {
     pub fn new(top: Held) -> Tree {
-        Tree { _top: top, loose_names: Mutex::default(), is_lost: AtomicBool::new(false) }
+        Tree {
+            _top: top,
+            loose_names: Mutex::default(),
+            is_removed: AtomicBool::new(false),
+            is_lost: AtomicBool::new(false),
+        }
     }
 
     pub fn note_loose_name(&self, dir: INodeNo, name: &Name) {
@@ -41,6 +47,14 @@ impl Tree {
         if names.len() < MAX_LOOSE_NAMES {
             names.insert((dir, name.clone()));
         }
+    }
+
+    pub fn note_removed(&self) {
+        self.is_removed.store(true, Relaxed);
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Relaxed)
     }
 
     /// It was removed and taken apart while this client was evicted, so its files may change under their other names.
@@ -99,6 +113,17 @@ impl Kernel {
         });
     }
 
+    /// The kernel may have these tops from before their seals. Each then gets its tree.
+    pub fn adopt_tops(&self, tops: &[Ino], tree_of: impl Fn(Handle) -> Arc<Tree>) {
+        for id in self.inodes.ids_of(tops) {
+            if let Some(top) = self.inodes.with(id, |known| known.tree.is_none().then_some(known.attr.handle))
+            {
+                let tree = tree_of(top);
+                self.inodes.with(id, |known| _ = known.tree.get_or_insert_with(|| tree.clone()));
+            }
+        }
+    }
+
     pub fn tree_of(&self, id: INodeNo) -> Option<Arc<Tree>> {
         self.inodes.with(id, |known| known.tree.clone())
     }
@@ -122,7 +147,11 @@ impl Kernel {
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
         let own = self.inodes.places(|known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree)));
-        for (dir, name) in own.into_iter().map(|(_, place)| place).chain(loose) {
+        // Files from before the seal, which keep their directories even when they have been closed.
+        let is_ordinary = |known: &Known| known.tree.is_none() && known.attr.core.kind != Kind::Directory;
+        let mut files = self.inodes.last_found(is_ordinary);
+        files.retain(|(_, (dir, _))| self.tree_of(*dir).is_some_and(|it| Arc::ptr_eq(&it, tree)));
+        for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(loose) {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
         }
     }

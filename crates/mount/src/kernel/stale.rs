@@ -71,8 +71,8 @@ impl Kernel {
     }
 
     /// What to show of a purged inode to a `stat` that came at `asked_at`: the attributes that were last seen,
-    /// with no links. The kernel uses working directories, pipes and `O_PATH` descriptors without opening them here,
-    /// so nothing keeps those inodes from being purged.
+    /// with no links. The kernel uses working directories without opening them here, so nothing keeps those from being
+    /// purged. An old kernel's pipes and `O_PATH` descriptors are no better off.
     pub fn last_attributes(&self, id: INodeNo, asked_at: Instant) -> Option<Attr> {
         self.inodes.with(id, |known| {
             let may_be_by_path = asked_at < known.found_at + NEXT_REQUEST_WITHIN;

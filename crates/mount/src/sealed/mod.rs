@@ -13,14 +13,18 @@ mod listings;
 mod names;
 mod trees;
 
-use std::time::Duration;
+use std::{sync::OnceLock, time::Duration};
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use rankfs_client::Held;
 
 pub use self::trees::own_mount_top;
-use self::{control::Attempts, files::RecentFiles, trees::Trees};
+use self::{
+    control::Attempts,
+    files::RecentFiles,
+    trees::{AboveRoot, Trees},
+};
 
 const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 /// What the kernel names as the opening if it has made none, or if we have kept nothing for it.
@@ -31,7 +35,8 @@ pub struct Sealed {
     /// This is a tree's own mount, and the kernel's checks of permissions are all that is needed.
     pub kernel_decides: bool,
     trees: Trees,
-    way_to_root: Mutex<Vec<Held>>,
+    held_root: OnceLock<Held>,
+    above_root: Mutex<AboveRoot>,
     recent_files: RecentFiles,
     attempts: Attempts,
 }

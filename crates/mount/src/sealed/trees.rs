@@ -1,15 +1,16 @@
 //! Holding a tree while the kernel has any of it, and letting go once it has been removed.
 
 use std::{
+    mem,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_client::Client;
+use rankfs_client::{Client, Held};
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Error, Options,
@@ -21,6 +22,17 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Somebody who owns nothing.
 const STRANGER: u32 = u32::MAX - 1;
+/// Beyond this many, the trees that are still there are asked about again.
+const MAX_RULED_OUT: usize = 64 << 10;
+
+/// Which removed tree the mount's root lies in.
+#[derive(Default)]
+pub struct AboveRoot {
+    outermost: Option<Ino>,
+    /// Those that it is known not to lie in.
+    others: FxHashSet<Ino>,
+    is_asking: bool,
+}
 
 #[derive(Default)]
 pub struct Trees(Mutex<FxHashMap<Ino, Weak<Tree>>>);
@@ -52,14 +64,41 @@ impl Call {
 }
 
 impl Shared {
-    /// For an ordinary mount of a subdirectory. That may lie in a sealed tree, now or later, whose top the kernel will
-    /// never look up. So the mount holds its root and all above that, as far as its credential may see.
-    pub async fn hold_way_to(self: Arc<Self>, root: Handle) {
-        let mut dir = Some(root);
-        while let Some(below_root) = dir.filter(|dir| dir.ino != Ino::ROOT) {
-            self.sealed.way_to_root.lock().push(self.client.hold(below_root.ino));
-            dir = self.client.parent(&Caller::root(), below_root).await.ok().map(|parent| parent.handle);
+    /// Has the ranks keep whatever the kernel still uses of all that has lost its name.
+    pub fn hold_what_the_kernel_has(self: &Arc<Self>, root: Handle) {
+        self.sealed.held_root.get_or_init(|| self.client.hold(root.ino));
+        let mount = Arc::downgrade(self);
+        self.client.also_hold(move |candidates| match mount.upgrade() {
+            Some(mount) if candidates.are_trees => mount.trees_in_use(root, candidates.iter().collect()),
+            Some(mount) => mount.kernel.unlinked_in_use(candidates.iter()),
+            None => Vec::new(),
+        });
+    }
+
+    /// Holds those of these removed trees whose tops the kernel has. Returns those that the mount's root may lie in,
+    /// whose tops the kernel will never look up.
+    fn trees_in_use(self: &Arc<Self>, root: Handle, mut tops: Vec<Ino>) -> Vec<Ino> {
+        self.kernel.adopt_tops(&tops, |top| self.tree(top, self.client.hold(top.ino)));
+        let trees = tops.iter().filter_map(|top| self.sealed.trees.0.lock().get(top)?.upgrade());
+        trees.for_each(|tree| tree.note_removed());
+
+        let mut above = self.sealed.above_root.lock();
+        tops.retain(|top| root.ino != Ino::ROOT && !above.others.contains(top));
+        if tops.iter().any(|&top| Some(top) != above.outermost) && !mem::replace(&mut above.is_asking, true) {
+            tokio::spawn(self.clone().rule_out(root, tops.clone()));
         }
+        tops
+    }
+
+    /// Nothing enters or leaves a removed tree, so one answer that is later than its removal settles it.
+    async fn rule_out(self: Arc<Self>, root: Handle, removed: Vec<Ino>) {
+        let outermost = self.client.outermost(root).await.ok();
+        let mut above = self.sealed.above_root.lock();
+        if above.others.len() >= MAX_RULED_OUT {
+            above.others.clear();
+        }
+        above.others.extend(removed.iter().filter(|&&top| Some(top) != outermost));
+        (above.outermost, above.is_asking) = (outermost.filter(|top| removed.contains(top)), false);
     }
 
     /// Makes the mount's root a node of this tree, which is then held until the mount ends.
@@ -79,14 +118,18 @@ impl Shared {
         if self.client.core(caller, top).await?.seal != Seal::Top {
             return Err(Errno::NotFound);
         }
+        Ok(self.tree(top, held))
+    }
+
+    fn tree(self: &Arc<Self>, top: Handle, held: Held) -> Arc<Tree> {
         let mut trees = self.sealed.trees.0.lock();
         let known = trees.entry(top.ino).or_default();
-        Ok(known.upgrade().unwrap_or_else(|| {
+        known.upgrade().unwrap_or_else(|| {
             let tree = Arc::new(Tree::new(held));
             *known = Arc::downgrade(&tree);
             tokio::spawn(self.clone().watch(top, known.clone()));
             tree
-        }))
+        })
     }
 
     /// The kernel would keep a removed tree until it was short of memory. Jobs that still use the tree look its
@@ -100,6 +143,8 @@ impl Shared {
                 Ok(core) if core.seal == Seal::Removed && !is_own_mount => {}
                 Ok(core) if core.seal.is_top() => continue,
                 Ok(_) | Err(Errno::Stale) => tree.note_lost(),
+                // A confined credential cannot see a tree that has left its path, but the census has named it.
+                Err(_) if tree.is_removed() && !is_own_mount => {}
                 Err(_) => continue,
             }
             let mount = self.clone();

@@ -5,6 +5,7 @@
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Kind,
     ops::{Change, Query},
+    seal::Span,
 };
 
 use crate::{
@@ -24,9 +25,11 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
     let Some(path) = &identity.path else { return Ok(()) };
     let here = |ino| Handle { ino, rank: view.rank };
     match *query {
-        Query::Lookup { dir, ref name, .. } | Query::Shadow { dir, ref name } => {
+        Query::Lookup { dir, ref name, .. }
+        | Query::Sealed { dir, span: Span::Only(ref name) }
+        | Query::Shadow { dir, ref name } => {
             let dir = here(dir);
-            if matches!(query, Query::Lookup { .. }) {
+            if !matches!(query, Query::Shadow { .. }) {
                 view.home(dir.ino)?;
             } else if !shadows::has(view, dir.ino)? {
                 return Ok(());
@@ -43,6 +46,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         }
         Query::GetAttr { node, .. }
         | Query::Parent { dir: node }
+        | Query::Outermost { dir: node }
         | Query::Directory { dir: node, .. }
         | Query::List { dir: node, .. }
         | Query::Sealed { dir: node, .. }
@@ -63,7 +67,9 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
 
 /// Only a directory leads towards the path. Anything else that has the name would be shown with a token.
 fn require_no_file(view: &mut View, query: &Query) -> Step<()> {
-    let Query::Lookup { dir, name, .. } = query else { return Ok(()) };
+    let (Query::Lookup { dir, name, .. } | Query::Sealed { dir, span: Span::Only(name) }) = query else {
+        return Ok(());
+    };
     let dir = view.home(*dir)?;
     require(view.entry(&dir, name)?.is_none_or(|entry| entry.kind == Kind::Directory), Errno::Denied)
 }

@@ -150,6 +150,9 @@ fn remove(view: &mut View, caller: &Caller, dir: &Node, name: &Name) -> Step<()>
     dir.check_remove(caller, &top)?;
     require(top.core().seal == Seal::Top, Errno::Invalid)?;
     require(caller.owns(top.core()), Errno::NotPermitted)?;
+    // Only the sealer is known to own all of it.
+    let is_sealer = view.marks(&top)?.pop().is_some_and(|mark| mark.seal.sealer == caller.uid);
+    require(is_sealer || caller.is_root(), Errno::NotPermitted)?;
 
     let mut path = shadows::path(view, dir.handle())?;
     path.push(name.clone());

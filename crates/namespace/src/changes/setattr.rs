@@ -17,7 +17,12 @@ use crate::{
 pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Step<Outcome> {
     let caller = author.caller;
     let mut node = view.home(ino)?;
-    view.unmark(&mut node)?;
+    // Anyone may ask for no change. It moves only the ctime, which a sealed tree does not show.
+    if (set.mode, set.uid, set.gid, set.size, set.atime, set.mtime) == (None, None, None, None, None, None) {
+        view.check_not_sealed(&node)?;
+    } else {
+        view.unmark(&mut node)?;
+    }
     if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
         node.check_not_permanent()?;
     }

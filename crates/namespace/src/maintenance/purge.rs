@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Handle, Ino, Kind, RankId, control::Service, mark, probe::Breach};
+use rankfs_proto::{Errno, Ino, Kind, RankId, control::Service, mark, probe::Breach};
 
 use crate::{
     rows::{self, Dismantle, Key, Place, Purge, Stamp, Table},
@@ -24,18 +24,19 @@ pub struct Purging {
 struct Item {
     key: Key,
     purge: Purge,
-    /// Some client has the inode open.
-    held: bool,
+}
+
+impl Item {
+    /// It is asked at each step, since a client may open the inode at any time.
+    fn is_held(&self, view: &View) -> bool {
+        self.purge.candidate().is_some_and(|ino| !view.host.is_unclaimed(ino))
+    }
 }
 
 impl Purging {
     /// None if nothing is queued.
-    pub fn new(queued: impl Iterator<Item = (Key, Purge)>, holds: impl Fn(Ino) -> bool) -> Option<Purging> {
-        let item = |(key, purge)| {
-            let held = matches!(purge, Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Tree(Handle { ino, .. }) if holds(ino));
-            Item { key, purge, held }
-        };
-        let items: Vec<_> = queued.map(item).collect();
+    pub fn new(queued: impl Iterator<Item = (Key, Purge)>) -> Option<Purging> {
+        let items: Vec<_> = queued.map(|(key, purge)| Item { key, purge }).collect();
         (!items.is_empty()).then_some(Purging { items, progress: (0, None) })
     }
 
@@ -53,7 +54,7 @@ impl Purging {
     pub fn run(&mut self, view: &mut View, draining: bool) -> Step<()> {
         let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
         let mut orphans = load_orphans(view, items)?;
-        for (done, Item { key, purge, held }) in items.iter().enumerate() {
+        for (done, item @ Item { key, purge }) in items.iter().enumerate() {
             let rest = match *purge {
                 // A rank that is draining passes its stubs to its heir.
                 Purge::Stub(..) if draining => None,
@@ -63,8 +64,14 @@ impl Purging {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
-                _ if *held && !(matches!(purge, Purge::Tree(_)) && Breach::HeldTreeGoes.planted()) => {
+                _ if item.is_held(view)
+                    && !(matches!(purge, Purge::Tree(_)) && Breach::HeldTreeGoes.planted()) =>
+                {
                     mark!("rank: keeps an inode or a stub that is still open");
+                    view.plan.local.purges.push(purge.clone());
+                    None
+                }
+                Purge::Stub(ino, _) if is_being_inherited(view, ino)? => {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
@@ -91,13 +98,17 @@ impl Purging {
 
 /// It starts on every row that the step will need, so that the step waits for them once and not for each in turn.
 fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
-    for item in items.iter().filter(|item| !item.held) {
+    let items: Vec<_> = items.iter().filter(|item| !item.is_held(view)).collect();
+    for item in &items {
         if let Purge::Orphan(ino) | Purge::Stub(ino, _) = item.purge {
             view.prefetch(view.rank, Key::Inode(ino));
         }
+        if let Purge::Stub(ino, _) = item.purge {
+            testators(view).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+        }
     }
     let mut orphans = BTreeMap::new();
-    for item in items.iter().filter(|item| !item.held) {
+    for item in items {
         if let Purge::Orphan(ino) = item.purge
             && let Some(orphan) = view.local(ino)?
         {
@@ -124,6 +135,22 @@ fn former_ranks(view: &View, node: &Node) -> BTreeSet<RankId> {
         .map(|&rank| view.map.resolve(rank))
         .filter(|&rank| rank != view.rank)
         .collect()
+}
+
+/// The ranks that are being drained to this one.
+fn testators(view: &View) -> Vec<RankId> {
+    let service = Some(Service::Draining { heir: view.rank });
+    view.map.living().filter(|&rank| view.map.service(rank) == service).collect()
+}
+
+/// Whether a stub here must stand for one of a rank that is being drained, whose clients may not have come yet.
+fn is_being_inherited(view: &mut View, ino: Ino) -> Step<bool> {
+    for rank in testators(view) {
+        if view.peek_raw(rank, &Key::Inode(ino))?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {

@@ -11,7 +11,7 @@ use super::attributes::Stat;
 use crate::{
     rows::{Key, Shadow, is_hidden},
     stop::{Step, require},
-    view::View,
+    view::{View, shadows},
 };
 
 pub fn lookup(view: &mut View, caller: &Caller, dir: Ino, name: &Name, counts: bool) -> Step<Answer> {
@@ -58,4 +58,14 @@ pub fn parent(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?;
     require(!dir.directory()?.removed, Errno::NotFound)?;
     Ok(Answer::Entry(Entry { handle: dir.parent(), kind: Kind::Directory }))
+}
+
+pub fn outermost(view: &mut View, dir: Ino) -> Step<Answer> {
+    let dir = view.home(dir)?.handle();
+    let mut handle = dir;
+    shadows::climb(view, dir, |ino, _| {
+        handle.ino = if ino == Ino::ROOT { handle.ino } else { ino };
+        true
+    })?;
+    Ok(Answer::Entry(Entry { handle, kind: Kind::Directory }))
 }

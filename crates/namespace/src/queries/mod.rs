@@ -29,6 +29,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
+        Query::Outermost { dir } => lookup::outermost(view, *dir),
         Query::List { dir, after, limit, attrs } => list::list(view, caller, *dir, after, *limit, *attrs),
         Query::Directory { dir, limit, or_page } => match directory::lease_whole(view, caller, *dir, *limit)?
         {

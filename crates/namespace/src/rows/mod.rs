@@ -226,6 +226,14 @@ pub enum Purge {
 }
 
 impl Purge {
+    /// The inode that keeps it waiting while a client has that open.
+    pub fn candidate(&self) -> Option<Ino> {
+        match *self {
+            Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Tree(Handle { ino, .. }) => Some(ino),
+            Purge::Cut(_) | Purge::Remains(..) | Purge::Blocks(_) => None,
+        }
+    }
+
     /// The row that queues it, at this position of this record.
     pub fn row(&self, seq: Seq, at: u64) -> (RawKey, Option<Value>) {
         let key = if let Purge::Blocks(_) = self { Key::Freed(seq, at) } else { Key::Purge(seq, at) };

@@ -53,6 +53,9 @@ pub trait Host {
     /// Whether nobody has anything of the directory cached. If somebody has, it sets about changing that.
     fn vacate(&mut self, dir: Ino) -> bool;
 
+    /// Whether a census has shown that no client has the inode open, and none has opened it since.
+    fn is_unclaimed(&self, ino: Ino) -> bool;
+
     // The rest.
 
     /// Whether the id is reserved for the author.

@@ -12,7 +12,7 @@ use rankfs_proto::{
 use super::{Node, View};
 use crate::{
     rows::{Key, Mark},
-    stop::{Step, Stop},
+    stop::{Step, Stop, require},
 };
 
 pub enum Standing {
@@ -69,6 +69,15 @@ impl View<'_> {
             Some(_) if top.core().seal.is_top() => Standing::Published,
             Some(_) => Standing::Pending(top),
         })
+    }
+
+    /// Unlike [`unmark`](Self::unmark), it leaves attempts to seal the inode alone.
+    pub fn check_not_sealed(&mut self, node: &Node) -> Step<()> {
+        for Mark { seal, .. } in self.marks(node)? {
+            (self.plan.safe_only, self.plan.earns_no_intent) = (true, true);
+            require(!matches!(self.standing(seal)?, Standing::Published), Errno::NotPermitted)?;
+        }
+        Ok(())
     }
 
     /// Must come with every change to what a tree would show of this inode. It fails if the inode is sealed, and

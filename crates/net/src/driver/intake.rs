@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{Refusal, transport::frame};
 
-/// Enough for the largest change, and for a census of 400,000 open files.
+/// Enough for the largest change.
 const MAX_FRAME_BYTES: usize = 4 << 20;
 /// For frames that are whole and have not been handled: 256 small ones, or a few milliseconds of work.
 const WHOLE_BYTES: usize = 2 << 20;

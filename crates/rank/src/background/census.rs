@@ -1,78 +1,124 @@
-//! Asking every session which inodes it has open.
+//! Waiting for every session to say what it has open, and telling one that will not from one that cannot.
+//!
+//! A census ends only when each session has answered or has ended, so nothing is ever assumed of a living one. One
+//! that is out of touch is evicted for its silence. One that keeps in touch and does not answer is evicted for that.
 
 use std::time::Duration;
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{
-    Ino, Instant,
-    hash::{HashMap, HashSet},
-    time::{EVICT_AFTER, RENEW_EVERY},
-};
+use rankfs_proto::{Instant, hash::HashMap, machine::Conn, session::ToClient, time::EVICT_AFTER};
 
-/// If the clients claim to have more open than this, the census is given up.
-const MAX_HELD: usize = 1 << 24;
+use crate::{context::Context, sessions::Sessions};
 
-pub struct Census {
-    pub number: u64,
-    pub began: Instant,
+/// A longer gap between two heartbeats counts as this long. The client was out of touch, or the holder did not run.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// Each answer makes up for this much delay, so that a slow client is not evicted for the length of a census.
+const ALLOWED_PER_ANSWER: Duration = Duration::from_secs(2);
+/// For a session that sends no heartbeats. Its answer may be behind a long queue of its own requests.
+const LONGEST_TALK: Duration = Duration::from_secs(600);
+
+/// What a session has been heard to send.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    /// A hello or a renewal.
+    Heartbeat,
+    Other,
+}
+
+/// Each question has a place, from 0 up.
+pub trait Questions {
+    fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient>;
+}
+
+pub struct Census<Q> {
+    pub questions: Q,
+    began: Instant,
     awaited: HashMap<SessionNo, Awaited>,
-    held: HashSet<Ino>,
 }
 
 #[derive(Default)]
 struct Awaited {
-    /// On the connection where it was last asked.
-    last_renewal: Option<Instant>,
-    /// For how long it has been renewing its lease there.
-    ignored_for: Duration,
+    /// Of the question that it has yet to answer.
+    place: u64,
+    answers: usize,
+    beating: InTouch,
+    talking: InTouch,
 }
 
-impl Census {
-    pub fn new(number: u64, began: Instant, sessions: impl Iterator<Item = SessionNo>) -> Census {
-        let awaited = sessions.map(|session| (session, Awaited::default())).collect();
-        Census { number, began, awaited, held: HashSet::default() }
+/// For how long a session has been heard, on whatever connections.
+#[derive(Default)]
+struct InTouch {
+    last: Option<Instant>,
+    total: Duration,
+}
+
+impl InTouch {
+    fn hear(&mut self, now: Instant, longest_gap: Duration) {
+        self.total += self.last.replace(now).map_or(Duration::ZERO, |last| (now - last).min(longest_gap));
+    }
+}
+
+impl<Q: Questions> Census<Q> {
+    pub fn begin(cx: &mut Context, sessions: &Sessions, questions: Q) -> Census<Q> {
+        let awaited = sessions.numbers().map(|no| (no, Awaited::default()));
+        let census = Census { questions, began: cx.now.instant, awaited: awaited.collect() };
+        sessions.connections().for_each(|(no, conn)| census.ask(cx, no, conn));
+        census
     }
 
-    /// Whether the session must be asked on its new connection.
-    pub fn rejoined(&mut self, session: SessionNo) -> bool {
-        self.awaited.get_mut(&session).map(|awaited| *awaited = Awaited::default()).is_some()
-    }
-
-    /// Whether the session has now ignored the question for as long as an eviction takes. A client answers at
-    /// once, on the connection that carries its renewals, so one that is merely slow or cut off never gets here.
-    pub fn renewed(&mut self, session: SessionNo, now: Instant) -> bool {
-        self.awaited.get_mut(&session).is_some_and(|awaited| {
-            let since = awaited.last_renewal.replace(now).map_or(Duration::ZERO, |last| now - last);
-            awaited.ignored_for += since.min(RENEW_EVERY);
-            awaited.ignored_for >= EVICT_AFTER
-        })
-    }
-
-    pub fn answered(&mut self, session: SessionNo, open: Vec<Ino>) {
-        if self.awaited.remove(&session).is_some() && !self.has_overflowed() {
-            self.held.extend(open);
+    /// The question waits for nothing here, so no trouble of the rank's own is held against the session.
+    pub fn ask(&self, cx: &mut Context, session: SessionNo, conn: Conn) {
+        for message in self.place_of(session).into_iter().flat_map(|place| self.questions.at(place)) {
+            cx.outbox.send_at_once(conn, message);
         }
     }
 
-    pub fn awaited(&self) -> impl ExactSizeIterator<Item = SessionNo> {
-        self.awaited.keys().copied()
+    /// Of the question that the session has yet to answer.
+    pub fn place_of(&self, session: SessionNo) -> Option<u64> {
+        self.awaited.get(&session).map(|awaited| awaited.place)
     }
 
-    pub fn awaits(&self, session: SessionNo) -> bool {
-        self.awaited.contains_key(&session)
+    /// Asks the `next` question, if there is one. Returns how many the session has answered before that.
+    pub fn answered(
+        &mut self,
+        cx: &mut Context,
+        (session, conn): (SessionNo, Conn),
+        next: Option<u64>,
+    ) -> usize {
+        let (Some(awaited), Some(next)) = (self.awaited.get_mut(&session), next) else {
+            self.excuse(session);
+            return 0;
+        };
+        (awaited.place, awaited.answers) = (next, awaited.answers + 1);
+        let answers = awaited.answers;
+        self.ask(cx, session, conn);
+        answers
     }
 
-    pub fn into_sorted(self) -> Vec<Ino> {
-        let mut held = Vec::from_iter(self.held);
-        held.sort_unstable();
-        held
+    /// A session that has ended has nothing open.
+    pub fn excuse(&mut self, session: SessionNo) {
+        self.awaited.remove(&session);
     }
 
-    pub fn has_overflowed(&self) -> bool {
-        self.held.len() > MAX_HELD
+    /// Returns whether the session has now ignored the census for as long as an eviction takes.
+    pub fn hear(&mut self, session: SessionNo, heard: Heard, now: Instant) -> bool {
+        self.awaited.get_mut(&session).is_some_and(|Awaited { answers, beating, talking, .. }| {
+            talking.hear(now, EVICT_AFTER);
+            if heard == Heard::Heartbeat {
+                beating.hear(now, LONGEST_GAP);
+            }
+            let allowed = ALLOWED_PER_ANSWER * *answers as u32;
+            beating.total >= EVICT_AFTER + allowed || talking.total >= LONGEST_TALK + allowed
+        })
     }
 
-    pub fn holds(&self, ino: Ino) -> bool {
-        self.held.contains(&ino)
+    pub fn is_over(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Whom it waits for, in words, if it has been running for so long.
+    pub fn waits_for(&self, cx: &Context, patience: Duration) -> Option<String> {
+        let oldest = self.awaited.keys().min().filter(|_| cx.now.instant - self.began >= patience)?;
+        Some(format!("{} (of {} in all)", cx.name_of(*oldest), self.awaited.len()))
     }
 }

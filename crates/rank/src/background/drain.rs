@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_database::Key as RawKey;
 use rankfs_namespace::rows::{self, Key, Place, SessionNo};
-use rankfs_proto::{Ino, Instant, mark, session::ToClient};
+use rankfs_proto::{
+    Ino, Instant, mark,
+    session::{SessionToken, ToClient},
+};
 
 use super::{Background, STUCK_AFTER, row_scan::RowScan};
 use crate::{
@@ -21,6 +24,9 @@ const REST: Duration = Duration::from_millis(200);
 /// A client that has nothing to stay for leaves sooner than this.
 const LINGERING: Duration = Duration::from_secs(2);
 
+/// New sessions are kept out for `LINGERING` at first, and for twice as long at each further try, up to this.
+const LONGEST_BAR: Duration = Duration::from_secs(16);
+
 /// Each stage lasts until a whole pass over the rank's rows finds nothing for it to do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -36,11 +42,23 @@ enum Stage {
     Drained,
 }
 
+/// A time in which no new session is taken.
+#[derive(Clone, Copy)]
+struct Bar {
+    until: Instant,
+    length: Duration,
+    /// Of the sessions that there were when it began.
+    newest: SessionNo,
+}
+
 pub struct Drain {
     pub(super) scan: RowScan,
     stage: Stage,
-    /// Nothing was written during this pass.
-    quiet_since: rankfs_database::Seq,
+    /// How many rows had been written when this pass began. Those of sessions are not counted.
+    written_before: u64,
+    /// The same for the last pass that found nothing left but sessions.
+    empty_as_of: Option<u64>,
+    bar: Option<Bar>,
     reopen: bool,
     /// When it last moved anything, or reached a stage for the first time.
     pub(super) progressed_at: Option<Instant>,
@@ -58,7 +76,9 @@ impl Drain {
         Drain {
             scan,
             stage: Stage::Imports,
-            quiet_since: 0,
+            written_before: 0,
+            empty_as_of: None,
+            bar: None,
             reopen: false,
             progressed_at: None,
             furthest: None,
@@ -84,9 +104,7 @@ impl Drain {
                     return (stage == Stage::Files || inode.directory.is_some()).then_some(*ino);
                 }
             },
-            (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, Stage::Leftovers) => {
-                self.scan.noticed()
-            }
+            (Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, Stage::Leftovers) => self.scan.noticed(),
             (Key::Session(..) | Key::Purge(..) | Key::Freed(..) | Key::Watched { .. }, _) => {}
             (Key::Entry(..) | Key::Export(_) | Key::Sweep(_), Stage::Directories) | (_, Stage::Files) => {
                 self.scan.noticed()
@@ -101,6 +119,13 @@ impl Background {
     /// It holds nothing that anyone needs, durably, and takes nothing on.
     pub fn is_drained(&self) -> bool {
         self.drain.stage == Stage::Drained
+    }
+
+    /// Whether this session must wait for the heir. Each reader that comes leaves soon, but among many the rank would
+    /// never be without one.
+    pub fn is_barred(&self, cx: &Context, token: SessionToken) -> bool {
+        self.drain.bar.is_some_and(|bar| cx.now.instant < bar.until)
+            && !cx.db.ledger().tokens.contains_key(&token)
     }
 
     /// The clients that keep an empty rank from retiring, in words. It cannot see their locks, which have moved.
@@ -145,6 +170,10 @@ impl Background {
         if cx.heir().is_none() || self.is_drained() || has_snapshots(cx) {
             return;
         }
+        if self.try_to_retire(cx, sessions, txns) {
+            mark!("rank: is drained");
+            return self.drain.stage = Stage::Drained;
+        }
         let (now, drain) = (cx.now.instant, &mut self.drain);
         let Some(rows) = drain.scan.next(&mut cx.db, now, ROWS_PER_STEP) else { return };
         let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
@@ -170,27 +199,47 @@ impl Background {
         }
     }
 
+    /// Once only sessions are left, it keeps new ones out for long enough that the others can leave.
+    fn try_to_retire(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions) -> bool {
+        let (now, drain) = (cx.now.instant, &mut self.drain);
+        let is_empty = drain.stage == Stage::Leftovers
+            && !drain.reopen
+            && drain.empty_as_of == Some(rows_written(cx, sessions))
+            && is_settled(cx, txns);
+        if !is_empty || !cx.db.shed_packs() {
+            return false;
+        }
+        let ledger = cx.db.ledger();
+        // While one of them stays, as it may for days, others are let in again to follow their handles.
+        let is_worth_a_try =
+            drain.bar.is_none_or(|bar| now >= bar.until && ledger.sessions.keys().all(|&no| no > bar.newest));
+        if let Some(&newest) = ledger.sessions.keys().max().filter(|_| is_worth_a_try) {
+            let length = drain.bar.map_or(LINGERING, |bar| LONGEST_BAR.min(2 * bar.length));
+            drain.bar = Some(Bar { until: now + length, length, newest });
+        }
+        ledger.sessions.is_empty()
+            && ledger.tombstones.keys().all(|no| drain.bequeathed.contains(no))
+            && !drain.scan.has_tasks()
+            && cx.db.submitted() <= cx.db.durable()
+    }
+
     fn end_drain_pass(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions, found: bool) {
-        let settled = txns.is_idle() && cx.db.ledger().open_transactions() == 0;
-        let drain = &mut self.drain;
-        let unchanged = drain.quiet_since == cx.db.submitted() && drain.quiet_since <= cx.db.durable();
+        let (settled, drain) = (is_settled(cx, txns), &mut self.drain);
+        let is_empty = drain.stage == Stage::Leftovers && !found && !drain.reopen;
+        drain.empty_as_of = is_empty.then_some(drain.written_before);
         drain.stage = match drain.stage {
             _ if std::mem::take(&mut drain.reopen) => Stage::Directories,
             Stage::Imports if !found => Stage::Directories,
             Stage::Directories if !found => Stage::Files,
             Stage::Files if !found && settled => Stage::Stubs,
             Stage::Stubs => Stage::Leftovers,
-            Stage::Leftovers if !found && settled && unchanged && cx.db.shed_packs() => {
-                mark!("rank: is drained");
-                Stage::Drained
-            }
             stage => stage,
         };
         if drain.furthest < Some(drain.stage) {
             (drain.furthest, drain.progressed_at) = (Some(drain.stage), Some(cx.now.instant));
         }
         drain.last_pass_ended = cx.now.instant;
-        drain.quiet_since = cx.db.submitted();
+        drain.written_before = rows_written(cx, sessions);
         drain.scan.restart(cx.now.instant + REST);
         self.shadows.hurry(cx.now.instant);
         drain.closed_at = drain.is_closed().then(|| drain.closed_at.unwrap_or(cx.now.instant));
@@ -198,6 +247,15 @@ impl Background {
             sessions.tell_all_welcomed(cx, ToClient::Leave);
         }
     }
+}
+
+fn is_settled(cx: &Context, txns: &Transactions) -> bool {
+    txns.is_idle() && cx.db.ledger().open_transactions() == 0
+}
+
+/// Apart from those of sessions that come and go.
+fn rows_written(cx: &Context, sessions: &Sessions) -> u64 {
+    cx.db.rows_written() - sessions.rows_written()
 }
 
 /// No other rank could serve this one's part of them.

@@ -18,11 +18,10 @@ use rankfs_namespace::{
     FileLocks, Part, Plan, RemoteRows, TaskName, cost_of_row, import, maintenance,
     rows::{self, Key, SessionNo, Table},
 };
-use rankfs_proto::{
-    Ino, Instant, RankId, control::HotSubtree, machine::Conn, ops::Outcome, session::ToClient,
-};
+use rankfs_proto::{Ino, Instant, RankId, control::HotSubtree, machine::Conn, ops::Outcome};
 use rankfs_store::SharedStore;
 
+pub use self::census::Heard;
 use self::{balance::Balancer, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus};
 use crate::{
     coherence::Coherence,
@@ -131,30 +130,20 @@ impl Background {
     }
 
     /// Asks a session again, on its new connection, whatever it has yet to answer.
-    pub fn session_welcomed(&mut self, cx: &mut Context, no: SessionNo, conn: Conn) {
-        if let Some(census) = self.purge.rejoined(no) {
-            cx.send_without_lease(conn, ToClient::Census(census));
-        }
-        if let Some(census) = self.writers.rejoined(no) {
-            cx.send_without_lease(conn, ToClient::WriterCensus(census));
-        }
+    pub fn session_connected(&mut self, cx: &mut Context, no: SessionNo, conn: Conn) {
+        self.purge.census().into_iter().for_each(|census| census.ask(cx, no, conn));
+        self.writers.running.iter().for_each(|census| census.ask(cx, no, conn));
     }
 
-    pub fn session_renewed(&mut self, cx: &Context, no: SessionNo) {
-        if self.purge.renewed(no, cx.now.instant) {
-            tracing::warn!("{} will not say what it has open, so purging goes on without it", cx.name_of(no));
-        }
-        self.writers.renewed(no, cx.now.instant);
+    /// Returns whether the session has ignored a census for too long, and must be evicted.
+    pub fn session_heard(&mut self, no: SessionNo, heard: Heard, now: Instant) -> bool {
+        self.purge.census().is_some_and(|census| census.hear(no, heard, now))
+            || self.writers.running.as_mut().is_some_and(|census| census.hear(no, heard, now))
     }
 
     pub fn session_ended(&mut self, no: SessionNo) {
-        self.purge.excuse(no);
-        self.writers.excuse(no);
-    }
-
-    /// A session's answer to the purge's census.
-    pub fn count_open(&mut self, no: SessionNo, census: u64, open: Vec<Ino>) {
-        self.purge.counted(no, census, open);
+        self.purge.census().into_iter().for_each(|census| census.excuse(no));
+        self.writers.running.iter_mut().for_each(|census| census.excuse(no));
     }
 
     /// The number of the first census of writers that has not begun yet.
@@ -195,7 +184,7 @@ impl Background {
             self.drain(cx, sessions, txns);
         }
         if cx.quarantine.begin(PURGE) {
-            self.purge(cx, sessions);
+            self.purge(cx, &mut coherence.unclaimed, sessions);
         }
         if cx.quarantine.begin(TaskName("the balancer", None)) {
             self.balance(cx, txns);

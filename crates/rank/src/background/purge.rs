@@ -1,121 +1,135 @@
 //! Deleting unlinked inodes and stubs once nobody can be using them. Their blocks go to the collector.
 //!
-//! Opening a file never reaches the rank. Instead a census asks every session what it has open, and what was
-//! queued well before it began and is on nobody's list goes.
+//! Opening a file seldom reaches the rank. So each round names its candidates to every session, and purges only those
+//! that [nobody claims](crate::coherence::Unclaimed).
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use rankfs_namespace::{
     maintenance::Purging,
-    rows::{self, SessionNo, Table},
+    rows::{self, Purge, SessionNo, Table},
 };
-use rankfs_proto::{Ino, Instant, control::Service, hash::HashSet, session::ToClient};
+use rankfs_proto::{
+    Ino, Instant, RankId,
+    machine::Conn,
+    session::{Candidates, MAX_CANDIDATES, ToClient},
+};
 
-use super::{Background, census::Census, row_scan::RowScan};
-use crate::{context::Context, sessions::Sessions, tasks::Work};
+use super::{
+    Background,
+    census::{Census, Questions},
+    row_scan::RowScan,
+};
+use crate::{coherence::Unclaimed, context::Context, sessions::Sessions, tasks::Work};
 
-/// Between choosing what to purge and the census: a client that has just been given a handle opens it in far less.
+/// Between choosing what to purge and the census. No promise rests on it. It lets a client that has just been given
+/// a handle open it, where that would otherwise fail.
 const GRACE: Duration = Duration::from_secs(4);
 const ITEMS_PER_TASK: usize = 128;
+const ITEMS_PER_LOOK: usize = 1024;
+/// The rest of the queue waits for the next round.
+const MAX_PER_ROUND: usize = 1 << 20;
 /// A dead client has been evicted by then.
 const SLOW_CENSUS: Duration = Duration::from_secs(90);
 
 pub struct Purger {
     pub(super) scan: RowScan,
     state: State,
-    last_census: u64,
-    /// Sessions that have ignored a census. They are still asked, but none is waited for until it has answered one.
-    deaf: HashSet<SessionNo>,
+    /// The number of the next census's first question.
+    next_number: u64,
+    /// The ranks that had not retired when the census began.
+    living: Vec<RankId>,
 }
 
 enum State {
     Resting {
         until: Instant,
     },
-    /// The end of this round's share of the queue is chosen.
-    Ripening {
-        until: Instant,
+    /// The end of this round's share of the queue is chosen, and its candidates are read once the grace is over.
+    Listing {
+        inodes: Vec<Ino>,
+        trees: Vec<Ino>,
     },
-    Counting(Census),
-    Purging(Census),
+    Counting(Census<Round>),
+    Purging,
+}
+
+pub(super) struct Round {
+    first_number: u64,
+    parts: Vec<Candidates>,
+}
+
+impl Questions for Round {
+    fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
+        [
+            ToClient::Candidates(self.parts[place as usize].clone()),
+            ToClient::Census(self.first_number + place),
+        ]
+    }
 }
 
 impl Purger {
     pub(super) fn new(now: Instant, epoch: u64) -> Purger {
         let scan = RowScan::new(Table::Purges.start(), Table::Purges.start(), now);
-        Purger {
-            scan,
-            state: State::Resting { until: now },
-            last_census: epoch << 32,
-            deaf: HashSet::default(),
-        }
+        Purger { scan, state: State::Resting { until: now }, next_number: epoch << 32, living: Vec::new() }
     }
 
-    fn census(&mut self) -> Option<&mut Census> {
+    fn start_purging(&mut self, now: Instant) {
+        self.scan.restart(now);
+        self.state = State::Purging;
+    }
+
+    pub(super) fn census(&mut self) -> Option<&mut Census<Round>> {
         if let State::Counting(census) = &mut self.state { Some(census) } else { None }
-    }
-
-    /// The census that this session must be told of on its new connection.
-    pub fn rejoined(&mut self, session: SessionNo) -> Option<u64> {
-        self.census().and_then(|census| census.rejoined(session).then_some(census.number))
-    }
-
-    /// Returns true if it gives up on the session, which keeps itself alive and will not say what it has open. That
-    /// can cost the session its unlinked files, and nobody else anything.
-    pub fn renewed(&mut self, session: SessionNo, now: Instant) -> bool {
-        let is_deaf = self.census().is_some_and(|census| census.renewed(session, now));
-        if is_deaf {
-            self.excuse(session);
-            self.deaf.insert(session);
-        }
-        is_deaf
-    }
-
-    pub fn counted(&mut self, session: SessionNo, number: u64, open: Vec<Ino>) {
-        self.deaf.remove(&session);
-        if let Some(census) = self.census().filter(|census| census.number == number) {
-            census.answered(session, open);
-        }
-    }
-
-    /// A session that has ended has nothing open.
-    pub fn excuse(&mut self, session: SessionNo) {
-        self.counted(session, self.last_census, Vec::new());
     }
 }
 
 impl Background {
-    pub(super) fn purge(&mut self, cx: &mut Context, sessions: &Sessions) {
-        let (now, purger) = (cx.now.instant, &mut self.purge);
-        let inheriting = Service::Draining { heir: cx.id };
-        match &purger.state {
-            // Files arrive from a draining rank before the clients that have them open do.
-            State::Ripening { .. } if cx.map.ranks.iter().any(|slot| slot.service == inheriting) => {}
-            State::Resting { until } if *until <= now => self.choose_round(cx),
-            State::Ripening { until } if *until <= now => self.start_census(cx, sessions),
-            State::Counting(census) if census.has_overflowed() => {
-                tracing::warn!("clients claim to have too many inodes open to count, so nothing is purged");
-                purger.state = State::Resting { until: now };
+    pub(super) fn purge(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed, sessions: &Sessions) {
+        match &self.purge.state {
+            State::Resting { until } if *until <= cx.now.instant => self.choose_round(cx),
+            State::Listing { .. } => self.list_candidates(cx, unclaimed, sessions),
+            State::Counting(census) if census.is_over() => {
+                self.purge.start_purging(cx.now.instant);
+                self.purge_some(cx, unclaimed);
             }
-            State::Counting(census) if census.awaited().len() == 0 => {
-                purger.scan.restart(now);
-                if let State::Counting(census) =
-                    std::mem::replace(&mut purger.state, State::Resting { until: now })
-                {
-                    purger.state = State::Purging(census);
-                }
-                self.purge_some(cx);
-            }
-            _ => self.purge_some(cx),
+            State::Purging => self.purge_some(cx, unclaimed),
+            State::Resting { .. } | State::Counting(_) => {}
+        }
+    }
+
+    /// A rank's stubs keep its clients' files from being purged elsewhere. They cease to when it retires, and its
+    /// clients have gone to its heir by then. A census that began before that may not have asked them.
+    pub fn follow_map(&mut self, cx: &Context, unclaimed: &mut Unclaimed) {
+        let has_asked = matches!(self.purge.state, State::Counting(_) | State::Purging);
+        if has_asked && self.purge.living.iter().copied().ne(cx.map.living()) {
+            unclaimed.claim_all();
+        }
+    }
+
+    /// A session's answer to the purge's census.
+    pub fn count_open(
+        &mut self,
+        cx: &mut Context,
+        unclaimed: &mut Unclaimed,
+        (no, conn): (SessionNo, Conn),
+        number: u64,
+        open: &[Ino],
+    ) {
+        let Some(census) = self.purge.census() else { return };
+        let Round { first_number, parts } = &census.questions;
+        if let Some(place) = census.place_of(no).filter(|place| first_number + place == number) {
+            open.iter().for_each(|&ino| unclaimed.claim(ino));
+            let next = Some(place + 1).filter(|&next| next < parts.len() as u64);
+            census.answered(cx, (no, conn), next);
         }
     }
 
     /// The clients that keep deleted files from being freed, in words.
     pub fn purge_waits_for(&self, cx: &Context) -> Option<String> {
         let State::Counting(census) = &self.purge.state else { return None };
-        let oldest = census.awaited().min().filter(|_| cx.now.instant - census.began >= SLOW_CENSUS)?;
-        let (name, all) = (cx.name_of(oldest), census.awaited().len());
-        Some(format!("{name} (of {all} in all) to say what it has open; until then no deleted file is freed"))
+        let clients = census.waits_for(cx, SLOW_CENSUS)?;
+        Some(format!("{clients} to say what it has open; until then no deleted file is freed"))
     }
 
     fn choose_round(&mut self, cx: &mut Context) {
@@ -130,7 +144,8 @@ impl Background {
         let until = cx.now.instant + GRACE;
         if queued {
             purger.scan.to = end;
-            purger.state = State::Ripening { until };
+            purger.scan.restart(until);
+            purger.state = State::Listing { inodes: Vec::new(), trees: Vec::new() };
         } else {
             // Only tombstones so far, which need not be crossed again.
             purger.state = State::Resting { until: if resume.is_some() { cx.now.instant } else { until } };
@@ -138,24 +153,51 @@ impl Background {
         }
     }
 
-    fn start_census(&mut self, cx: &mut Context, sessions: &Sessions) {
+    fn list_candidates(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed, sessions: &Sessions) {
         let purger = &mut self.purge;
-        purger.last_census += 1;
-        let number = purger.last_census;
-        let awaited = sessions.numbers().filter(|session| !purger.deaf.contains(session));
-        purger.state = State::Counting(Census::new(number, cx.now.instant, awaited));
-        sessions.tell_all_welcomed(cx, ToClient::Census(number));
+        let State::Listing { inodes, trees } = &mut purger.state else { return };
+        let Some(rows) = purger.scan.next(&mut cx.db, cx.now.instant, ITEMS_PER_LOOK) else { return };
+        let mut is_complete = purger.scan.end_of_pass().is_some();
+        for (key, value) in rows {
+            if inodes.len() + trees.len() == MAX_PER_ROUND {
+                (purger.scan.to, is_complete) = (key.encode(), true);
+                break;
+            }
+            if let Some(purge) = rows::decode::<Purge>(&value)
+                && let Some(ino) = purge.candidate()
+            {
+                unclaimed.add(ino);
+                if let Purge::Tree(_) = purge { trees.push(ino) } else { inodes.push(ino) }
+            }
+        }
+        if is_complete {
+            let mut parts = Vec::new();
+            for (candidates, are_trees) in [(inodes, false), (trees, true)] {
+                candidates.sort_unstable();
+                parts.extend(candidates.chunks(MAX_CANDIDATES).map(|part| Candidates::new(part, are_trees)));
+            }
+            let next_number = purger.next_number + parts.len() as u64;
+            let round = Round { first_number: mem::replace(&mut purger.next_number, next_number), parts };
+            purger.living = cx.map.living().collect();
+            if round.parts.is_empty() {
+                return purger.start_purging(cx.now.instant);
+            }
+            purger.state = State::Counting(Census::begin(cx, sessions, round));
+            // Nothing more is to be read until the census is over.
+            purger.scan.rest();
+        }
     }
 
-    fn purge_some(&mut self, cx: &mut Context) {
+    fn purge_some(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed) {
         let (now, purger) = (cx.now.instant, &mut self.purge);
-        let State::Purging(census) = &purger.state else { return };
         let Some(rows) = purger.scan.next(&mut cx.db, now, ITEMS_PER_TASK) else { return };
         let queued = rows.into_iter().filter_map(|(key, value)| Some((key, rows::decode(&value)?)));
-        if let Some(purging) = Purging::new(queued, |ino| census.holds(ino)) {
+        if let Some(purging) = Purging::new(queued) {
             purger.scan.start(cx, Work::Purge(purging));
         } else if purger.scan.end_of_pass().is_some() {
+            unclaimed.claim_all();
             purger.scan.from = purger.scan.to.clone();
+            purger.scan.rest();
             purger.state = State::Resting { until: now };
         }
     }

@@ -40,6 +40,11 @@ impl RowScan {
             (Some(self.from.clone()), starts, self.found, false);
     }
 
+    /// For when the next rows will not be asked for at once.
+    pub fn rest(&mut self) {
+        self.advanced = false;
+    }
+
     pub fn hurry(&mut self, now: Instant) {
         self.starts = self.starts.min(now);
     }
@@ -83,6 +88,10 @@ impl RowScan {
     /// Whether the pass found anything, once it and all its tasks are over.
     pub fn end_of_pass(&self) -> Option<bool> {
         (self.cursor.is_none() && !self.batch.is_running()).then_some(self.found)
+    }
+
+    pub fn has_tasks(&self) -> bool {
+        self.batch.is_running()
     }
 
     pub fn is_in_stride(&self) -> bool {

@@ -3,65 +3,63 @@
 //! A sealed tree does not depend on it, since a rank refuses each write. It spares the writer from finding that out
 //! only at its close. A file that is opened after it was marked is no concern here: that open asks the rank.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use rankfs_namespace::rows::SessionNo;
+use rankfs_namespace::{Step, rows::SessionNo};
 use rankfs_proto::{
-    Ino, Instant,
-    hash::HashSet,
+    Errno, Ino, Instant,
+    machine::Conn,
+    seal::MAX_WRITERS,
     session::ToClient,
     token::{Access, OpenToken},
 };
 
-use super::{Background, census::Census};
+use super::{
+    Background,
+    census::{Census, Questions},
+};
 use crate::{context::Context, sessions::Sessions};
 
 /// Each asks every session, so sealers share them.
 const BETWEEN_CENSUSES: Duration = Duration::from_secs(1);
+/// If the clients are writing more files than this, no tree can be sealed.
+const MAX_FILES: usize = 1 << 24;
+/// For four million files, which is more than a machine's memory lets it have open.
+const MAX_ANSWERS: usize = 256;
+/// A client that has missed two renewals is unlikely to answer soon.
+const SLOW_CENSUS: Duration = Duration::from_secs(8);
 
 pub struct WriterCensus {
-    running: Option<Census>,
+    pub(super) running: Option<Census<Search>>,
     last_begun: u64,
     next_at: Instant,
-    /// The last that ended, and its files in order.
-    ended: (u64, Arc<[Ino]>),
-    /// Sessions that have ignored one. They are not waited for until they have answered.
-    deaf: HashSet<SessionNo>,
+    /// The last that ended, and its files in order, unless they were too many.
+    ended: (u64, Option<Arc<[Ino]>>),
+}
+
+/// A question's place is the last file that the session has named.
+pub(super) struct Search {
+    number: u64,
+    found: BTreeSet<Ino>,
+}
+
+impl Questions for Search {
+    fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
+        [match place {
+            0 => ToClient::WriterCensus(self.number),
+            after => ToClient::MoreWriters { census: self.number, after: Ino(after) },
+        }]
+    }
 }
 
 impl WriterCensus {
     pub(super) fn new(now: Instant, epoch: u64) -> WriterCensus {
-        let (ended, deaf) = Default::default();
-        WriterCensus { running: None, last_begun: epoch << 32, next_at: now, ended, deaf }
+        WriterCensus { running: None, last_begun: epoch << 32, next_at: now, ended: (0, None) }
     }
 
     /// The number of the first census that has not begun yet.
     pub fn next_number(&self) -> u64 {
         self.last_begun + 1
-    }
-
-    /// The census that this session must be told of on its new connection.
-    pub fn rejoined(&mut self, session: SessionNo) -> Option<u64> {
-        self.running.as_mut().and_then(|census| census.rejoined(session).then_some(census.number))
-    }
-
-    pub fn renewed(&mut self, session: SessionNo, now: Instant) {
-        if self.running.as_mut().is_some_and(|census| census.renewed(session, now)) {
-            self.excuse(session);
-            self.deaf.insert(session);
-        }
-    }
-
-    /// A session that has ended writes nothing.
-    pub fn excuse(&mut self, session: SessionNo) {
-        self.counted(session, self.last_begun, Vec::new());
-    }
-
-    fn counted(&mut self, session: SessionNo, number: u64, files: Vec<Ino>) {
-        self.deaf.remove(&session);
-        if let Some(census) = self.running.as_mut().filter(|census| census.number == number) {
-            census.answered(session, files);
-        }
     }
 }
 
@@ -72,42 +70,55 @@ impl Background {
         cx: &mut Context,
         sessions: &Sessions,
         number: u64,
-    ) -> Option<Arc<[Ino]>> {
+    ) -> Step<Option<Arc<[Ino]>>> {
         let (now, writers) = (cx.now.instant, &mut self.writers);
-        if let Some(census) = writers.running.take_if(|census| census.awaited().len() == 0) {
-            writers.ended = (census.number, census.into_sorted().into());
+        if let Some(census) = writers.running.take_if(|census| census.is_over()) {
+            let Search { number, found } = census.questions;
+            writers.ended = (number, (found.len() <= MAX_FILES).then(|| found.into_iter().collect()));
         }
         if writers.ended.0 >= number {
-            return Some(writers.ended.1.clone());
+            return Ok(Some(writers.ended.1.clone().ok_or(Errno::TooBig)?));
         }
         if writers.running.is_none() && now >= writers.next_at {
             (writers.last_begun, writers.next_at) = (writers.next_number(), now + BETWEEN_CENSUSES);
-            let awaited = sessions.numbers().filter(|session| !writers.deaf.contains(session));
-            let number = writers.last_begun;
-            writers.running = Some(Census::new(number, now, awaited));
-            sessions.tell_all_welcomed(cx, ToClient::WriterCensus(number));
+            let search = Search { number: writers.last_begun, found: BTreeSet::new() };
+            writers.running = Some(Census::begin(cx, sessions, search));
         }
-        None
+        Ok(None)
     }
 
     /// A limited credential is believed only of the files that it could write, so it cannot hold up a stranger's seal.
-    pub fn count_writer(
+    /// Returns false if the session's answer has no end.
+    pub fn count_writers(
         &mut self,
         cx: &mut Context,
         sessions: &Sessions,
-        no: SessionNo,
-        census: u64,
-        open: Vec<(Ino, Option<OpenToken>)>,
-    ) {
-        let Some(identity) = sessions.identity(no) else { return };
-        let could_write = |&(file, token): &(Ino, Option<OpenToken>)| {
+        (no, conn): (SessionNo, Conn),
+        number: u64,
+        open: &[(Ino, Option<OpenToken>)],
+    ) -> bool {
+        let is_awaited =
+            |it: &&mut Census<Search>| it.questions.number == number && it.place_of(no).is_some();
+        let (Some(census), Some(identity)) =
+            (self.writers.running.as_mut().filter(is_awaited), sessions.identity(no))
+        else {
+            return true;
+        };
+        let could_write = |&&(file, token): &&(Ino, Option<OpenToken>)| {
             !identity.read_only
                 && (!identity.needs_tokens()
                     || token == Some(cx.key.open_token(&identity.name, file, Access::Write)))
         };
-        let is_awaited = self.writers.running.as_ref().is_some_and(|running| running.awaits(no));
-        let files =
-            open.into_iter().filter(|it| is_awaited && could_write(it)).map(|(file, _)| file).collect();
-        self.writers.counted(no, census, files);
+        if census.questions.found.len() <= MAX_FILES {
+            census.questions.found.extend(open.iter().filter(could_write).map(|&(file, _)| file));
+        }
+        let next = open.last().filter(|_| open.len() == MAX_WRITERS).map(|(last, _)| last.0);
+        census.answered(cx, (no, conn), next) <= MAX_ANSWERS
+    }
+
+    /// The clients that keep a tree from being sealed, in words.
+    pub fn seal_waits_for(&self, cx: &Context) -> Option<String> {
+        let clients = self.writers.running.as_ref()?.waits_for(cx, SLOW_CENSUS)?;
+        Some(format!("{clients} to say what it is writing; until then no tree is sealed"))
     }
 }

@@ -64,6 +64,7 @@ impl Coherence {
         let cacheable = lessor.cache.is_some_and(|cache| {
             self.has_read_grant(lessor, ledger, offer.scope, offer.worth_a_grant)
                 && offer.steady
+                && !self.unclaimed.includes(offer.resource)
                 && !self.capabilities.is_contended(offer.resource, lessor.session, now)
                 && self.capabilities.add(cache, &[offer.resource])
         });

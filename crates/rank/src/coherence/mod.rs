@@ -13,6 +13,7 @@ mod intents;
 mod lessor;
 mod reclaimed;
 mod revokes;
+mod unclaimed;
 mod undurable;
 mod vacating;
 
@@ -34,6 +35,7 @@ use self::{
 pub use self::{
     intents::Late,
     lessor::{Lessor, Offer},
+    unclaimed::Unclaimed,
 };
 use crate::context::Context;
 
@@ -51,6 +53,7 @@ pub struct Coherence {
     undurable: Undurable,
     intents: Intents,
     absent: Absent,
+    pub unclaimed: Unclaimed,
 }
 
 impl Coherence {
@@ -67,6 +70,7 @@ impl Coherence {
             undurable: Undurable::default(),
             intents: Intents::default(),
             absent: Absent::new(cx.db.ledger()),
+            unclaimed: Unclaimed::default(),
         }
     }
 

@@ -5,12 +5,12 @@ use rankfs_proto::{
     Identity, Instant, Message,
     control::Control,
     machine::Conn,
-    session::{Deferred, Hello, ToRank},
+    session::{Deferred, Hello, ToClient, ToRank},
     time::CACHE_LEASE,
 };
 
 use super::Rank;
-use crate::{accounts::Cost, outbox::Link, sessions::Violation, txn::PeerMessage};
+use crate::{accounts::Cost, background::Heard, outbox::Link, sessions::Violation, txn::PeerMessage};
 
 impl Rank {
     pub(super) fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
@@ -19,7 +19,9 @@ impl Rank {
         let bytes = bytes.map_err(|_| Violation("a message with a field that is out of bounds"))?;
         match (link, message) {
             (&Link::Client(session), Message::ToRank(message)) => {
-                self.client_message(session, conn, message, bytes)?
+                let heard = if let ToRank::Renew { .. } = message { Heard::Heartbeat } else { Heard::Other };
+                self.client_message(session, conn, message, bytes)?;
+                self.expect_answers(session, heard);
             }
             (&Link::Peer(rank, _), Message::Peer(bytes)) => {
                 let message = PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?;
@@ -52,13 +54,27 @@ impl Rank {
     }
 
     fn hello(&mut self, conn: Conn, identity: Identity, hello: Hello) {
-        if self.background.is_drained() {
+        if self.background.is_drained() || self.background.is_barred(&self.cx, hello.token) {
             return self.sessions.close(&mut self.cx, &mut self.coherence, conn);
         }
         self.sessions.hello(&mut self.cx, &mut self.coherence, conn, identity, hello);
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
+            self.background.session_connected(&mut self.cx, no, conn);
+            self.expect_answers(no, Heard::Heartbeat);
         }
+    }
+
+    fn expect_answers(&mut self, no: SessionNo, heard: Heard) {
+        if self.background.session_heard(no, heard, self.cx.now.instant) {
+            self.expel_for_a_census(no);
+        }
+    }
+
+    /// Its open files cannot be purged or sealed behind its back, and nobody else's can wait for ever.
+    fn expel_for_a_census(&mut self, no: SessionNo) {
+        tracing::warn!("{} will not say what it has open, so it is evicted", self.cx.name_of(no));
+        self.sessions.expel_where(&mut self.cx, &mut self.coherence, |_, session, _| session == no);
     }
 
     /// The message has been checked, and holds `bytes` of memory.
@@ -101,16 +117,18 @@ impl Rank {
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {
-                // Without the holder's lease, a census may still be waiting to go out.
-                if serving && welcomed && cx.has_lease() {
-                    background.session_renewed(cx, no);
-                }
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
-            ToRank::Holding { census, open } => background.count_open(no, census, open),
-            ToRank::Writing { census, open } => background.count_writer(cx, sessions, no, census, open),
+            ToRank::Holding { census, open } => {
+                background.count_open(cx, &mut coherence.unclaimed, (no, conn), census, &open)
+            }
+            ToRank::Writing { census, open } => {
+                if !background.count_writers(cx, sessions, (no, conn), census, &open) {
+                    self.expel_for_a_census(no);
+                }
+            }
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {
                 takeover.reconnected(no);
@@ -123,8 +141,8 @@ impl Rank {
     }
 
     pub(super) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
-        if self.sessions.welcome(&mut self.cx, no, conn, settled) {
-            self.background.session_welcomed(&mut self.cx, no, conn);
+        if self.sessions.welcome(&mut self.cx, no, conn, settled) && self.background.is_closed() {
+            self.cx.send_without_lease(conn, ToClient::Leave);
         }
     }
 

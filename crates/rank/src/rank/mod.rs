@@ -282,6 +282,7 @@ impl Rank {
         self.cx.budget.begin_turn();
         if std::mem::take(&mut self.map_changed) {
             self.txns.follow_map(&mut self.cx);
+            self.background.follow_map(&self.cx, &mut self.coherence.unclaimed);
             self.sessions.expel_where(&mut self.cx, &mut self.coherence, |map, _, record| {
                 map.revoked.contains(&record.credential)
             });

@@ -15,7 +15,8 @@ use rankfs_proto::{
     manage::Manage,
     mark,
     ops::{Answer, Leased, Query},
-    seal::WriterSearch,
+    probe::Breach,
+    seal::{Span, WriterSearch},
     session::ToClient,
 };
 
@@ -45,8 +46,22 @@ impl Rank {
             Err(Stop::Damaged) => Answer::Error(Errno::Io),
             Err(Stop::OverBudget) => Answer::Error(Errno::TooBig),
             Err(Stop::Moved(rank)) => Answer::Moved(rank),
+            // Its reader may want nothing of that rank.
+            Err(Stop::Fetch(rank))
+                if matches!(task.query, Query::Sealed { span: Span::After(_), .. })
+                    && self.txns.is_down(&mut self.cx, rank) =>
+            {
+                Answer::Error(Errno::Again)
+            }
             Err(stop) => return Err(stop.into()),
         };
+        if let Query::GetAttr { node, counts: false } = task.query
+            && task.snapshot.is_none()
+            && !matches!(answer, Answer::Error(_))
+            && !Breach::StaleCensus.planted()
+        {
+            self.coherence.unclaimed.claim(node);
+        }
         let cx = &mut self.cx;
         let depends_on = match task.query {
             Query::Manage(Manage::Evict { .. }) => cx.db.submitted(),
@@ -105,11 +120,10 @@ impl Rank {
                     from: Ino(0),
                 };
                 let search = search.filter(|search| search.rank == self.cx.id).unwrap_or(afresh);
-                Some((
-                    seal,
-                    search,
-                    self.background.writers_as_of(&mut self.cx, &self.sessions, search.census),
-                ))
+                match self.background.writers_as_of(&mut self.cx, &self.sessions, search.census) {
+                    Ok(open) => Some((seal, search, open)),
+                    Err(stop) => return after(0, Err(stop)),
+                }
             }
             _ => None,
         };

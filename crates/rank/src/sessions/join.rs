@@ -88,6 +88,7 @@ impl Sessions {
         let client = cx.key.client_id(&identity.name, hello.secret);
         let open = Edit::Open { token: hello.token, client, label, credential: identity.name.clone() };
         cx.db.commit([(Key::Session(cx.id, no).encode(), Some(Value::new()))], [open]);
+        self.rows_written += 1;
         let account = cx.accounts.open(&identity.name);
         coherence.open_cache(no, account.clone(), now);
         self.sessions.insert(no, Session::new(account, now));

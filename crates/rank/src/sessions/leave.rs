@@ -79,6 +79,7 @@ impl Sessions {
         self.detach(cx, coherence, no);
         coherence.close_cache(cx, no, tombstone);
         self.sessions.remove(&no);
+        self.rows_written += 1;
         let (key, seq) = (Key::Session(cx.id, no), cx.db.submitted() + 1);
 
         let late = if tombstone { LateUpload::Evicted } else { LateUpload::InFlight };

@@ -42,6 +42,8 @@ pub struct Sessions {
     /// When a client was last heard that may have been kept waiting.
     last_straggler: Instant,
     pub waiters: waiters::Waiters,
+    /// How often this holder has written or deleted a session's own row.
+    rows_written: u64,
 }
 
 /// What is known of a session beyond its record in the ledger. A successor starts this afresh.
@@ -113,11 +115,24 @@ impl Sessions {
             coherence.inherit_cache(cx, no, account.clone());
             (no, Session { inherited_silence: Some(record.absence), ..Session::new(account, now) })
         });
-        Sessions { sessions: sessions.collect(), last_straggler: now, waiters: Default::default() }
+        Sessions {
+            sessions: sessions.collect(),
+            last_straggler: now,
+            waiters: Default::default(),
+            rows_written: 0,
+        }
     }
 
     pub fn numbers(&self) -> impl ExactSizeIterator<Item = SessionNo> {
         self.sessions.keys().copied()
+    }
+
+    pub fn rows_written(&self) -> u64 {
+        self.rows_written
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = (SessionNo, Conn)> {
+        self.sessions.iter().filter_map(|(&no, session)| Some((no, session.conn?)))
     }
 
     pub fn stage(&self, no: SessionNo) -> Option<&Stage> {

@@ -1,6 +1,9 @@
 //! Connections to the other ranks. Each rank dials for its own requests, and answers come back the same way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{Epoch, Identity, Instant, RankId, Role, control::Control, machine::Conn, mark};
 
@@ -16,6 +19,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Peers {
     dialed: BTreeMap<RankId, Peer>,
+    /// The last connection to each of these has failed.
+    lost: BTreeSet<RankId>,
     next_dial: u64,
 }
 
@@ -29,7 +34,7 @@ struct Peer {
 
 impl Peers {
     pub fn new(first_dial: u64) -> Peers {
-        Peers { dialed: BTreeMap::new(), next_dial: first_dial }
+        Peers { dialed: BTreeMap::new(), lost: BTreeSet::new(), next_dial: first_dial }
     }
 
     pub fn is_up(&self, rank: RankId) -> bool {
@@ -42,6 +47,11 @@ impl Transactions {
     pub fn reach(&mut self, cx: &mut Context, rank: RankId) -> bool {
         self.dial_peer(cx, rank);
         self.peers.is_up(rank)
+    }
+
+    /// Whether the peer is known not to be there, unlike one that is being dialed for the first time.
+    pub fn is_down(&mut self, cx: &mut Context, rank: RankId) -> bool {
+        self.dial_peer(cx, rank).is_none() || self.peers.lost.contains(&rank)
     }
 
     /// Runs the task afresh when the peer is there. A retired one never will be: only stale rows can name it.
@@ -117,6 +127,7 @@ impl Transactions {
         };
         peer.heard = cx.now.instant;
         if !std::mem::replace(&mut peer.up, true) {
+            self.peers.lost.remove(&rank);
             self.remind(cx, Some(rank));
             cx.tasks.wake(Wait::Peer(rank));
         }
@@ -127,6 +138,7 @@ impl Transactions {
             return;
         };
         (peer.conn, peer.up) = (None, false);
+        self.peers.lost.insert(rank);
         self.abort_awaiting(cx, rank);
         self.abandon_fetches(cx, rank);
     }

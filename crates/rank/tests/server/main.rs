@@ -1,14 +1,15 @@
 //! A server's life: standing by, taking over, holding connections meanwhile, and letting go.
 
+mod censuses;
 mod rig;
 
 use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Caller, Handle, Instant, Kind, Name, Resource, Role,
+    Caller, Instant, Resource, Role,
     control::{Control, Duty, Phase, Reach, Release},
     machine::Event,
-    ops::{Change, MAX_RESERVED_BLOCKS, NewNode, Outcome},
+    ops::{Change, MAX_RESERVED_BLOCKS, Outcome},
     session::{MAX_RESOURCES, Request, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
@@ -181,53 +182,6 @@ fn it_reports_a_silent_store_but_not_its_own_pause() {
     assert_eq!(reports(&mut rig, 30_000), [Reach::Steady, Reach::Faltering, Reach::Lost]);
     rig.stalled = false;
     assert_eq!(reports(&mut rig, 2900), [Reach::Recovering]);
-}
-
-#[test]
-fn a_client_that_renews_its_lease_and_ignores_the_census_holds_up_the_purge_only_once() {
-    let mut rig = Rig::holder(&MemoryStore::new());
-    let (honest, deaf) = (rig.join(0, 1), rig.join(0, 1));
-    rig.run(100);
-    let inodes = |rig: &Rig| rig.beacons.last().unwrap().status.as_ref().unwrap().counters.inodes;
-    let (dir, name, mut ids) = (Handle::ROOT, Name::new("f"), 0..);
-    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
-    for expected_seconds in [45..66, 0..18] {
-        let make = Change::Make { dir, name: name.clone(), node: node.clone() };
-        for (change, id) in [make, Change::unlink(dir, name.clone())].into_iter().zip(&mut ids) {
-            let (acked, released) = Default::default();
-            rig.say(
-                honest,
-                ToRank::Change(Request {
-                    kept: <_>::default(),
-                    id,
-                    acked,
-                    caller: Caller::root(),
-                    change,
-                    released,
-                    proviso: <_>::default(),
-                }),
-            );
-            rig.run(500);
-        }
-        assert_eq!(inodes(&rig), 2);
-        let purged_after = (0..90).step_by(3).find(|_| {
-            for told in rig.told.remove(&honest).unwrap_or_default() {
-                if let ToClient::Census(census) = told {
-                    rig.say(honest, ToRank::Holding { census, open: vec![] });
-                }
-            }
-            for conn in [honest, deaf] {
-                rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
-            }
-            rig.run(3000);
-            inodes(&rig) == 1
-        });
-        assert!(
-            purged_after.is_some_and(|seconds| expected_seconds.contains(&seconds)),
-            "{purged_after:?} s"
-        );
-    }
-    assert!(rig.is_welcome(deaf));
 }
 
 #[test]

@@ -142,8 +142,19 @@ impl Rig {
 
     /// A new session's connection, short of its `Ready`.
     pub fn greet(&mut self, rank: RankId, epoch: Epoch) -> Conn {
-        let conn = self.accept(Role::Client);
-        let (token, client) = (SessionToken(self.accepted.into()), self.accepted);
+        self.greet_as(self.accepted + 1, rank, epoch)
+    }
+
+    /// A new connection for the session that began on this one, at rank 0 and epoch 1.
+    pub fn rejoin(&mut self, first: Conn) -> Conn {
+        let Conn::Accepted(client) = first else { panic!("it is no client's") };
+        let conn = self.greet_as(client, 0, 1);
+        self.say(conn, ToRank::Ready);
+        conn
+    }
+
+    fn greet_as(&mut self, client: u64, rank: RankId, epoch: Epoch) -> Conn {
+        let (conn, token) = (self.accept(Role::Client), SessionToken(client.into()));
         self.say(
             conn,
             ToRank::Hello(Hello {

@@ -20,6 +20,7 @@ on_the_local_store!(
     an_import_that_loses_its_holder_leaves_nothing,
     a_successor_finishes_an_import_that_was_taken_in,
     a_tree_whose_name_was_taken_gets_another,
+    a_tree_whose_parent_went_is_kept_from_others,
     a_slow_listing_is_not_blamed_on_a_rank,
 );
 
@@ -109,8 +110,12 @@ async fn bad_input_is_named_and_changes_nothing(harness: &mut Harness) {
 }
 
 fn start_import(harness: &Harness, source: &str) -> Child {
+    start_import_to(harness, "/new", source)
+}
+
+fn start_import_to(harness: &Harness, path: &str, source: &str) -> Child {
     let mut command = Command::new(BINARY);
-    command.args(["import", "/new"]).args(source.split(' ')).env("RANKFS_CLUSTER", harness.dir());
+    command.args(["import", path]).args(source.split(' ')).env("RANKFS_CLUSTER", harness.dir());
     command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
 }
 
@@ -151,6 +156,21 @@ async fn a_tree_whose_name_was_taken_gets_another(harness: &mut Harness) {
     importer.stdin.as_mut().unwrap().write_all((record("d", "") + &files).as_bytes()).unwrap();
     harness.run("fs touch /new");
     assert!(complaint(importer).contains("so it is \"imported-"));
+    assert!(harness.run("check").starts_with("20003 inodes checked"));
+}
+
+async fn a_tree_whose_parent_went_is_kept_from_others(harness: &mut Harness) {
+    harness.run("fs mkdir /private");
+    let mut importer = start_import_to(harness, "/private/cohort", "--listing -");
+    let files: String = (0..20_000).map(|file| record("f", &file.to_string())).collect();
+    importer.stdin.as_mut().unwrap().write_all((record("d", "") + &files).as_bytes()).unwrap();
+    harness.run("seal /private");
+    assert!(complaint(importer).contains("in the root"));
+    let names = harness.run("fs ls /");
+    let name = names.split_whitespace().find(|name| name.starts_with("imported-")).expect(&names);
+    let top = harness.client().await.stat(format!("/{name}")).await.unwrap().core;
+    assert_eq!((top.uid, top.mode), (0, 0o700));
+    harness.refuses("import /private/cohort --generate 5", "sealed tree");
     assert!(harness.run("check").starts_with("20003 inodes checked"));
 }
 

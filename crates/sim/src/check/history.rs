@@ -192,6 +192,11 @@ impl History {
             || (has_retired && self.untold.contains(&(client, session.rank)))
     }
 
+    pub fn was_evicted_since(&self, client: ClientId, tick: u64) -> bool {
+        let mut by_rank = self.just_evictions.range((client, 0)..=(client, RankId::MAX));
+        by_rank.any(|(_, ticks)| ticks.last().is_some_and(|&last| last >= tick))
+    }
+
     pub fn was_ever_evicted(&self, client: ClientId) -> bool {
         self.just_evictions.range((client, 0)..=(client, RankId::MAX)).next().is_some()
     }

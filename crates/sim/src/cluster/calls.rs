@@ -14,7 +14,7 @@ use rankfs_proto::{
 
 use super::Cluster;
 use crate::{
-    check::history::{CallId, ClientId},
+    check::history::{CallId, ClientId, Record},
     dice::{millis, seconds},
     promise,
 };
@@ -45,6 +45,18 @@ fn file_handle(call: &Call) -> Option<Handle> {
         },
         Call::Sync { .. } | Call::Close { .. } => return None,
     })
+}
+
+/// The inode that this read has shown to be safe from purging, if it was held before.
+fn proven_open(record: &Record) -> Option<Handle> {
+    match (&record.call, record.result()?) {
+        (Call::Read { read: Read::Core { node }, .. }, Ok(_)) => Some(*node),
+        (
+            Call::Read { read: Read::GetAttr { .. }, .. },
+            Ok(Value::Attr(attr @ Attr { counts: Counts { links: 1.., .. }, .. })),
+        ) => Some(attr.handle),
+        _ => None,
+    }
 }
 
 /// The directory that gains a name, which may be what is stale.
@@ -109,22 +121,29 @@ impl Cluster {
         }
     }
 
-    /// Opens a file as a mount does: holds it, then reads its attributes. Pass the answer to `opened`.
+    /// Holds a file, then reads its attributes. Pass the answer to `opened`.
     pub fn begin_open(&mut self, client: ClientId, caller: Caller, node: Handle) -> CallId {
-        self.world.note(self.clients[client], format_args!("holds {:?}", node.ino));
-        self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.hold(node.ino));
+        self.hold(client, node.ino);
         self.submit(client, Call::Read { caller, read: Read::GetAttr { node } })
     }
 
-    /// If the file still had a name, the handle that this returns must stay usable until `close`.
+    /// The same as a mount does it, which opens a file even if that has lost its last name.
+    pub fn begin_open_by_core(&mut self, client: ClientId, caller: Caller, node: Handle) -> CallId {
+        self.hold(client, node.ino);
+        self.submit(client, Call::Read { caller, read: Read::Core { node } })
+    }
+
+    fn hold(&mut self, client: ClientId, ino: Ino) {
+        self.world.note(self.clients[client], format_args!("holds {ino:?}"));
+        self.world.with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.hold(ino));
+    }
+
+    /// The handle that this returns must stay usable until `close`.
     pub fn opened(&mut self, call: CallId) -> Option<Handle> {
         let record = &self.history.records[call];
-        let Some(Ok(Value::Attr(attr @ Attr { counts: Counts { links: 1.., .. }, .. }))) = record.result()
-        else {
-            return None;
-        };
-        self.open.insert((record.client, attr.handle), self.history.records.len());
-        Some(attr.handle)
+        let handle = proven_open(record)?;
+        self.open.insert((record.client, handle), (self.history.records.len(), record.began.tick));
+        Some(handle)
     }
 
     pub fn close(&mut self, client: ClientId, ino: Ino) {
@@ -151,8 +170,8 @@ impl Cluster {
         }
     }
 
-    /// An open file's handle and blocks must last.
-    fn check_handle(&self, client: ClientId, id: CallId) {
+    /// An open file's handle and blocks must last, unless its client has been evicted since it last saw that they had.
+    fn check_handle(&mut self, client: ClientId, id: CallId) {
         let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
         let Some(file) = file_handle(&record.call) else { return };
         let deleted =
@@ -162,12 +181,19 @@ impl Cluster {
             || record.result() == Some(&Err(Errno::Stale.into()));
         let purged =
             matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
-        let is_open = |handle| self.open.get(&(client, handle)).is_some_and(|&since| since <= id);
-        if is_open(file)
-            && second_handle(&record.call).is_none_or(is_open)
-            && !self.history.was_ever_evicted(client)
-        {
+        let is_open = |handle| {
+            let open = self.open.get(&(client, handle));
+            open.is_some_and(|&(first_call, tick)| {
+                first_call <= id && !self.history.was_evicted_since(client, tick)
+            })
+        };
+        if is_open(file) && second_handle(&record.call).is_none_or(is_open) {
             promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
+        }
+        if let Some((first_call, tick)) = proven_open(record).and_then(|_| self.open.get_mut(&(client, file)))
+            && *first_call <= id
+        {
+            *tick = record.began.tick.max(*tick);
         }
     }
 

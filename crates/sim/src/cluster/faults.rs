@@ -10,6 +10,7 @@ use rankfs_store::{Guard, Store};
 
 use super::Cluster;
 use crate::{
+    check::history::CallId,
     dice::seconds,
     world::{NodeId, Objects, STORE},
 };
@@ -79,8 +80,8 @@ pub struct Faults {
     active: BTreeMap<FaultId, Fault>,
     harm: BTreeMap<NodeId, ActiveFault>,
     last_lifted: Instant,
-    /// An administrator asked for these clients' evictions.
-    pub(super) expelled: Vec<(NodeId, RankId)>,
+    /// An administrator asked for these clients' evictions, by these calls, or a script excused them.
+    pub(super) expelled: Vec<(NodeId, RankId, Option<CallId>)>,
     /// What each rotten object holds, and should hold.
     rotten: BTreeMap<FaultId, (Vec<u8>, Vec<u8>)>,
     /// What each object was before it went back.
@@ -281,8 +282,19 @@ impl Cluster {
         let absent = |harm: &ActiveFault| {
             harm.before + if harm.faults > 0 { now - harm.since } else { Duration::ZERO }
         };
-        let expelled = |&(node, from): &(NodeId, RankId)| {
-            node == client && self.map().resolve(from) == self.map().resolve(rank)
+        // An order cannot touch a session that began after its answer.
+        let is_spent = |from, order: CallId| {
+            self.history.records[order].reply.as_ref().is_some_and(|(answered, _)| {
+                let mut told = self.history.evictions.iter();
+                told.any(|&(who, ended, tick)| {
+                    (self.clients[who], ended.rank) == (client, from) && tick > answered.tick
+                })
+            })
+        };
+        let expelled = |&(node, from, order): &(NodeId, RankId, Option<CallId>)| {
+            node == client
+                && self.map().resolve(from) == self.map().resolve(rank)
+                && order.is_none_or(|order| !is_spent(from, order))
         };
         (!self.faults.is_calm(now) && harm.is_some_and(|harm| absent(harm) > CLIENT_GRACE))
             || self.faults.expelled.iter().any(expelled)

@@ -91,7 +91,8 @@ pub struct Cluster {
     faults: Faults,
     holders: Holders,
     /// Files that a client is known to have open, with the first call since.
-    open: BTreeMap<(ClientId, Handle), CallId>,
+    /// With the tick at which each was last shown to be there.
+    open: BTreeMap<(ClientId, Handle), (CallId, u64)>,
 }
 
 impl Cluster {
@@ -234,7 +235,7 @@ impl Cluster {
     /// Has the first client ask a rank to evict this one.
     pub fn expel(&mut self, node: NodeId, rank: RankId) {
         if let Some(client) = self.client_id(node) {
-            self.faults.expelled.push((node, rank));
+            self.faults.expelled.push((node, rank, Some(self.history.records.len())));
             let read =
                 Read::Raw { rank, query: Query::Manage(Manage::Evict { client, up_to_session: u64::MAX }) };
             self.submit(0, Call::Read { caller: Caller::root(), read });
@@ -243,7 +244,7 @@ impl Cluster {
 
     /// For a script whose harm to the store must cost the client its session.
     pub fn excuse_eviction(&mut self, client: ClientId, rank: RankId) {
-        self.faults.expelled.push((self.clients[client], rank));
+        self.faults.expelled.push((self.clients[client], rank, None));
     }
 
     /// Asks a server to exit, as an upgrade would.

@@ -353,7 +353,12 @@ impl Client {
             cluster.close(id, self.open.remove(index).ino);
         }
         self.opening = true;
-        State::Calling(cluster.begin_open(id, Caller::root(), file), Purpose::Open(file))
+        let open = if cluster.history.records.len().is_multiple_of(2) {
+            Cluster::begin_open
+        } else {
+            Cluster::begin_open_by_core
+        };
+        State::Calling(open(cluster, id, Caller::root(), file), Purpose::Open(file))
     }
 
     fn opened(&mut self, cluster: &mut Cluster, call: CallId, file: Handle) {

@@ -1,6 +1,11 @@
 //! Runs the client library's own walk of a tree, on one of the simulator's clients.
 
-use std::{cell::RefCell, mem, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    mem,
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::{FutureExt, channel::oneshot, future::LocalBoxFuture};
 use rankfs_client::{
@@ -23,6 +28,7 @@ struct Wishes {
     calls: RefCell<Vec<(Call, Answer)>>,
     sleeps: RefCell<Vec<(Duration, oneshot::Sender<()>)>>,
     ranks: RefCell<Vec<RankId>>,
+    is_any_draining: Cell<bool>,
 }
 
 impl Calls for Wishes {
@@ -40,6 +46,10 @@ impl Calls for Wishes {
 
     fn ranks(&self) -> Vec<RankId> {
         self.ranks.borrow().clone()
+    }
+
+    fn is_any_draining(&self) -> bool {
+        self.is_any_draining.get()
     }
 }
 
@@ -78,6 +88,7 @@ impl Sealer {
                 _ = answer.send(result(call).cloned().expect("it was answered"));
             }
             self.wishes.ranks.replace(cluster.live_ranks());
+            self.wishes.is_any_draining.set(cluster.map().living().ne(cluster.map().serving()));
             if let Some(result) = (&mut self.walk).now_or_never() {
                 return Some(result);
             }

@@ -10,8 +10,8 @@ use rankfs_sim::{
 };
 
 use crate::{
-    absent_clients, bounds, cache_leases, cross_rank, exactly_once, fencing, garbage, shared_directories,
-    snapshots, store_limits, witnesses,
+    absent_clients, bounds, cache_leases, censuses, cross_rank, exactly_once, fencing, garbage,
+    shared_directories, snapshots, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -82,6 +82,14 @@ fn eager_safe() {
 #[test]
 fn no_replay() {
     is_noticed(Breach::NoReplay, absent_clients::return_at_40_seconds);
+}
+
+#[test]
+fn stale_census() {
+    is_noticed_by_script(
+        Breach::StaleCensus,
+        censuses::a_file_that_is_opened_after_its_client_has_answered_the_census_stays,
+    );
 }
 
 #[test]

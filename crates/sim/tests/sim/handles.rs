@@ -43,7 +43,7 @@ fn a_link_that_waits_long_still_finds_a_file_that_has_moved() {
     scene.end();
 }
 
-fn stays_open(mut scene: Scene, file: Handle) {
+pub fn stays_open(mut scene: Scene, file: Handle) {
     scene.run_for(seconds(30));
     scene.promptly(A, chmod(file, 0o600), seconds(1));
     scene.end();
@@ -148,7 +148,7 @@ fn a_census_from_before_a_drain_does_not_purge_an_inherited_stub() {
     stays_open(scene, file);
 }
 
-fn retire(scene: &mut Scene, rank: RankId, heir: RankId) {
+pub fn retire(scene: &mut Scene, rank: RankId, heir: RankId) {
     scene.order(Action::Drain { rank, heir });
     scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&rank));
 }

@@ -8,10 +8,11 @@ use rankfs_client::{
 use rankfs_proto::{
     Attr, Caller, Errno, Handle, Identity, Ino, Kind, Name, Role,
     control::Action,
+    lock::{FileLock, LockFamily, LockMode},
     ops::{Answer, Change, Outcome, Query, SetAttr, Write, WriteKind, XattrMode},
-    seal::{Seal, SealId, SealStep},
+    seal::{MAX_WRITERS, Seal, SealId, SealStep},
 };
-use rankfs_rank::Limits;
+use rankfs_rank::{Limits, server::Server};
 use rankfs_sim::{
     check::{
         history::ClientId,
@@ -550,4 +551,115 @@ fn a_permanent_directory_keeps_its_name_owner_and_mode_and_nothing_else() {
     scene.by(B).make(tree.top, "new", Kind::File);
     seal(&mut scene, A, Caller::root(), tree.lib).unwrap();
     assert_eq!(end(scene), 1);
+}
+
+#[test]
+fn a_writer_is_found_among_more_files_than_fit_in_one_answer() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.dirs[1];
+    let top = scene.by(A).make(dir, "top", Kind::Directory);
+    let file = scene.by(B).make(top, "file", Kind::File);
+    let others = (1..).take(MAX_WRITERS + 1).map(|before| Ino(top.ino.0 - before));
+    let node = scene.clients[B];
+    scene.world.with(node, |machine: &mut ClientMachine, _, _| {
+        others.chain([file.ino]).for_each(|ino| machine.begin_writing(ino))
+    });
+    assert_eq!(seal(&mut scene, A, Caller::root(), top), Err(SealError::OpenForWriting("./file".into())));
+}
+
+#[test]
+fn the_owner_of_a_top_cannot_remove_what_root_has_sealed() {
+    let (mut scene, tree) = scene_with_tree();
+    let dir = scene.dirs[0];
+    scene.by(A).change(chown(tree.top, 7));
+    seal(&mut scene, A, Caller::root(), tree.top).unwrap();
+    assert_eq!(change_as(&mut scene, A, user(7), remove(dir, "env")), REFUSED);
+    assert_eq!(end(scene), 1);
+}
+
+#[test]
+fn a_strangers_empty_change_leaves_a_seal_to_be_published() {
+    let (mut scene, tree) = scene_with_tree();
+    let (seal, nothing) =
+        (mark_all(&mut scene, &tree), Change::SetAttr { node: tree.file, set: SetAttr::default() });
+    assert!(matches!(change_as(&mut scene, B, user(7), nothing.clone()), Outcome::Node(_)));
+    assert_eq!(scene.by(A).change(step(tree.top, SealStep::Publish(seal))), Outcome::Done);
+    assert_eq!(change_as(&mut scene, B, user(7), nothing), REFUSED);
+    assert_eq!(end(scene), 1);
+}
+
+#[test]
+fn a_credential_reaches_its_path_inside_a_sealed_tree_and_nothing_else() {
+    let (mut scene, tree) = scene_with_tree();
+    seal(&mut scene, A, Caller::root(), tree.top).unwrap();
+    let confined = |scene: &mut Scene, name: &str| {
+        let path = Some(format!("/d0/env/{name}"));
+        scene.add_client_as(Identity { path, ..Identity::unrestricted(Role::Client, name) }, 1000)
+    };
+    let (tenant, of_a_file) = (confined(&mut scene, "lib"), confined(&mut scene, "shared"));
+    assert!(sealed_lookup(&mut scene, tenant, tree.top, "lib").is_ok());
+    assert!(sealed_lookup(&mut scene, tenant, tree.lib, "file").is_ok());
+    for client in [tenant, of_a_file] {
+        assert_eq!(sealed_lookup(&mut scene, client, tree.top, "shared"), Err(Errno::Denied));
+    }
+}
+
+#[test]
+fn a_sealed_name_does_not_wait_for_a_rank_that_has_only_its_neighbour() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let (top, linked) =
+        (scene.by(A).make(d0, "top", Kind::Directory), scene.by(A).make(d1, "linked", Kind::File));
+    scene.by(A).make(top, "own", Kind::File);
+    scene.by(A).change(link(linked, top, "linked"));
+    seal(&mut scene, A, Caller::root(), top).unwrap();
+    scene.kill(1);
+    assert!(sealed_lookup(&mut scene, B, top, "own").is_ok());
+    let listed = scene.by(B).read(Read::SealedList { dir: top, after: Name::default() });
+    assert!(matches!(listed, Ok(Value::Page(page)) if page.entries.len() == 2));
+}
+
+#[test]
+fn a_rank_says_whom_a_seal_waits_for() {
+    let (mut scene, tree) = scene_with_tree();
+    scene.exists(C, tree.top, "opens a session");
+    scene.cut_off(C);
+    let (began, mut is_reported) = (scene.now(), false);
+    let sealed = seal_watched(&mut scene, Sealer::new(A, Caller::root(), tree.top), |scene| {
+        if !is_reported && scene.now() - began < seconds(15) {
+            let holder = scene.world.machine::<Server>(scene.server(0)).and_then(Server::rank);
+            is_reported =
+                holder.unwrap().status().waiting_for.iter().any(|it| it.contains("no tree is sealed"));
+        }
+    });
+    assert!(sealed.is_ok() && is_reported);
+}
+
+/// `B` is not at the heir when that takes its census, and has left the drained rank when that one does.
+#[test]
+fn a_writer_is_found_although_it_changes_ranks_between_their_censuses() {
+    let mut scene = Scene::new(3, 0);
+    let dir = scene.dirs[1];
+    let top = scene.by(A).make(dir, "top", Kind::Directory);
+    let file = scene.by(B).make(top, "file", Kind::File);
+    scene.by(B).open(file);
+    let (writer, sealer, drained, heir) =
+        (scene.clients[B], scene.clients[A], scene.server(1), scene.server(2));
+    scene.world.with(writer, |machine: &mut ClientMachine, _, _| machine.begin_writing(file.ino));
+    let mode = LockMode::Shared;
+    let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+    scene.by(C).open(file);
+    scene.by(C).change(Change::Lock { file, lock });
+    let writer_stays = scene.block(writer, &[heir]);
+    scene.order(Action::Drain { rank: 1, heir: 2 });
+    scene.run_for(seconds(10));
+    let top = scene.by(A).await_move(top, 2);
+    let sealer_waits = scene.block(sealer, &[drained]);
+    let mut lifts = vec![(scene.now() + seconds(25), sealer_waits), (scene.now() + seconds(5), writer_stays)];
+    let sealed = seal_watched(&mut scene, Sealer::new(A, Caller::root(), top), |scene| {
+        if let Some((_, fault)) = lifts.pop_if(|(at, _)| *at <= scene.now()) {
+            scene.lift(fault);
+        }
+    });
+    assert_eq!(sealed, Err(SealError::OpenForWriting("./file".into())));
 }

@@ -126,12 +126,16 @@ impl Table {
         }
         for &resource in resources {
             released.append(&mut self.make_way(resource));
-            self.remove(resource);
-            if answers_due {
-                self.invalidations.invalidate(resource);
-            }
+            self.forget(resource, answers_due);
         }
         released
+    }
+
+    pub fn forget(&mut self, resource: Resource, answers_due: bool) {
+        self.remove(resource);
+        if answers_due {
+            self.invalidations.invalidate(resource);
+        }
     }
 
     /// The capabilities to claim on a new connection.

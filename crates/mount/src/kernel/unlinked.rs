@@ -1,0 +1,42 @@
+//! Inodes that have lost their last name, and that the kernel still has.
+//!
+//! It may be using one that it has not opened here: as the source of a bind mount, or through an `O_PATH` descriptor.
+//! It does not say which, but it can be asked to forget those that it is not using. So an inode is kept from being
+//! purged for as long as the kernel has it, and at each census the kernel is asked to forget it.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use rankfs_proto::{Ino, Kind};
+
+use super::Kernel;
+
+/// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
+#[derive(Default)]
+pub(super) struct CannotForget(Arc<AtomicBool>);
+
+impl Kernel {
+    /// Those of these unlinked inodes that must stay for now. Nothing can be done with a removed directory, so none need.
+    pub fn unlinked_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
+        let cannot_forget = self.cannot_forget.0.clone();
+        let Some(notifier) = self.notifier.get().filter(|_| !cannot_forget.load(Relaxed)).cloned() else {
+            return Vec::new();
+        };
+        let is_known = |&ino: &Ino| {
+            self.inodes
+                .with(self.id(ino), |known| known.attr.core.kind != Kind::Directory && known.tree.is_none())
+        };
+        let known: Vec<_> = unlinked.filter(is_known).collect();
+        let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
+        if !ids.is_empty() {
+            crate::readers::spawn_blocking(move || {
+                let is_refused =
+                    notifier.prune(&ids).is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL));
+                cannot_forget.fetch_or(is_refused, Relaxed);
+            });
+        }
+        known
+    }
+}

@@ -1,0 +1,133 @@
+//! Whom a census waits for, and for how long.
+
+use std::collections::BTreeSet;
+
+use rankfs_proto::{
+    Caller, Handle, Ino, Kind, Name,
+    machine::Conn,
+    ops::{Change, NewNode, Query},
+    session::{Acked, MAX_CANDIDATES, Request, ToClient, ToRank},
+};
+use rankfs_store::MemoryStore;
+
+use crate::rig::Rig;
+
+fn inodes(rig: &Rig) -> u64 {
+    rig.beacons.last().unwrap().status.as_ref().unwrap().counters.inodes
+}
+
+/// Makes files and removes them, with the requests from `2 * first` on.
+fn make_orphans(rig: &mut Rig, conn: Conn, first: u64, count: u64) {
+    let (dir, name) = (Handle::ROOT, Name::new("f"));
+    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
+    let changes = [Change::Make { dir, name: name.clone(), node }, Change::unlink(dir, name)];
+    for (id, change) in (2 * first..2 * (first + count)).zip(changes.into_iter().cycle()) {
+        let (acked, caller) = (Acked { below: id, except: vec![] }, Caller::root());
+        let (released, kept, proviso) = Default::default();
+        rig.say(conn, ToRank::Change(Request { id, acked, caller, change, released, kept, proviso }));
+        while !rig.told[&conn]
+            .iter()
+            .rev()
+            .take(3)
+            .any(|told| matches!(*told, ToClient::Reply { id: it, .. } if it == id))
+        {
+            rig.run(1);
+        }
+    }
+    rig.run(1000);
+}
+
+/// Returns how many questions there were.
+fn answer(rig: &mut Rig, conn: Conn, is_held: impl Fn(Ino) -> bool) -> usize {
+    let (mut questions, mut open) = (0, Vec::new());
+    for told in rig.told.remove(&conn).unwrap_or_default() {
+        match told {
+            ToClient::Candidates(candidates) => {
+                open = candidates.iter().filter(|&ino| is_held(ino)).collect()
+            }
+            ToClient::Census(census) => {
+                rig.say(conn, ToRank::Holding { census, open: open.clone() });
+                questions += 1;
+            }
+            _ => {}
+        }
+    }
+    questions
+}
+
+fn renew(rig: &mut Rig, conn: Conn) {
+    rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
+}
+
+#[test]
+fn a_client_that_keeps_in_touch_and_ignores_the_census_is_evicted_and_holds_up_the_purge_only_once() {
+    for rejoins in [false, true] {
+        let mut rig = Rig::holder(&MemoryStore::new());
+        let (honest, first) = (rig.join(0, 1), rig.join(0, 1));
+        let mut deaf = first;
+        rig.run(100);
+        for (round, expected_seconds) in (0..).zip([45..66, 0..18]) {
+            make_orphans(&mut rig, honest, round, 1);
+            assert_eq!(inodes(&rig), 2);
+            let purged_after = (0..90).step_by(3).find(|second| {
+                answer(&mut rig, honest, |_| false);
+                if rejoins && second % 21 == 0 {
+                    deaf = rig.rejoin(first);
+                }
+                [honest, deaf].into_iter().for_each(|conn| renew(&mut rig, conn));
+                rig.run(3000);
+                inodes(&rig) == 1
+            });
+            assert!(
+                purged_after.is_some_and(|seconds| expected_seconds.contains(&seconds)),
+                "{purged_after:?} s"
+            );
+        }
+        let back = rig.rejoin(first);
+        rig.run(100);
+        assert!(matches!(rig.told[&back][..], [ToClient::Evicted { .. }]));
+        assert!(!rig.closed.contains(&honest));
+    }
+}
+
+#[test]
+fn a_question_does_not_wait_behind_an_answer_that_waits_for_the_store() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let conn = rig.join(0, 1);
+    rig.run(100);
+    make_orphans(&mut rig, conn, 0, 1);
+    while rig.now.instant.0 < 5_500_000_000 {
+        rig.run(100);
+    }
+    rig.stalled = true;
+    rig.run(1000);
+    assert_eq!(answer(&mut rig, conn, |_| true), 0);
+    let query = Query::GetAttr { node: Ino::ROOT, counts: true };
+    rig.say(conn, ToRank::Query { id: 1, caller: Caller::root(), query, snapshot: None });
+    rig.run(4000);
+    assert!(!rig.told[&conn].iter().any(|told| matches!(told, ToClient::Answer { .. })));
+    assert_eq!(answer(&mut rig, conn, |_| true), 1);
+}
+
+#[test]
+fn many_candidates_are_named_in_parts_and_those_that_are_held_stay() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (conn, count) = (rig.join(0, 1), 2 * MAX_CANDIDATES as u64 + 100);
+    rig.run(100);
+    make_orphans(&mut rig, conn, 0, count);
+    assert_eq!(inodes(&rig), 1 + count);
+    let (mut held, mut largest) = (BTreeSet::new(), 0);
+    for _ in 0..60 {
+        for told in rig.told.get(&conn).into_iter().flatten() {
+            if let ToClient::Candidates(candidates) = told {
+                largest = largest.max(candidates.iter().count());
+                held.extend(candidates.iter().filter(|ino| ino.0 % 1000 == 0));
+            }
+        }
+        answer(&mut rig, conn, |ino| held.contains(&ino));
+        renew(&mut rig, conn);
+        rig.run(500);
+    }
+    assert!(held.len() >= 8 && largest == MAX_CANDIDATES);
+    assert_eq!(inodes(&rig), 1 + held.len() as u64);
+}

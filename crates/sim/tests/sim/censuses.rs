@@ -1,0 +1,114 @@
+//! A purge rests on proof that nobody holds the file, and nothing keeps a purge or a drain from ending.
+
+use rankfs_client::machine::{Read, Value};
+use rankfs_proto::{
+    Caller, Errno, Handle, Kind,
+    control::Action,
+    lock::{FileLock, LockFamily, LockMode},
+    ops::Change,
+};
+use rankfs_sim::dice::{millis, seconds};
+
+use crate::{
+    handles::{retire, stays_open},
+    scene::*,
+};
+
+fn is_purged(scene: &mut Scene, file: Handle) -> bool {
+    scene.by(B).read(Read::GetAttr { node: file }) == Err(Errno::Stale.into())
+}
+
+/// `A` has answered the census, which waits for `C`. It has the file cached from before, and has looked at it since.
+#[test]
+pub fn a_file_that_is_opened_after_its_client_has_answered_the_census_stays() {
+    for looks_again in [false, true] {
+        let mut scene = Scene::new(1, 0);
+        let dir = scene.dirs[0];
+        let file = scene.by(B).make(dir, "f", Kind::File);
+        for client in [C, A, A, A] {
+            scene.by(client).read(Read::Core { node: file }).unwrap();
+            scene.run_for(millis(500));
+        }
+        let slow = scene.cut_off(C);
+        scene.by(B).change(unlink(dir, "f"));
+        scene.run_for(seconds(12));
+        if looks_again {
+            scene.by(A).read(Read::GetAttr { node: file }).unwrap();
+        }
+        scene.exists(A, Handle::ROOT, "renews the lease");
+        let open = scene.begin_open_by_core(A, Caller::root(), file);
+        scene.finish(open);
+        assert_eq!(scene.opened(open), Some(file));
+        scene.lift(slow);
+        stays_open(scene, file);
+    }
+}
+
+/// The heir's census began before `A` came to it, and ends only after the rank that had `A`'s stub has retired.
+#[test]
+fn a_census_from_before_a_drain_does_not_purge_a_file_that_was_opened_at_the_drained_rank() {
+    let mut scene = Scene::new(3, 0);
+    let [_, d1, d2] = scene.dirs[..] else { unreachable!() };
+    let file = scene.by(B).make(d1, "f", Kind::File);
+    let file = scene.by(A).open(file);
+    scene.by(B).change(rename((d1, "f"), (d2, "f")));
+    scene.exists(C, d2, "opens a session");
+    let slow = scene.cut_off(C);
+    scene.by(B).change(unlink(d2, "f"));
+    scene.run_for(seconds(10));
+    retire(&mut scene, 1, 2);
+    scene.lift(slow);
+    stays_open(scene, file);
+}
+
+#[test]
+fn a_client_that_missed_a_drain_holds_its_files_at_the_heir() {
+    let mut scene = Scene::new(3, 0);
+    let dir = scene.dirs[1];
+    let file = scene.by(B).make(dir, "f", Kind::File);
+    scene.exists(A, Handle::ROOT, "opens a session");
+    let file = scene.by(A).open(file);
+    let away = scene.cut_off(A);
+    scene.order(Action::Drain { rank: 1, heir: 2 });
+    scene.expect("the rank retires", seconds(90), |cluster| !cluster.live_ranks().contains(&1));
+    scene.lift(away);
+    scene.run_for(seconds(40));
+    scene.by(B).change(unlink(dir, "f"));
+    scene.run_for(seconds(30));
+    assert!(!is_purged(&mut scene, file));
+    stays_open(scene, file);
+}
+
+#[test]
+fn an_heir_purges_while_the_drain_waits_for_a_lock() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let locked = scene.by(A).make(d1, "lock", Kind::File);
+    let mode = LockMode::Exclusive;
+    let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+    scene.by(A).open(locked);
+    scene.by(A).change(Change::Lock { file: locked, lock });
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    let file = scene.by(B).make(d0, "f", Kind::File);
+    scene.by(B).change(unlink(d0, "f"));
+    scene.run_for(seconds(20));
+    assert!(scene.live_ranks().contains(&1) && is_purged(&mut scene, file));
+    // The drained rank still sends others on.
+    assert!(matches!(scene.by(C).read(Read::GetAttr { node: locked }), Ok(Value::Attr(_))));
+    scene.by(A).change(Change::Lock { file: locked, lock: FileLock { mode: LockMode::Unlock, ..lock } });
+    scene.expect("the rank retires", seconds(20), |cluster| !cluster.live_ranks().contains(&1));
+    scene.end();
+}
+
+#[test]
+fn a_drain_ends_although_readers_keep_coming() {
+    let mut scene = Scene::new(2, 0);
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    let has_retired = (0..2000).any(|turn| {
+        scene.begin_read(turn % 3, Read::Usage);
+        scene.run_for(millis(10));
+        !scene.live_ranks().contains(&1)
+    });
+    assert!(has_retired);
+    scene.end();
+}

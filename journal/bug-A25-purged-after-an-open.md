@@ -1,0 +1,18 @@
+# A25. A file is purged just after it was opened
+
+State: mended
+
+**How it showed.** A node was paused for 13 s, and not evicted. An `open` then succeeded, and the file was purged under it.
+
+**Cause.** An answer to the census stayed good for the whole pass. Only a wait of 4 s stood for the opens that came after it.
+
+**Mend.** The census names its candidates. A client's answer says which it holds, and it drops the cores of them all from its cache. The rank leases none of those cores, and spares any
+that is read, as an open does (`rank/src/coherence/unclaimed.rs`). Each step of the purge looks at that afresh. So every open is either in an answer or seen by the rank, and the wait now only makes it rare for one to fail.
+Two neighbours went with it. A `create` checks its file again if a census came between the reply and the hold. And a client never forgets where a file went while it holds it, since its stub may go.
+
+**Test.** `censuses::a_file_that_is_opened_after_its_client_has_answered_the_census_stays` in the simulator, which `breaches::stale_census` shows to fail without the sparing, and the two cases. The two neighbours have no test of their own.
+
+**Cost.** New messages. Every session is now sent every candidate, at a byte or a few each, where it used to send all that it had open. So the cost grows with deletions times sessions. That was not measured.
+A round takes a million candidates at most.
+
+**What is left.** If a file is made, removed by another node and purged before its maker has read the reply, the `create` fails with ESTALE.

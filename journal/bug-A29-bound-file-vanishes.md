@@ -1,0 +1,15 @@
+# A29. A file that is bound into a container vanishes after it is replaced
+
+State: partly mended
+
+**How it showed.** One file was bound into a container, and another node renamed a new version over it. Twenty seconds later it could not be read.
+
+**Cause.** Only openings held an inode. The kernel uses the source of a bind mount, or an `O_PATH` descriptor, without opening it.
+
+**Mend.** The mount answers the census itself. It claims each candidate that the kernel still has, and asks the kernel to forget those that it is not using (`mount/src/kernel/unlinked.rs`).
+
+**Test.** The case `bound_file_vanishes_after_it_is_replaced`. Only a real kernel shows it.
+
+**Cost.** A file that another node has looked at is freed one round later, which is about 4 s.
+
+**What is left.** Linux before 6.18 cannot be asked to forget an inode, and there the mount behaves as before. Dropping the name instead would hit the file that has it now, and detach what is mounted on that. No such kernel was at hand.

@@ -1,0 +1,13 @@
+# D1. A seal misses a writer with over 16,384 files open
+
+State: mended
+
+**How it showed.** A tree was sealed while a job with 17,000 open files was writing in it. The job lost its bytes.
+
+**Cause.** The client cut its answer to the census of writers at one message's worth.
+
+**Mend.** After a full answer the rank asks for the files that follow. If all clients together claim over 16 million, the seal fails, where the rest used to be dropped.
+
+**Test.** `sealing::a_writer_is_found_among_more_files_than_fit_in_one_answer` in the simulator, and the case.
+
+**Cost.** A new message. A session that claims over four million files is evicted.

@@ -1,0 +1,15 @@
+# D4. A removed tree vanishes under a job that entered it before the seal
+
+State: partly mended
+
+**How it showed.** A job worked in a directory of a tree, which another node sealed and removed. Its files were gone within seconds.
+
+**Cause.** The mount held a top only if a look-up had shown it to be one.
+
+**Mend.** The census names removed trees. A mount whose kernel has such a top, from whenever, holds it until the kernel lets go (`mount/src/sealed/trees.rs`).
+
+**Test.** The case `removed_tree_goes_from_under_a_job`.
+
+**Cost.** A tree that some node had only looked at is freed a round later.
+
+**What is left.** If another node moved the job's directory into the tree, the kernel has it under its old parent, and the top is not held.

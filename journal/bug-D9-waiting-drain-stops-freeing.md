@@ -1,0 +1,15 @@
+# D9. While a drain waits, its heir frees no deleted file
+
+State: mended
+
+**How it showed.** A drain waited for a file lock. A file that was deleted on the heir was never freed.
+
+**Cause.** The heir took no census at all, since files reach it before their clients do.
+
+**Mend.** Such a file is kept by its stub on the drained rank anyway, and [A27](bug-A27-drain-purges-an-open-file.md) covers the moment when that goes. So the heir purges as usual, and keeps only those of its own stubs for which the drained rank has a row.
+
+**Test.** `censuses::an_heir_purges_while_the_drain_waits_for_a_lock` in the simulator, and the case.
+
+**Cost.** During a drain, the purge of a stub at the heir reads a row of the other rank.
+
+**What is left.** A deleted file that was once on the drained rank stays until the drain ends.

@@ -1,0 +1,16 @@
+# H1. Three messages hang a holder and both standbys
+
+State: mended
+
+**How it showed.** A read-only credential answered the census with 400,000 inode numbers that shared a bucket of a hash table.
+
+**Cause.** The hash had no seed, and the answer no bound.
+
+**Mend.** Every hash table of a rank, its ready pages and the database's memtable use `proto::hash`, whose seed is drawn for each process. The rank's crate no longer depends on the unseeded hash.
+The simulator fixes the seed for its own threads. An answer to the census names 4,096 inodes at most, and adds nothing to any table.
+
+**Test.** The test in `proto/src/hash.rs`, and the case.
+
+**Cost.** The memtable hashes each key once more. Not measured.
+
+**What is left.** The row cache and the tables' filters keep their known hash. A collision there costs one miss, and lengthens no chain.

@@ -1,0 +1,13 @@
+# H4. One user's 550,000 open files cut a confined mount off
+
+State: mended
+
+**How it showed.** The mount's connection was closed at every census, and nothing was purged.
+
+**Cause.** The answer listed all that was open, and passed the limit on a message.
+
+**Mend.** The rank names 4,096 candidates at a time, and the answer lists only those: see [A25](bug-A25-purged-after-an-open.md).
+
+**Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's, and the case.
+
+**Cost.** As for A25.
