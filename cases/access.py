@@ -288,7 +288,6 @@ def waiting_connections_fill_a_servers_memory(cluster, a, b):
 
 
 @case("B20")
-@expected_to_fail
 def chattr_deadlocks_with_the_mounts_helper(cluster, a, b):
     """A user opens a file of their own, which then grows on another mount, and asks to set its flags as `chattr` does. That
     should fail at once. The user then moves the file. Another user's rename, elsewhere on the mount, should not wait."""
@@ -363,7 +362,6 @@ def many_open_files_cut_a_confined_mount_off(cluster, a, b):
 
 
 @case("H12")
-@expected_to_fail
 def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
     """On a mount with `-o suid`, a user starts root's set-user-id program, which the user's group may write. While it waits,
     the user overwrites it on another mount, which clears the bit. The new code must not run as root. A local disk says ETXTBSY."""

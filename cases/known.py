@@ -160,7 +160,6 @@ def syncfs_saves_nothing(cluster, a, b):
 
 
 @case("B7")
-@expected_to_fail
 @on(small_data_pool)
 def refused_append_reads_as_zeros(cluster, a, b):
     """A reader has a log open. Then two writers on its mount append, and the full store refuses that. The reader must see no byte that nobody wrote.
@@ -187,7 +186,6 @@ def refused_append_reads_as_zeros(cluster, a, b):
 
 
 @case("B6")
-@expected_to_fail
 def followers_of_a_log_read_zeros(cluster, a, b):
     """One node appends lines to a log, and closes it after each. Three programs on another node follow it, as `tail -f` does. None should read a zero. (journal 105)"""
     (a / "log").write_bytes(b"first line\n")
@@ -211,7 +209,6 @@ def followers_of_a_log_read_zeros(cluster, a, b):
 
 
 @case("B13")
-@expected_to_fail
 @on(own_mounts)
 def moved_mount_reads_wrong_lengths(cluster, a, b):
     """One node grows and shrinks a file. After each change a job on another opens and reads it, while a neighbour there rewrites its first byte.
@@ -239,7 +236,6 @@ def moved_mount_reads_wrong_lengths(cluster, a, b):
 
 
 @case("B11")
-@expected_to_fail
 def appends_by_fdopen_are_torn(cluster, a, b):
     """Two nodes append records of 3,000 bytes to a log, one `write` each, while a monitoring program opens it now and then. They set O_APPEND with fcntl, as
     fdopen(fd, "a") does. Each record should be whole, as it is if they give that flag to open. (compatibility.md)"""
@@ -266,7 +262,6 @@ def appends_by_fdopen_are_torn(cluster, a, b):
 
 
 @case("B16")
-@expected_to_fail
 def overwrite_with_noappend_goes_to_the_end(cluster, a, b):
     """A job has a log open for appending, and another node adds to it. The job then overwrites the header, with RWF_NOAPPEND.
     That should land at its offset, or fail. (compatibility.md)"""

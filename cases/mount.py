@@ -75,7 +75,6 @@ def second_part(b, error):
 
 
 @case("B1")
-@expected_to_fail
 @on(small_store)
 def direct_write_to_a_full_store_truncates(cluster, a, b):
     """Two nodes write different parts of one file, one with O_DIRECT. Its write fails because the store is full. The other's synced part must stay."""
@@ -85,7 +84,6 @@ def direct_write_to_a_full_store_truncates(cluster, a, b):
 
 
 @case("B1")
-@expected_to_fail
 def direct_write_after_an_eviction_truncates(cluster, a, b):
     """The same, but the write fails because its mount was evicted."""
     # Started first, because a child that closed its copy of the descriptor would commit the writes.
@@ -100,7 +98,6 @@ def direct_write_after_an_eviction_truncates(cluster, a, b):
 
 
 @case("B1")
-@expected_to_fail
 def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
     """The same, but the write fails with EFAULT, of which the mount never hears."""
     libc.pwrite(shared_output(a, b), ctypes.c_void_p(4096), ctypes.c_size_t(4096), ctypes.c_int64(0))
@@ -108,7 +105,6 @@ def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
 
 
 @case("B1")
-@expected_to_fail
 def failed_asynchronous_append_truncates(cluster, a, b):
     """With no O_DIRECT: a job appends to a log by io_submit, as it might by io_uring. Another node has appended and synced 32 MiB since the
     job opened it. The job's mount is evicted, so that an append fails. The 32 MiB must stay."""
@@ -124,7 +120,6 @@ def failed_asynchronous_append_truncates(cluster, a, b):
 
 
 @case("B2")
-@expected_to_fail
 def dirty_page_zeroes_anothers_append(cluster, a, b):
     """A job stores one byte in the mapped header of a file of 100 bytes. Another node appends 50 bytes and syncs them. The job's node then
     runs stat. The 50 bytes lie beyond the mapping's end, and must stay."""
@@ -156,7 +151,6 @@ def unlock_leaves_mapped_pages_behind(cluster, a, b):
 
 
 @case("B5")
-@expected_to_fail
 def append_by_flag_overwrites(cluster, a, b):
     """Two nodes append lines in turn with pwritev2 and RWF_APPEND, and sync each. All six must be there, or the calls must fail."""
     files, kept = [(b"a", create(a / "f")), (b"b", create(b / "f"))], []
@@ -169,7 +163,6 @@ def append_by_flag_overwrites(cluster, a, b):
 
 
 @case("B10")
-@expected_to_fail
 def contents_change_and_times_do_not(cluster, a, b):
     """A job overwrites 512 places of a file and closes it, while another node runs `rsync` on it again and again. Whatever was read with
     the final size, mtime and ctime, before and after, must be the final contents."""
@@ -201,7 +194,6 @@ def contents_change_and_times_do_not(cluster, a, b):
 
 
 @case("B11")
-@expected_to_fail
 def append_set_by_fcntl_is_read_in_the_wrong_place(cluster, a, b):
     """A log gets O_APPEND by fcntl, as from fdopen(fd, "a") or GNU make. Another node appends two pages, and then this one does.
     A reader that was open here all along must read the log as it is."""
@@ -214,7 +206,6 @@ def append_set_by_fcntl_is_read_in_the_wrong_place(cluster, a, b):
 
 
 @case("B15")
-@expected_to_fail
 def asynchronous_read_misses_its_own_mounts_append(cluster, a, b):
     """Another node appends 100 bytes to a log, and then this one appends 10. Both sync. A reader here that uses io_submit must get all 110."""
     ours, reader = os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), os.open(a / "f", os.O_RDONLY)
@@ -225,7 +216,6 @@ def asynchronous_read_misses_its_own_mounts_append(cluster, a, b):
 
 
 @case("B6")
-@expected_to_fail
 def direct_follower_of_a_log_reads_zeros(cluster, a, b):
     """One node appends lines to a log, and eight programs follow it on another with O_DIRECT, which docs/compatibility.md calls safe.
     They share two cores, as on a busy node. None may read a byte that was never written."""
@@ -270,7 +260,6 @@ def seekdir_skips_names(cluster, a, b):
 
 
 @case("B17")
-@expected_to_fail
 def mapped_store_undoes_a_later_utime(cluster, a, b):
     """A program stores through a mapping, sets the file's mtime, and closes it. The time must stay."""
     (a / "f").write_bytes(b"-")
@@ -284,7 +273,6 @@ def mapped_store_undoes_a_later_utime(cluster, a, b):
 
 
 @case("B18")
-@expected_to_fail
 def exchange_publishes_an_empty_file(cluster, a, b):
     """A file that is written and still open is swapped into place by renameat2(old, new, RENAME_EXCHANGE). Another node must see its contents."""
     (a / "published").write_bytes(b"old")
@@ -295,7 +283,6 @@ def exchange_publishes_an_empty_file(cluster, a, b):
 
 
 @case("B16")
-@expected_to_fail
 def noappend_after_fallocate_is_appended(cluster, a, b):
     """With one mount only: a file that is open with O_APPEND is extended to 100 bytes by fallocate, and then written at offset 10 with RWF_NOAPPEND."""
     file = os.open(a / "f", os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o644)
@@ -446,7 +433,6 @@ def lock_wait_misses_its_signal(cluster, a, b):
 
 
 @case("B12")
-@expected_to_fail
 def append_under_a_mebibyte_is_torn(cluster, a, b):
     """Two nodes append records of 1,047,576 bytes with one write each, and then of 30,000 bytes with one writev each, while the log is read. No record may be torn."""
     view, torn = {byte: memoryview(aligned(byte, 2 * MIB)) for byte in (b"a", b"b")}, []
@@ -476,7 +462,6 @@ def append_under_a_mebibyte_is_torn(cluster, a, b):
 
 
 @case("B4")
-@expected_to_fail
 def mapped_page_undoes_a_write_beside_it(cluster, a, b):
     """On one mount, one process stores into a mapped page while another writes other bytes of it. Somebody has the file open for appending."""
     (a / "f").write_bytes(bytes(4096))

@@ -49,7 +49,6 @@ def followers_get_zeros(reading, *writing):
 
 
 @case("B6")
-@expected_to_fail
 def tail_of_a_log_reads_zeros(cluster, a, b):
     """One mount appends lines to a log. On another, two processes follow it as `tail -f` does. Nothing fails. No read should show a zero."""
     control = followers_get_zeros(cluster.folder, cluster.folder)
@@ -80,7 +79,6 @@ def readers_get_zeros(reading, writing):
 
 
 @case("B8")
-@expected_to_fail
 def a_read_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back to two pages, again and again. It never has a hole, so no reader should get a zero, on this mount or another."""
     control, same, other = readers_get_zeros(cluster.folder, cluster.folder), readers_get_zeros(a, a), readers_get_zeros(b, a)
@@ -88,7 +86,6 @@ def a_read_beside_a_truncation_shows_zeros(cluster, a, b):
 
 
 @case("B9")
-@expected_to_fail
 def a_write_at_the_end_hides_anothers_bytes(cluster, a, b):
     """Two mounts extend one file in turn, and sync. It never has a hole. The first then reads it through the descriptor that it has had all along, and should get no zeros."""
     os.close(create(a / "file"))
@@ -145,7 +142,6 @@ def two_mounts_both_win_one_rename(cluster, a, b):
 
 
 @case("B19")
-@expected_to_fail
 def fstat_of_a_lost_file_shows_old_attributes(cluster, a, b):
     """A mount has a file open, and is frozen. Another extends it, changes its mode and removes it. The first is evicted, and the file purged. When it goes on, its `fstat` should fail, or show what the file last was."""
     (b / "file").write_bytes(b"x" * 10)

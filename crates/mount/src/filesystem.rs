@@ -9,13 +9,13 @@ use fuser::{
     ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
-use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
+use rankfs_proto::{Attr, Errno, Kind, Name, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answered, Fail},
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
-    ops::Source,
+    ops::{CAPABILITIES as FILE_CAPABILITIES, Source},
     sealed::NO_OPENING,
     serve::{IfKilled, Shared},
 };
@@ -29,7 +29,7 @@ const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time.
-const CAPABILITIES: [InitFlags; 11] = [
+const CAPABILITIES: [InitFlags; 10] = [
     InitFlags::FUSE_POSIX_LOCKS,
     InitFlags::FUSE_FLOCK_LOCKS,
     InitFlags::FUSE_ATOMIC_O_TRUNC,
@@ -37,12 +37,12 @@ const CAPABILITIES: [InitFlags; 11] = [
     InitFlags::FUSE_READDIRPLUS_AUTO,
     InitFlags::FUSE_PARALLEL_DIROPS,
     InitFlags::FUSE_CACHE_SYMLINKS,
-    // Appenders go round the page cache, and may still map their file.
+    // Openings go round the page cache, and may still map their file.
     InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
     InitFlags::FUSE_HAS_SYNCFS,
-    // The rank clears set-id bits, and the second form spares each write a look for capabilities.
+    // The rank clears set-id bits. With the second form of this the kernel would not look for capabilities, and only
+    // that look tells a caller's truncation from its own.
     InitFlags::FUSE_HANDLE_KILLPRIV,
-    InitFlags::FUSE_HANDLE_KILLPRIV_V2,
 ];
 
 pub struct Filesystem(pub Arc<Shared>);
@@ -166,6 +166,10 @@ impl fuser::Filesystem for Filesystem {
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
                reply: ReplyAttr) {
         let set = convert::set_attr(set, file.is_some());
+        if !self.0.kernel.use_look_for_capabilities(id, req.pid()) && set.size.is_some() && file.is_some() {
+            // Not a caller's truncation, but the kernel's after a write that failed.
+            return self.0.serve(req, reply, |_| ready(Err::<Attr, _>(Errno::Invalid)));
+        }
         self.0.serve_checked(req, reply, Groups::to_set(&set), move |call| call.setattr(id, set));
     }
 
@@ -180,6 +184,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let name = name_of(name);
+        if *name == *FILE_CAPABILITIES && room == 0 { self.0.kernel.note_look_for_capabilities(id, req.pid()) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.getxattr(id, name.clone(), room));
     }
 
@@ -211,11 +216,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
-            _: Option<LockOwner>, reply: ReplyData) {
+            owner: Option<LockOwner>, reply: ReplyData) {
+        // Only a read that goes round the cache names its owner.
+        let fills_cache = owner.is_none();
         let runtime = self.0.runtime_for(length);
         match file {
             NO_OPENING => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read_unopened(id, offset, length)),
-            _ => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length)),
+            _ => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, fills_cache)),
         }
     }
 

@@ -96,6 +96,7 @@ impl Mount {
             Readers::start(&session, Readers::wanted(), options.follow_callers).map_err(Error::Session)?;
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
+        shared.kernel.note_entry(&entry);
         Ok(Mount { session, shared, entry })
     }
 

@@ -4,6 +4,8 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
+mod transfers;
+
 use std::{
     fs::File,
     io::{ErrorKind, Read},
@@ -19,6 +21,7 @@ use rustix::{
 };
 use tokio::{sync::Semaphore, time::sleep};
 
+pub use self::transfers::{Mapping, Transfer, shared_mappings};
 use crate::readers::spawn_blocking;
 
 /// The number of every thread that is in a namespace which the mount cannot see.
@@ -57,22 +60,6 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
 pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
     let status = read(pid, "status");
     field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
-}
-
-/// The inode numbers, on any file system, of the files that the process has mapped as shared. None if we may not see them.
-pub async fn shared_mappings(pid: Option<u32>) -> Option<Vec<u64>> {
-    let path = format!("/proc/{}/maps", pid?);
-    let maps = match spawn_blocking(move || std::fs::read(path)).await.ok()? {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => return None,
-        // A process that has gone has written its pages back.
-        read => read.unwrap_or_default(),
-    };
-    let inode = |line: &str| {
-        let mut words = line.split_whitespace();
-        words.nth(1).filter(|access| access.ends_with('s'))?;
-        words.nth(2)?.parse().ok()
-    };
-    Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
 }
 
 /// Whether the thread surely no longer has this descriptor of the file, which shows one of these inode numbers.

@@ -19,6 +19,10 @@ pub struct Mounted {
 }
 
 impl Mounted {
+    pub(crate) fn device(&self) -> String {
+        String::from_utf8_lossy(&self.device).into_owned()
+    }
+
     /// Detaches it, unless it has left its path: another may have been mounted there since.
     pub fn unmount(&self) -> io::Result<()> {
         if top_at(&self.path).is_ok_and(|top| top.device == self.device) {
@@ -37,6 +41,12 @@ pub fn mounted() -> io::Result<Vec<Mounted>> {
 /// The latest mount of rankfs at this canonical path.
 pub(crate) fn top_at(path: &Path) -> io::Result<Mounted> {
     mounted()?.into_iter().rfind(|mount| mount.path == path).ok_or(io::ErrorKind::NotFound.into())
+}
+
+/// Where the file system with this device is now, or parts of it are.
+pub(crate) fn places_of(device: &str) -> Vec<PathBuf> {
+    let mounts = mounted().unwrap_or_default().into_iter();
+    mounts.filter(|mount| mount.device == device.as_bytes()).map(|mount| mount.path).collect()
 }
 
 /// Whether rankfs is mounted there, even if it hangs or its process has died.

@@ -78,9 +78,10 @@ pub struct Counts {
 impl Counts {
     /// Stamps a write with the time when the program made it, so that `close` moves no time that `fstat` has shown.
     /// If the file has changed since, or the writer's clock is behind, the times still move, but never backwards.
+    /// They always move, so that no two contents have the same times.
     pub fn note_write(&mut self, at: Timestamp) {
-        let after = |time: Timestamp| if time <= at { at } else { time.next() };
-        self.mtime = if self.ctime <= at { at } else { after(self.mtime) };
+        let after = |time: Timestamp| if time < at { at } else { time.next() };
+        self.mtime = if self.ctime < at { at } else { after(self.mtime) };
         self.ctime = after(self.ctime);
     }
 }
@@ -97,4 +98,15 @@ pub struct Attr {
 pub struct Entry {
     pub handle: Handle,
     pub kind: Kind,
+}
+
+#[test]
+fn no_two_writes_leave_the_same_times() {
+    let (mut counts, at) = (Counts::default(), Timestamp { seconds: 9, nanos: 0 });
+    let times = [at.earlier_by(100), at.earlier_by(100), at, at].map(|at| {
+        counts.note_write(at);
+        (counts.mtime, counts.ctime)
+    });
+    assert!(times.is_sorted_by(|one, next| one.0 < next.0 && one.1 < next.1));
+    assert_eq!(times[2], (at, at));
 }

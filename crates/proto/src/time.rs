@@ -87,6 +87,17 @@ pub struct Timestamp {
 }
 
 impl Timestamp {
+    /// By less than a second.
+    pub fn earlier_by(self, nanos: u32) -> Timestamp {
+        match self.nanos.checked_sub(nanos) {
+            Some(nanos) => Timestamp { nanos, ..self },
+            None => Timestamp {
+                seconds: self.seconds.saturating_sub(1),
+                nanos: self.nanos + 1_000_000_000 - nanos,
+            },
+        }
+    }
+
     /// A nanosecond later.
     pub fn next(self) -> Timestamp {
         match self.nanos {

@@ -151,6 +151,10 @@ impl Backlog {
         self.pieces.is_empty() && self.buffers.is_empty()
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.pieces.len() > self.committing || !self.buffers.is_empty()
+    }
+
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.pieces.len() + self.buffers.len() >= settings.file_pieces
     }

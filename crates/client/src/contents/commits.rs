@@ -60,6 +60,7 @@ impl Contents {
         }
         // Others may have made the file large since its pieces were sealed, and those must fit all the same.
         let is_small_file = settings.is_small(file.seen().size) || commit.is_bulky;
+        let time = file.time_of_commit();
         let rider = file.rider.as_mut().filter(|rider| {
             file.backlog.is_committing_up_to(rider.after)
                 && commit.late.is_none()
@@ -75,7 +76,7 @@ impl Contents {
             then_times,
             extents,
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
-            mtime: Some(SetTime::To(file.written)),
+            mtime: Some(SetTime::To(time)),
             seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),

@@ -151,10 +151,18 @@ impl File {
             attr.core.size = attr.core.size.max(self.backlog.size_after_commit(before));
         }
         attr.core.size = self.backlog.size_after_unsent(attr.core.size);
-        if !self.backlog.is_empty() {
+        // `attr` may have the commit that is on its way.
+        if !self.backlog.is_empty() && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
             attr.counts.note_write(self.written);
         }
         attr
+    }
+
+    /// The time for the commit that has just been begun. Only the last one gets the time that `fstat` has shown. The rank
+    /// moves the times at every commit, so the others leave it room for that.
+    pub fn time_of_commit(&self) -> Timestamp {
+        const ROOM_NANOS: u32 = 100_000;
+        if self.backlog.has_unsent() { self.written.earlier_by(ROOM_NANOS) } else { self.written }
     }
 
     /// The last version over which the backlog can be laid. In a later one, the commit that is with the rank may

@@ -14,7 +14,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, ChildStdin, Command, Stdio},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
 };
 
@@ -25,17 +25,23 @@ use rankfs_proto::{
     ops::{SetAttr, SetTime},
 };
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
+use rustix::fs::{AtFlags, CWD, StatxFlags, Timespec, Timestamps, UTIME_OMIT, statx, utimensat};
 use tokio::sync::oneshot;
 
 use super::{Kernel, Place, links::with_spare_link};
+use crate::table::{self, Mounted};
 
 /// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
 pub const HELPER_COMMAND: &str = "mount-helper";
 pub(super) const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
+const TOUCH: &str = "touch";
+const LOOK_UP: &str = "look-up";
+
 pub(super) struct Helper {
     mount_point: PathBuf,
+    /// The numbers of the mount's device, by which the helper finds it once it has been moved.
+    device: OnceLock<String>,
     uid: u32,
     secret: i64,
     directory_name: String,
@@ -43,7 +49,7 @@ pub(super) struct Helper {
     running: Mutex<Option<Running>>,
 }
 
-/// After the secret, the helper reads lines of `SERIAL NODE_ID`, and answers each with `SERIAL ERRNO`.
+/// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL ERRNO`.
 struct Running {
     requests: ChildStdin,
     next_serial: u64,
@@ -60,6 +66,14 @@ pub enum HelperLookup {
 }
 
 impl Kernel {
+    pub fn note_entry(&self, entry: &Mounted) {
+        self.helper.device.get_or_init(|| entry.device());
+    }
+
+    pub fn device(&self) -> &str {
+        self.helper.device.get().map_or("", String::as_str)
+    }
+
     /// None for any look-up but the helper's.
     pub fn helper_lookup(&self, uid: u32, (dir, name): Place) -> Option<HelperLookup> {
         match dir {
@@ -89,15 +103,31 @@ impl Helper {
     pub fn new(mount_point: PathBuf) -> Helper {
         let secret = rand::random_range(1 << 61..1 << 62);
         let (uid, directory_name) = (rustix::process::geteuid().as_raw(), directory_name(secret));
-        Helper { mount_point, uid, secret, directory_name, running: Mutex::default() }
+        Helper {
+            mount_point,
+            device: OnceLock::new(),
+            uid,
+            secret,
+            directory_name,
+            running: Mutex::default(),
+        }
     }
 
     /// Starts a touch at once. The future gives its outcome, and may be dropped.
     pub fn touch(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(TOUCH, id)
+    }
+
+    /// The same for only the look-up with which a touch begins.
+    pub fn look_up(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(LOOK_UP, id)
+    }
+
+    fn send(&self, errand: &str, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
         let mut running = self.running.lock();
-        let sent = match running.as_mut().map(|running| running.send(id)) {
+        let sent = match running.as_mut().map(|running| running.send(errand, id)) {
             Some(Ok(answer)) => Ok(answer),
-            _ => self.start().and_then(|started| running.insert(started).send(id)),
+            _ => self.start().and_then(|started| running.insert(started).send(errand, id)),
         };
         async move {
             match sent?.await.map_err(|_| io::Error::other("the helper process has ended"))? {
@@ -117,17 +147,17 @@ impl Helper {
         let shared = unanswered.clone();
         thread::Builder::new().name("helper".into()).spawn(move || deliver_answers(child, &shared))?;
         // Not among the arguments, which every user can read.
-        writeln!(requests, "{}", self.secret)?;
+        writeln!(requests, "{}\n{}", self.secret, self.device.get().map_or("", String::as_str))?;
         Ok(Running { requests, next_serial: 0, unanswered })
     }
 }
 
 impl Running {
-    fn send(&mut self, id: INodeNo) -> io::Result<oneshot::Receiver<i32>> {
+    fn send(&mut self, errand: &str, id: INodeNo) -> io::Result<oneshot::Receiver<i32>> {
         let (sender, answer) = oneshot::channel();
         self.next_serial += 1;
         self.unanswered.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.insert(self.next_serial, sender);
-        self.requests.write_all(format!("{} {}\n", self.next_serial, id.0).as_bytes())?;
+        self.requests.write_all(format!("{} {errand} {}\n", self.next_serial, id.0).as_bytes())?;
         Ok(answer)
     }
 }
@@ -153,7 +183,7 @@ fn directory_name(secret: i64) -> String {
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
     let secret: i64 = lines.next().transpose()?.unwrap_or_default().parse().map_err(io::Error::other)?;
-    let directory = mount_point.join(directory_name(secret));
+    let device = lines.next().transpose()?.unwrap_or_default();
     let times = Timestamps {
         last_access: Timespec { tv_sec: secret, tv_nsec: 0 },
         last_modification: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
@@ -161,12 +191,29 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let answer = |serial: &str, errno: i32| _ = writeln!(io::stdout(), "{serial} {errno}");
     for line in lines {
         let line = line?;
-        let (serial, id) = line.split_once(' ').ok_or(io::ErrorKind::InvalidData)?;
-        let (own_serial, path, times) = (serial.to_owned(), directory.join(id), times.clone());
+        let [serial, errand, id] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let (way, times, touches) =
+            (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
+        let run_at = move |top: &Path| {
+            let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
+            if touches {
+                utimensat(CWD, &path, &times, flags)
+            } else {
+                statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).map(drop)
+            }
+        };
+        let (own_serial, mount_point, device) = (serial.to_owned(), mount_point.to_owned(), device.clone());
         // Each touch has a thread, so that one which waits for its file's rank or lock holds up no other.
         let touch = move || {
-            let touched = utimensat(CWD, &path, &times, AtFlags::SYMLINK_NOFOLLOW);
-            answer(&own_serial, touched.err().map_or(0, |errno| errno.raw_os_error()));
+            let outcome = run_at(&mount_point).or_else(|errno| {
+                let mut elsewhere = table::places_of(&device).into_iter().map(|top| run_at(&top));
+                elsewhere
+                    .find(|outcome| matches!(outcome, Ok(()) | Err(rustix::io::Errno::ROFS)))
+                    .unwrap_or(Err(errno))
+            });
+            answer(&own_serial, outcome.err().map_or(0, |errno| errno.raw_os_error()));
         };
         if thread::Builder::new().spawn(touch).is_err() {
             answer(serial, libc::EAGAIN);

@@ -14,7 +14,9 @@ use super::{
     helper,
     links::{Links, with_spare_link},
     pages::Pages,
+    programs::Programs,
     sizes::Size,
+    truncations::Truncations,
 };
 
 const SHARDS: usize = 64;
@@ -60,12 +62,15 @@ pub(super) struct Known {
     found_as: (INodeNo, Name),
     pub pages: Pages,
     pub size: Size,
+    pub truncations: Truncations,
+    pub programs: Programs,
     pub links: Links,
     pub sealed: Option<Arc<SealedNode>>,
     /// The sealed tree that it is known to lie in.
     pub tree: Option<Arc<Tree>>,
     lookups: u64,
     renewing: Option<Arc<tokio::sync::Mutex<()>>>,
+    writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
 impl Kernel {
@@ -160,6 +165,7 @@ impl Kernel {
         self.inodes.with(id, |known| {
             known.attr = attr;
             known.size.set(attr.core.size);
+            known.programs.note_mode(attr.core.mode);
         });
         Attr { counts: with_spare_link(attr.counts), ..attr }
     }
@@ -169,12 +175,18 @@ impl Kernel {
     pub async fn turn_to_renew(&self, id: INodeNo) -> impl Drop + use<> {
         self.inodes.with(id, |known| known.renewing.get_or_insert_default().clone()).lock_owned().await
     }
+
+    /// For one request at a time to change a file's bytes, since a write-back may read some and write them again.
+    pub async fn turn_to_write(&self, id: INodeNo) -> impl Drop + use<> {
+        self.inodes.with(id, |known| known.writing.get_or_insert_default().clone()).lock_owned().await
+    }
 }
 
 impl Known {
     fn offer(&mut self, attr: Attr) {
         self.attr = attr;
         self.size.offer(attr.core.size);
+        self.programs.note_mode(attr.core.mode);
     }
 }
 
@@ -235,11 +247,14 @@ impl Inodes {
             found_as: (INodeNo::ROOT, Name::default()),
             pages: Pages::default(),
             size: Size::new(core.size),
+            truncations: Truncations::default(),
+            programs: Programs::default(),
             links: Links::default(),
             sealed: None,
             tree: None,
             lookups: 0,
             renewing: None,
+            writing: None,
         });
         known.lookups += 1;
         (known.found_at, known.found_as) = (now, found_as);

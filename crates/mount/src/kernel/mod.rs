@@ -6,6 +6,9 @@
 //! | The kernel keeps | Which goes wrong as | Remedy |
 //! |---|---|---|
 //! | A file's pages | Old contents after an `open`, a lock or an append | [`pages`] |
+//! | A dirty page's other bytes | A write-back that undoes others' writes | [`originals`] |
+//! | A running program's rights | Another user's code that runs with them | [`programs`] |
+//! | A size from before a failed write | A truncation that nobody asked for | [`truncations`] |
 //! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
@@ -21,28 +24,33 @@ mod helper;
 mod inodes;
 mod links;
 mod lookups;
+mod originals;
 mod pages;
+mod programs;
 mod sealed;
 mod sizes;
 mod stale;
 mod stand_ins;
+mod truncations;
 mod unlinked;
 
 use std::{
     path::PathBuf,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
 use fuser::{INodeNo, InitFlags, Notifier};
+use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 use self::{
     helper::Helper,
     inodes::Inodes,
     lookups::LastLookups,
+    originals::Originals,
     stale::{Obstacles, ToldStale},
     stand_ins::StandIns,
     unlinked::CannotForget,
@@ -50,7 +58,9 @@ use self::{
 pub use self::{
     helper::{HELPER_COMMAND, HelperLookup, run_helper},
     pages::Version,
+    programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
+    sizes::PATIENCE_UNDER_A_LOCK,
 };
 
 pub struct Kernel {
@@ -61,6 +71,7 @@ pub struct Kernel {
     obstacles: Obstacles,
     cannot_forget: CannotForget,
     helper: Helper,
+    originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
     maps_direct_files: AtomicBool,
@@ -112,6 +123,7 @@ impl Kernel {
             obstacles: Obstacles::default(),
             cannot_forget: CannotForget::default(),
             helper: Helper::new(mount_point),
+            originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
         }

@@ -1,11 +1,18 @@
 //! When the kernel may keep a file's pages.
+//!
+//! It fills a file's last page up with zeros, takes a new size before it drops that page, and may ignore that a read
+//! was short. No order of our answers stops a `read` from showing those zeros. So from Linux 6.6 on, programs read and
+//! write round the cache, and it serves only mappings, `splice` and programs that are being run.
 
-use std::{mem, sync::atomic::Ordering::Relaxed};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
-use fuser::INodeNo;
+use fuser::{INodeNo, Notifier};
 use rankfs_proto::Errno;
 
 use super::Kernel;
+
+/// As the end of a range, the end of the file.
+const END: u64 = u64::MAX;
 
 /// What a file's cached pages are good for. The kernel keeps the pages of a write that fails at `close`,
 /// which leaves the file's own version as it was.
@@ -19,15 +26,40 @@ pub struct Version {
 pub(super) struct Pages {
     /// The kernel has no page of the file from before this version.
     oldest: Option<Version>,
-    /// It has read since the last append, so it may have the last page, filled up with zeros.
-    has_read: bool,
     /// It has read or written through its cache at some time.
     may_have_any: bool,
-    /// How many openings write round the cache: the one that made the file, and those that append.
-    direct_writers: u32,
+    /// From where on it may have zeros that stand for no bytes, each with the number of the read that left them.
+    paddings: Vec<(u64, u64)>,
+    reads: u64,
+    pub openings: u32,
+    /// How many of those can read.
+    readers: u32,
 }
 
 impl Kernel {
+    /// Whether an opening that goes round the cache can still have a shared mapping.
+    pub fn maps_direct_files(&self) -> bool {
+        self.maps_direct_files.load(Relaxed)
+    }
+
+    pub fn note_opening(&self, id: INodeNo, reads: bool) {
+        self.inodes.with(id, |known| {
+            known.pages.openings += 1;
+            known.pages.readers += u32::from(reads);
+        });
+    }
+
+    pub fn note_release(&self, id: INodeNo, reads: bool) {
+        self.inodes.with(id, |known| {
+            known.pages.openings = known.pages.openings.saturating_sub(1);
+            known.pages.readers = known.pages.readers.saturating_sub(reads.into());
+        });
+    }
+
+    pub fn has_readers(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.pages.readers > 0)
+    }
+
     pub fn has_only_pages_of(&self, id: INodeNo, version: Version) -> bool {
         self.inodes.with(id, |known| known.pages.oldest == Some(version))
     }
@@ -47,47 +79,28 @@ impl Kernel {
     }
 
     /// Before the bytes are read, so that the read either has an append or is noticed by it.
-    pub fn note_read(&self, id: INodeNo) {
-        self.inodes.with(id, |known| (known.pages.has_read, known.pages.may_have_any) = (true, true));
+    pub fn note_cached_read(&self, id: INodeNo, range: Range<u64>) {
+        self.inodes.with(id, |known| {
+            known.pages.may_have_any = true;
+            if range.end > known.attr.core.size {
+                known.pages.note_padding(known.attr.core.size.max(range.start));
+            }
+        });
     }
 
     pub fn note_cached_write(&self, id: INodeNo) {
         self.inodes.with(id, |known| known.pages.may_have_any = true);
     }
 
-    /// Whether a file's other openings can go round the cache while one writes round it. Older kernels could not
-    /// map the file through those.
-    pub fn may_share_directly(&self) -> bool {
-        self.maps_direct_files.load(Relaxed)
-    }
-
-    pub fn add_direct_writer(&self, id: INodeNo) {
-        self.inodes.with(id, |known| known.pages.direct_writers += 1);
-    }
-
-    pub fn remove_direct_writer(&self, id: INodeNo) {
-        self.inodes
-            .with(id, |known| known.pages.direct_writers = known.pages.direct_writers.saturating_sub(1));
-    }
-
-    /// The kernel takes a direct write's size without its bytes. If that write is then lost, or a read overlaps it,
-    /// a read through the cache can show zeros in their place.
-    pub fn has_direct_writer(&self, id: INodeNo) -> bool {
-        self.inodes.with(id, |known| known.pages.direct_writers > 0)
-    }
-
-    /// For a write that went round the page cache, before its answer. Up to Linux 6.5 the kernel keeps the pages
-    /// that such a write has made wrong, so whoever follows a log would read the zeros after its old end.
-    pub async fn drop_overwritten_pages(
-        &self,
-        id: INodeNo,
-        offset: u64,
-        appended: bool,
-    ) -> Result<(), Errno> {
-        let has_some =
-            |pages: &mut Pages| if appended { mem::take(&mut pages.has_read) } else { pages.may_have_any };
-        if self.inodes.with(id, |known| has_some(&mut known.pages)) {
-            self.drop_pages_from(id, offset).await?;
+    /// For a change that gives the kernel this size, before its answer. The kernel drops no page for that. It does for a
+    /// size among attributes, and we could not: dropping a page makes it discard the attributes that it has asked for.
+    pub async fn drop_padding_within(&self, id: INodeNo, size: u64) -> Result<(), Errno> {
+        let first = |pages: &Pages| Some((pages.paddings.iter().map(|&(at, _)| at).min()?, pages.reads));
+        if let Some((at, reads)) = self.inodes.with(id, |known| first(&known.pages))
+            && at < size
+        {
+            self.drop_pages_from(id, at).await?;
+            self.inodes.with(id, |known| known.pages.paddings.retain(|&(_, read)| read > reads));
         }
         Ok(())
     }
@@ -101,11 +114,36 @@ impl Kernel {
         self.drop_pages_from(id, 0).await
     }
 
+    /// For a change that went round the page cache, before its answer. Not every kernel drops the pages that it has
+    /// made wrong, or those that were read while it was on its way.
+    pub async fn drop_overwritten_pages(&self, id: INodeNo, range: Range<u64>) -> Result<(), Errno> {
+        if !range.is_empty() && self.inodes.with(id, |known| known.pages.may_have_any) {
+            self.drop_pages_in(id, range).await?;
+        }
+        Ok(())
+    }
+
     async fn drop_pages_from(&self, id: INodeNo, offset: u64) -> Result<(), Errno> {
+        self.drop_pages_in(id, offset..END).await
+    }
+
+    async fn drop_pages_in(&self, id: INodeNo, range: Range<u64>) -> Result<(), Errno> {
         let Some(notifier) = self.notifier.get().cloned() else { return Ok(()) };
-        // It waits for reads of those pages, which this runtime must answer.
-        let dropped =
-            crate::readers::spawn_blocking(move || notifier.inval_inode(id, offset as i64, 0)).await;
+        let dropped = crate::readers::spawn_blocking(move || drop_pages(&notifier, id, range)).await;
         dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)
     }
+}
+
+impl Pages {
+    pub fn note_padding(&mut self, at: u64) {
+        self.reads += 1;
+        self.paddings.retain(|&(other, _)| other < at);
+        self.paddings.push((at, self.reads));
+    }
+}
+
+/// Dirty pages are written back first. It waits for that and for reads of those pages, which the runtime must answer.
+pub(super) fn drop_pages(notifier: &Notifier, id: INodeNo, range: Range<u64>) -> std::io::Result<()> {
+    let length = if range.end == END { 0 } else { range.end - range.start };
+    notifier.inval_inode(id, range.start as i64, length as i64)
 }

@@ -4,21 +4,26 @@
 //! unlink or another answer overlaps the question. So we track whether it surely has the right size, and if an `open`
 //! or a lock finds that it may not, the [helper](super::helper) touches the file.
 
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 use fuser::INodeNo;
 
 use super::Kernel;
 
+/// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
+pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
+
 /// What is known of the size that the kernel has for one file.
 pub(super) struct Size {
     /// Every answer that the kernel may have kept has had this size.
     sure: Option<u64>,
+    /// None of them has had a smaller one, or a larger one.
+    least: u64,
+    most: u64,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
     emptying: u32,
-    is_shared_log: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,9 +39,11 @@ impl Kernel {
         self.inodes.with(id, |known| known.size.is(size))
     }
 
-    /// Whether every size that the kernel may have is above `offset`, so that a write there is no append.
-    pub fn surely_ends_after(&self, id: INodeNo, offset: u64) -> bool {
-        self.inodes.with(id, |known| known.size.sure.is_some_and(|size| size > offset && known.size.is(size)))
+    /// The sizes that the kernel may have. It gives an append one of them as its offset.
+    pub fn possible_sizes(&self, id: INodeNo) -> RangeInclusive<u64> {
+        let bounds = |size: &Size| (if size.emptying > 0 { 0 } else { size.least }, size.most);
+        let (least, most) = self.inodes.with(id, |known| bounds(&known.size));
+        least..=most
     }
 
     /// The caller has the file's [turn](Kernel::turn_to_renew). `size` may be out of date by now: that costs another
@@ -46,26 +53,32 @@ impl Kernel {
             return;
         }
         self.inodes.with(id, |known| known.size.begin_renewal(size));
-        let renewed = match self.helper.touch(id).await {
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.renew_read_only(id).await,
-            touched => touched,
-        };
+        let renewed = self.renew_attributes(id).await;
         self.inodes.with(id, |known| known.size.end_renewal(renewed.is_ok()));
         if let Err(error) = renewed {
-            tracing::warn!(
-                "the kernel may keep a file's old size while it is written here. Has the mount been moved? {error}"
-            );
+            tracing::warn!("the kernel may keep a file's old size. Has the mount been detached? {error}");
         }
     }
 
-    /// On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another, so
-    /// once the older ones are dropped, the kernel keeps either that look-up's or a later one.
-    async fn renew_read_only(&self, id: INodeNo) -> io::Result<()> {
+    /// The caller has the file's [turn](Kernel::turn_to_renew).
+    pub(super) async fn renew_attributes(&self, id: INodeNo) -> io::Result<()> {
+        match self.helper.touch(id).await {
+            // On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.look_up_anew(id).await,
+            touched => touched,
+        }
+    }
+
+    /// For an append that did not land where the kernel believes. That holds the file's lock, so a touch would wait
+    /// for it, but the lock keeps other changes from spoiling a look-up.
+    pub async fn correct_size(&self, id: INodeNo) {
+        _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await;
+    }
+
+    /// Once the older answers are dropped, the kernel keeps either this look-up's or a later one.
+    async fn look_up_anew(&self, id: INodeNo) -> io::Result<()> {
         self.drop_pending_answers(id);
-        let touched = self.helper.touch(id).await;
-        touched.or_else(
-            |error| if error.kind() == io::ErrorKind::ReadOnlyFilesystem { Ok(()) } else { Err(error) },
-        )
+        self.helper.look_up(id).await
     }
 
     /// For the answer to an `open` with `O_TRUNC`.
@@ -89,34 +102,28 @@ impl Kernel {
     pub fn note_short_read(&self, id: INodeNo, end: u64) -> bool {
         self.inodes.with(id, |known| {
             known.size.offer(end);
+            known.pages.note_padding(end);
             known.attr.core.size > end
         })
-    }
-
-    /// Whether this mount has appended to the file after another client had resized it. A cached read can show zeros
-    /// if another process makes the kernel take a larger size just then, and in such a file that is no rare thing.
-    /// It is false on kernels that could not map the file if it were read round their cache.
-    pub fn is_shared_log(&self, id: INodeNo) -> bool {
-        self.maps_direct_files.load(Relaxed) && self.inodes.with(id, |known| known.size.is_shared_log)
-    }
-
-    pub fn note_append(&self, id: INodeNo) {
-        self.inodes.with(id, |known| known.size.is_shared_log |= known.size.sure.is_none());
     }
 
     /// `end` is where the kernel believes that the write ended.
     pub fn note_write(&self, id: INodeNo, pid: u32, end: u64) {
         self.inodes.with(id, |known| {
-            known.size.sure = known.size.sure.map(|sure| sure.max(end));
+            known.size.raise(end);
             known.links.note_write(pid);
         });
+    }
+
+    pub fn note_allocation(&self, id: INodeNo, min_size: u64) {
+        self.inodes.with(id, |known| known.size.raise(min_size));
     }
 }
 
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), renewal: Renewal::Idle, emptying: 0, is_shared_log: false }
+        Size { sure: Some(size), least: size, most: size, renewal: Renewal::Idle, emptying: 0 }
     }
 
     fn is(&self, size: u64) -> bool {
@@ -125,12 +132,23 @@ impl Size {
 
     /// For an answer that the kernel cannot drop.
     pub fn set(&mut self, size: u64) {
-        self.sure = Some(size);
+        (self.sure, self.least, self.most) = (Some(size), size, size);
+    }
+
+    /// For a change after which the kernel has at least this size, and drops the answers that it asked for before.
+    fn raise(&mut self, size: u64) {
+        self.sure = self.sure.map(|sure| sure.max(size));
+        (self.least, self.most) = (self.least.max(size), self.most.max(size));
     }
 
     /// For one that it may.
     pub fn offer(&mut self, size: u64) {
         self.sure = self.sure.filter(|&sure| sure == size);
+        self.allow(size);
+    }
+
+    fn allow(&mut self, size: u64) {
+        (self.least, self.most) = (self.least.min(size), self.most.max(size));
     }
 
     /// Until a touch is answered, the renewal proves this size only if every answer agrees with it.
@@ -142,6 +160,7 @@ impl Size {
     pub fn note_touch(&mut self, size: u64) {
         if self.renewal == Renewal::Begun {
             (self.sure, self.renewal) = (Some(size), Renewal::Answered);
+            self.allow(size);
         } else {
             self.offer(size);
         }
@@ -149,6 +168,7 @@ impl Size {
 
     fn end_renewal(&mut self, succeeded: bool) {
         (self.sure, self.renewal) = (self.sure.filter(|_| succeeded), Renewal::Idle);
+        self.sure.inspect(|&size| self.set(size));
     }
 }
 

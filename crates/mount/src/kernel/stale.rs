@@ -79,6 +79,10 @@ impl Kernel {
             if may_be_by_path && matches!(known.attr.core.kind, Kind::File | Kind::Symlink) {
                 return None;
             }
+            // An open file is purged only after an eviction, so we did not hear of its last changes.
+            if known.pages.openings > 0 {
+                return None;
+            }
             Some(Attr { counts: Counts { links: 0, entries: 0, ..known.attr.counts }, ..known.attr })
         })
     }

@@ -17,7 +17,7 @@ use crate::{
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
 const COUNTERS: &[u8] = b"system.rankfs.counters";
-const CAPABILITIES: &[u8] = b"security.capability";
+pub const CAPABILITIES: &[u8] = b"security.capability";
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -47,6 +47,10 @@ impl Call {
             return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
         }
         self.check_job()?;
+        // A later write-back would move the time again. During a truncation the kernel writes nothing back.
+        if set.mtime.is_some() && set.size.is_none() {
+            kernel.write_back(id).await?;
+        }
         Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
     }
 

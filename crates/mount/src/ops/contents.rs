@@ -2,7 +2,10 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -10,9 +13,9 @@ use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFla
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
-use super::handover::Locking;
+use super::{handover::Locking, writes::Writes};
 use crate::{
-    kernel::{Found, Version},
+    kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
     serve::{Call, Result, Shared},
 };
 
@@ -42,17 +45,19 @@ pub struct OpenFile {
     pub(super) id: INodeNo,
     /// The version of the contents when it was opened.
     version: Version,
+    access: Access,
     /// It goes round the page cache. Through that the kernel would cut an append in two where a page ends, would
-    /// keep the bytes at its own guess of their place, and could show zeros at the end of a log that is growing.
-    is_direct: bool,
-    /// It writes round the cache, and later openings must follow it there. Either it appends, or it made the file and
-    /// only writes: the next `open` would drop a maker's pages anyway, and through them a write that begins inside a
-    /// page, as most of `tar`'s do, takes two requests.
-    is_direct_writer: bool,
+    /// keep the bytes at its own guess of their place, and could show zeros at the end of a file whose size changes.
+    pub(super) is_direct: bool,
+    pub(super) writes: tokio::sync::Mutex<Writes>,
+    /// It has appended since it was last flushed or synced.
+    pub(super) has_appended: AtomicBool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     syncs: bool,
+    /// If it is being run, with rights of its own.
+    program: Option<Arc<PrivilegedProgram>>,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
     pub(super) is_sealed: bool,
     pub(super) locking: Locking,
@@ -60,44 +65,53 @@ pub struct OpenFile {
 
 impl OpenFile {
     fn new(call: &Call, file: File, version: Version, flags: i32) -> OpenFile {
-        let mount = &call.mount;
-        let id = mount.kernel.id(file.handle().ino);
-        let appends = flags & libc::O_APPEND != 0;
-        let is_direct = appends
-            || mount.kernel.has_direct_writer(id)
-            || (flags & libc::O_ACCMODE == libc::O_RDONLY && mount.kernel.is_shared_log(id));
+        let kernel = &call.mount.kernel;
+        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         OpenFile {
-            id,
+            id: kernel.id(file.handle().ino),
             file,
             version,
-            is_direct,
-            is_direct_writer: appends && mount.kernel.may_share_directly(),
+            access,
+            // Older kernels could not map it, which only an appender can do without.
+            is_direct: flags & libc::O_APPEND != 0 || (kernel.maps_direct_files() && !access.execute),
+            writes: Writes::new(flags).into(),
+            has_appended: false.into(),
             is_emptying: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
+            program: None,
             is_sealed: false,
-            locking: Locking::new(call, Access::from_flags(flags)),
+            locking: Locking::new(call, access),
         }
     }
 
+    /// Counts it as open, until its release.
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
         if self.is_sealed {
             // Without a flush, an `fcntl` lock lasts until the release. It is a read lock, in nobody's way.
             return FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         }
-        if self.is_direct_writer {
-            mount.kernel.add_direct_writer(self.id);
+        mount.kernel.note_opening(self.id, self.access.read);
+        if self.may_store() {
+            mount.kernel.begin_keeping_originals(self.id, self.locking.opener_uid);
         }
-        let unchanged = mount.kernel.has_only_pages_of(self.id, self.version);
+        let needs_own_pages = self.may_store() || self.program.is_some();
+        let keeps = !needs_own_pages && mount.kernel.has_only_pages_of(self.id, self.version);
         let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, unchanged);
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, self.is_direct);
         flags
+    }
+
+    /// Whether it can have a mapping whose stores go to the file.
+    pub(super) fn may_store(&self) -> bool {
+        self.access.read && self.access.write
     }
 
     /// For a program's call on the opening, which shows that its `open` has returned.
     fn note_in_use(&self, mount: &Shared) {
         if self.is_emptying.swap(false, Relaxed) {
             mount.kernel.end_emptying(self.id);
+            mount.kernel.end_open_that_truncates(self.id, self.locking.opener_thread);
         }
     }
 }
@@ -109,14 +123,7 @@ impl Call {
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => {
-                let mut open = OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags);
-                if !access.read
-                    && !open.is_direct
-                    && attr.core.version == 0
-                    && self.mount.kernel.may_share_directly()
-                {
-                    (open.is_direct_writer, open.is_direct) = (true, true);
-                }
+                let open = OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags);
                 Ok((Found::new(dir, name, attr), open))
             }
             Err(errno) => Err(errno),
@@ -136,32 +143,50 @@ impl Call {
             return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, version, flags) });
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags);
+        let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags);
+        if access.execute {
+            let program = self.as_program(&open.file, &core).await?;
+            open.program = self.mount.kernel.begin_program(id, program).await?;
+        }
         if access.truncate {
             open.is_emptying.store(true, Relaxed);
             self.mount.kernel.begin_emptying(id);
+            self.mount.kernel.note_open_that_truncates(id, self.pid);
+        } else if flags == libc::O_RDONLY {
+            // For `chattr` the kernel opens the file by itself, with the file's lock held. Only a program of 32 bits
+            // leaves out `O_LARGEFILE` as it does.
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.refresh_size(&open, core)).await;
         } else if access.read {
             self.refresh_size(&open, core).await;
         }
         Ok(open)
     }
 
-    pub async fn read(self, file: FileHandle, offset: u64, length: u32) -> Result<Bytes> {
+    pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
         // By its first read, the kernel has dropped what it had to.
         self.mount.kernel.note_no_pages_before(open.id, open.version);
-        self.mount.kernel.note_read(open.id);
-        self.read_file(open.id, &open.file, offset, length).await
+        if fills_cache {
+            self.read_pages(&open, offset, length).await
+        } else {
+            let bytes = self.read_file(open.id, &open.file, offset, length).await?;
+            self.store_if_read_into_mappings(offset, &bytes).await?;
+            Ok(bytes)
+        }
     }
 
-    pub async fn read_file(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
+    async fn read_file(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
+        file.read(offset, length as usize).await.inspect_err(|errno| {
+            let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
+            tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
+        })
+    }
+
+    pub async fn read_into_cache(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
         let mut last_end = None;
         loop {
-            let bytes = file.read(offset, length as usize).await.inspect_err(|errno| {
-                let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
-                tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
-            })?;
+            let bytes = self.read_file(id, file, offset, length).await?;
             let end = offset + bytes.len() as u64;
             if bytes.len() == length as usize {
                 return Ok(bytes);
@@ -177,37 +202,23 @@ impl Call {
     /// For an append, `offset` is only where the kernel believes that the file ends.
     pub async fn write(mut self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
         let (open, length) = (self.mount.open_files.get(file)?, data.len());
-        if source != Source::Mapping {
-            self.learn_groups_if_set_gid(open.id);
-        }
         match source {
             Source::Program { appends, syncs } => {
+                self.learn_groups_if_set_gid(open.id);
                 open.note_in_use(&self.mount);
-                // `RWF_NOAPPEND` shows only in this way.
-                let appends = appends && !self.mount.kernel.surely_ends_after(open.id, offset);
-                if appends {
-                    self.mount.kernel.note_append(open.id);
-                }
                 self.check_job()?;
-                open.file.write_as(Some(&self.caller), (!appends).then_some(offset), data).await?;
+                self.write_for_program(&open, offset, appends, data).await?;
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
-                // The kernel does these two things only for a write that goes through its cache.
-                if open.is_direct {
-                    self.mount.kernel.drop_overwritten_pages(open.id, offset, appends).await?;
-                    if syncs {
-                        open.file.fsync_as(&self.caller, self.is_listening()).await?;
-                    }
-                } else {
-                    self.mount.kernel.note_cached_write(open.id);
+                // The kernel does this only for a write that goes through its cache.
+                if syncs && open.is_direct {
+                    open.file.fsync_as(&self.caller, self.is_listening()).await?;
                 }
             }
-            // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
-            Source::Mapping => {
-                open.file.write_as(None, Some(offset), data).await?;
-                open.file.flush().await?;
-            }
+            Source::Mapping => self.write_back(&open, offset, data).await?,
         }
-        self.mount.kernel.note_write(open.id, self.pid, offset + length as u64);
+        // A write-back does not move the kernel's size.
+        let end = if source == Source::Mapping { 0 } else { offset + length as u64 };
+        self.mount.kernel.note_write(open.id, self.pid, end);
         Ok(length as u32)
     }
 
@@ -226,11 +237,19 @@ impl Call {
         let zero = if flags.intersects(zeroing) { range } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
+        let kernel = &self.mount.kernel;
+        kernel.use_look_for_capabilities(open.id, self.pid);
         self.check_job()?;
-        open.file.allocate(&self.caller, min_size, zero).await?;
+        let turn = kernel.turn_to_write(open.id).await;
+        open.file.allocate(&self.caller, min_size, zero.clone()).await?;
+        drop(turn);
+        kernel.drop_padding_within(open.id, min_size).await?;
+        // The kernel would put the zeros into pages that it keeps, where they would look like stores.
+        kernel.drop_overwritten_pages(open.id, zero).await?;
         if open.syncs || self.mount.client.is_synchronous() {
             open.file.fsync_as(&self.caller, self.is_listening()).await?;
         }
+        kernel.note_allocation(open.id, min_size);
         Ok(())
     }
 
@@ -238,21 +257,39 @@ impl Call {
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
+        let settled = self.settle_appends(&open).await;
         let (unlocked, flushed) =
             futures::join!(self.unlock_owner(&open, lock_owner), self.flush_writes(&open));
-        flushed.and(unlocked)
+        self.follow_commit(&open).await;
+        settled.and(flushed).and(unlocked)
     }
 
     pub async fn fsync(self, file: FileHandle) -> Result<()> {
-        self.mount.open_files.get(file)?.file.fsync_as(&self.caller, self.is_listening()).await
+        let open = self.mount.open_files.get(file)?;
+        self.settle_appends(&open).await?;
+        if open.has_appended.load(Relaxed) && self.mount.kernel.has_readers(open.id) {
+            self.mount.files.commit(open.file.handle().ino).await;
+            self.follow_commit(&open).await;
+        }
+        open.file.fsync_as(&self.caller, self.is_listening()).await
+    }
+
+    async fn follow_commit(&self, open: &OpenFile) {
+        if open.has_appended.swap(false, Relaxed) {
+            self.follow_appends(open, None).await;
+        }
     }
 
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
         open.note_in_use(&self.mount);
-        if open.is_direct_writer {
-            self.mount.kernel.remove_direct_writer(open.id);
+        _ = self.settle_appends(&open).await;
+        if !open.is_sealed {
+            self.mount.kernel.note_release(open.id, open.access.read);
+        }
+        if open.may_store() {
+            self.mount.kernel.end_keeping_originals(open.id, open.locking.opener_uid);
         }
         let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), self.flush_writes(&open));
         flushed.and(unlocked)

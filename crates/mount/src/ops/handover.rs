@@ -107,7 +107,7 @@ impl Leaving {
         let (mut mapped, mut is_unsure) = (FxHashSet::default(), false);
         for id in processes {
             match timeout(PROC_PATIENCE, process::shared_mappings(id)).await {
-                Ok(Some(inodes)) => mapped.extend(inodes),
+                Ok(Some(mappings)) => mapped.extend(mappings.iter().map(|mapping| mapping.ino)),
                 _ => is_unsure = true,
             }
         }

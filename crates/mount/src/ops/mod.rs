@@ -5,12 +5,15 @@ mod contents;
 mod directories;
 mod handover;
 mod locks;
+mod mappings;
 mod names;
 mod refresh;
 mod removals;
+mod writes;
 
-pub use attributes::Xattr;
+pub use attributes::{CAPABILITIES, Xattr};
 pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};
 pub use locks::{LockWaits, Locked};
+pub use mappings::Mappers;
 pub use removals::Unlinked;

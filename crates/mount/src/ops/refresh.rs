@@ -29,6 +29,18 @@ impl Call {
         }
     }
 
+    /// For an append, and for its commit. Asynchronous reads end at the kernel's size, with no request, and that
+    /// counts our appends but not those that others have put before them.
+    pub(super) async fn follow_appends(&self, open: &OpenFile, kernels_size: Option<u64>) {
+        let kernel = &self.mount.kernel;
+        if kernel.has_readers(open.id)
+            && let Ok(core) = self.core_with_own_writes(open.file.handle()).await
+            && kernels_size.map_or(!kernel.has_size(open.id, core.size), |size| size < core.size)
+        {
+            kernel.correct_size(open.id).await;
+        }
+    }
+
     pub(super) async fn core_with_own_writes(&self, file: Handle) -> Result<Core> {
         Ok(self.mount.files.core_with_own_writes(file.ino, self.mount.client.core(&self.caller, file).await?))
     }

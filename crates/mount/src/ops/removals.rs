@@ -46,6 +46,9 @@ impl Call {
         };
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
         self.mount.files.commit_named(&self.caller, source).await;
+        if mode == RenameMode::Exchange {
+            self.mount.files.commit_named(&self.caller, target).await;
+        }
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
             from_name: from.1.clone(),

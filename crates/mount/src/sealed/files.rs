@@ -46,6 +46,6 @@ impl Call {
         let open =
             || self.mount.files.open_sealed(&Caller::root(), &node.attr, Access::from_flags(libc::O_RDONLY));
         let file = self.mount.sealed.recent_files.get(id, open)?;
-        self.read_file(id, &file, offset, length).await
+        self.read_into_cache(id, &file, offset, length).await
     }
 }

@@ -53,9 +53,12 @@ fn stat(_: &Path, writer: &File) {
     writer.metadata().unwrap();
 }
 
-/// Reads with no `stat` first, which would give the kernel another chance.
+/// Reads with no `stat` first, which would give the kernel another chance. `sendfile` ends at the kernel's own size.
 fn read_through(file: &File) -> u64 {
-    file.read_at(&mut [0; 30_000], 0).unwrap() as u64
+    let sink = File::options().write(true).open("/dev/null").unwrap();
+    let sent = rustix::fs::sendfile(sink, file, Some(&mut 0), 30_000).unwrap();
+    assert_eq!(file.read_at(&mut [0; 30_000], 0).unwrap(), sent);
+    sent as u64
 }
 
 fn under_lock(file: &File, measure: impl FnOnce(&File) -> u64) -> u64 {

@@ -1,0 +1,187 @@
+"""Shared mappings, and what else still goes through the kernel's page cache."""
+import ctypes, fcntl, mmap, struct, threading
+
+from access import STRANGER, mount_with, program, result_of
+from known import own_mounts
+from mount import READ, WRITE, libc, start, submit
+from outside import shrinker, side_by_side
+from rig import *
+
+
+@case("B1")
+def bad_buffer_after_an_open_that_truncates(cluster, a, b):
+    """The kernel looks for capabilities after an open with O_TRUNC, as it does before an ftruncate. That must not pass for one. A real one must work."""
+    (a / "f").write_bytes(b"old")
+    ours = os.open(a / "f", os.O_RDWR | os.O_TRUNC | os.O_DIRECT)
+    other = os.open(b / "f", os.O_WRONLY)
+    os.write(other, b"b" * 100), os.fsync(other)
+    libc.syscall(206, ctypes.c_long(1), ctypes.byref(context := ctypes.c_ulong()))
+    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, 1, 0, ours, 4096, 4096, 0, 0, 0, 0))
+    libc.syscall(209, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(block)))
+    kept = len((b / "f").read_bytes())
+    os.ftruncate(os.open(a / "f", os.O_RDWR | os.O_TRUNC), 7)
+    size = (b / "f").stat().st_size
+    return (kept, size) == (100, 7), f"{kept} of the other node's 100 bytes were left, and a truncation to 7 gave {size}"
+
+
+@case("B2")
+def two_nodes_store_into_one_page(cluster, a, b):
+    """Two nodes map one page, and store to every other byte of it in turn. Then each stores to a few places, and both write back at once."""
+    (a / "f").write_bytes(bytes(8192))
+    maps = [mmap.mmap(create(mount / "f"), 8192) for mount in (a, b)]
+    for node, mapping in enumerate(maps):
+        mapping[node:4096:2] = b"ab"[node:node + 1] * 2048
+    [mapping.flush() for mapping in maps]
+    for node, mapping in enumerate(maps):
+        mapping[4096 + node:4116:2] = b"ab"[node:node + 1] * 10
+    threads = [threading.Thread(target=mapping.close) for mapping in maps]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    wrong = sum(one != other for one, other in zip((b / "f").read_bytes(), b"ab" * 2058))
+    return not wrong, f"{wrong} of 4116 stored bytes were undone"
+
+
+@case("B2")
+def a_mapping_outgrows_the_originals_that_are_kept(cluster, a, b):
+    """A job stores a byte, and reads 320 MiB more of its mapping. Another node writes beside that byte, and the job stores again. All three must stay."""
+    (a / "f").write_bytes(b"-" * 320 * MIB)
+    with mmap.mmap(create(a / "f"), 0) as mapping:
+        mapping[0:1] = b"A"
+        assert mapping.find(b"?", 0) == -1
+        other = create(b / "f")
+        os.pwrite(other, b"B", 1), os.fsync(other)
+        mapping[2:3] = b"C"
+    seen = os.pread(create(b / "f"), 4, 0)
+    return seen == b"ABC-", f"the file begins with {seen}"
+
+
+@case("B9")
+def a_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b):
+    """Two mounts extend one file in turn. The first has had its last page mapped all along, and must see no zeros there."""
+    first, second = create(a / "f"), create(b / "f")
+    os.pwrite(first, b"a" * 100, 0), os.fsync(first)
+    libc.mmap.restype = ctypes.c_void_p
+    page = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ, mmap.MAP_SHARED, first, ctypes.c_long(0))
+    assert ctypes.string_at(page, 100) == b"a" * 100
+    os.pwrite(second, b"b" * 4900, 100), os.fsync(second)
+    os.pwrite(first, b"c" * 100, 5000), os.fsync(first)
+    zeros = ctypes.string_at(page, 4096).count(0)
+    return not zeros, f"{zeros} of the other mount's bytes are zeros in the mapping"
+
+
+@case("B13")
+@on(own_mounts)
+def moved_mount_sends_wrong_lengths(cluster, a, b):
+    """A mount is moved. Another node extends a file that is open there. After a lock, sendfile, which ends at the kernel's size, must give all of it."""
+    (a / "f").write_bytes(b"x" * 100), (moved := cluster.folder / "moved").mkdir()
+    subprocess.run(["mount", "--move", b, moved], check=True), cluster.undo.append(["umount", "-l", moved])
+    file = os.open(moved / "f", os.O_RDONLY)
+    os.truncate(a / "f", 3000), fcntl.flock(file, fcntl.LOCK_SH)
+    sent = os.sendfile(os.open("/dev/null", os.O_WRONLY), file, 0, 4096)
+    return sent == 3000, f"{sent} of 3000 bytes were sent"
+
+
+@case("B21")
+def a_read_into_a_mapping_is_lost(cluster, a, b):
+    """A worker reads its input straight into a shared mapping of the output, while others map that output too. All that it read must be stored."""
+    (a / "input").write_bytes(b"i" * 16 * MIB), (a / "output").write_bytes(bytes(16 * MIB))
+
+    def map_again():
+        while True:
+            with open(a / "output", "r+b") as output:
+                mmap.mmap(output.fileno(), 0).close()
+
+    neighbour = start(map_again)
+    with mmap.mmap(create(a / "output"), 0) as mapping, open(a / "input", "rb", buffering=0) as source, memoryview(mapping) as view:
+        for at in range(0, 8 * MIB, 256 << 10):
+            assert source.readinto(view[at:at + (256 << 10)]) == 256 << 10
+        assert source.readinto(view[8 * MIB:12 * MIB]) == 4 * MIB
+        assert os.preadv(source.fileno(), [view[14 * MIB:], view[12 * MIB:14 * MIB]], 0) == 4 * MIB
+    neighbour.kill(), neighbour.join()
+    lost = (b / "output").read_bytes().count(0)
+    return not lost, f"{lost} of {16 * MIB} bytes were lost"
+
+
+@case("H12")
+def a_program_that_was_set_uid_is_run_by_its_descriptor(cluster, a, b):
+    """A user has root's set-user-id program open, overwrites it on another mount, and runs it by that descriptor. The new code must not run as root."""
+    source = '#include <stdio.h>\n#include <unistd.h>\nint main(void) { printf("code %d runs as uid %d", NUMBER, geteuid()); }'
+    old, new = (program(cluster, source.replace("NUMBER", number)) for number in "12")
+    (b / "tool").write_bytes(old), os.chown(b / "tool", 0, STRANGER), (b / "tool").chmod(0o4775)
+    here = mount_with(cluster, "suid", "suid")
+
+    def overwrite_and_run():
+        tool = os.open(here / "tool", os.O_PATH)
+        with open(b / "tool", "r+b") as file:
+            file.write(new)
+        return subprocess.run([f"/proc/self/fd/{tool}"], pass_fds=[tool], stdout=subprocess.PIPE).stdout.decode()
+
+    seen = result_of(STRANGER, overwrite_and_run)
+    return seen == f"code 2 runs as uid {STRANGER}", seen
+
+
+@case("B8")
+@expected_to_fail
+def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
+    """A file of x's is written to 200,000 bytes and cut back, again and again. Copies of it by sendfile, which goes through the page cache, should have no zeros."""
+    def copier():
+        while True:
+            with open(b / "file", "rb") as file, open(os.memfd_create("copy"), "rb") as copy:
+                os.sendfile(copy.fileno(), file.fileno(), 0, MIB)
+                yield 0 in os.pread(copy.fileno(), MIB, 0)
+
+    (a / "file").write_bytes(b"x" * 8192)
+    wrong, copies = side_by_side(15, shrinker(a / "file"), copier, copier)
+    return not wrong, f"{wrong} of {copies} copies had zeros"
+
+
+@case("B22")
+@expected_to_fail
+def an_asynchronous_follower_stops_at_the_old_end(cluster, a, b):
+    """A program reads a log to its end by io_submit, and another node adds to it. Within 7 s the program should get that, with no stat or lock."""
+    (a / "f").write_bytes(b"a" * 10)
+    log = os.open(a / "f", os.O_RDONLY)
+    assert submit(READ, log, 100, 0) == 10
+    with open(b / "f", "ab") as other:
+        other.write(b"b" * 10)
+    end = time.monotonic() + 7
+    while not (count := submit(READ, log, 100, 10)) and time.monotonic() < end:
+        time.sleep(0.1)
+    return count == 10, f"the follower got {count} of the 10 new bytes"
+
+
+@case("B5")
+def appends_by_flag_that_are_not_synced(cluster, a, b):
+    """Two nodes append lines with RWF_APPEND while the file is still empty for both, and only then close it. All must be there."""
+    files = [(b"a", create(a / "f")), (b"b", create(b / "f"))]
+    for n in range(3):
+        for node, file in files:
+            os.pwritev(file, [b"%s%d\n" % (node, n)], 0, os.RWF_APPEND)
+    [os.close(file) for _, file in files]
+    lines = sorted((b / "f").read_bytes().split())
+    return lines == [b"a0", b"a1", b"a2", b"b0", b"b1", b"b2"], f"the file has {lines}"
+
+
+@case("B5")
+@expected_to_fail
+def asynchronous_append_by_flag_overwrites(cluster, a, b):
+    """The same by io_submit, whose flags no other process can see, after another node has appended and synced."""
+    ours, theirs = create(a / "f"), create(b / "f")
+    os.write(theirs, b"theirs\n"), os.fsync(theirs)
+    line, one = ctypes.create_string_buffer(b"ours\n"), ctypes.c_long(1)
+    libc.syscall(206, one, ctypes.byref(context := ctypes.c_ulong()))
+    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, os.RWF_APPEND, WRITE, 0, ours, ctypes.addressof(line), 5, 0, 0, 0, 0))
+    assert libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1
+    os.fsync(ours)
+    log = (b / "f").read_bytes()
+    return log == b"theirs\nours\n", f"the file has {log}"
+
+
+@case("B12")
+def an_append_that_meets_a_bad_address_keeps_its_first_part(cluster, a, b):
+    """A writev of 300 buffers stops at a bad one, after the kernel has sent 256. What it says that it wrote must be in the file, before the next append."""
+    file, data = os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), ctypes.create_string_buffer(b"x" * 100)
+    buffers = struct.pack("=QQ", ctypes.addressof(data), 100) * 256 + struct.pack("=QQ", 4096, 100) * 44
+    written = [libc.writev(file, buffers, 300), os.write(file, b"y"), libc.writev(file, buffers, 300)]
+    os.close(file)
+    log = (b / "f").read_bytes()
+    return log == b"x" * written[0] + b"y" + b"x" * written[2], f"the calls wrote {written}, and the file has {len(log)} bytes"

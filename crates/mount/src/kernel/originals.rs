@@ -1,0 +1,280 @@
+//! What each page held when the kernel got it, for the files that may be stored to through a mapping.
+//!
+//! The kernel writes a dirty page back whole, with the bytes that nobody stored to and the zeros after the file's old
+//! end. Others may have written those since. So only the bytes that differ from the page's *original* are committed.
+//!
+//! An original must last as long as its page. To keep them within their bound, the kernel is made to drop the pages
+//! that it has had longest.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use fuser::{INodeNo, Notifier};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::{Kernel, pages};
+
+const MAX_BYTES: usize = 256 << 20;
+const DROPPED_AT_ONCE: usize = 8 << 20;
+/// What it takes to keep a page, apart from its bytes.
+const OVERHEAD: usize = 128;
+
+pub(super) struct Originals {
+    page_bytes: u64,
+    files: FxHashMap<INodeNo, Mappable>,
+    /// How many of their openings each user has made.
+    users: FxHashMap<u32, u32>,
+    /// By serial number, each page's file and offset. Those that the kernel has been asked to drop are left out.
+    by_age: BTreeMap<u64, (INodeNo, u64)>,
+    last_serial: u64,
+    /// What those in `by_age` take.
+    bytes: usize,
+}
+
+/// A file that is open for reading and writing.
+#[derive(Default)]
+struct Mappable {
+    openings: u32,
+    /// By offset.
+    pages: BTreeMap<u64, Original>,
+}
+
+struct Original {
+    serial: u64,
+    /// Without the zeros at its end.
+    bytes: Box<[u8]>,
+}
+
+impl Kernel {
+    /// For an opening that reads and writes. The kernel must then drop the file's pages, which have no originals.
+    pub fn begin_keeping_originals(&self, id: INodeNo, uid: u32) {
+        let mut originals = self.originals.lock();
+        originals.files.entry(id).or_default().openings += 1;
+        *originals.users.entry(uid).or_default() += 1;
+    }
+
+    /// For its release, which comes after its mappings have ended and have been written back.
+    pub fn end_keeping_originals(&self, id: INodeNo, uid: u32) {
+        let mut originals = self.originals.lock();
+        originals.release(id);
+        if *originals.users.entry(uid).and_modify(|openings| *openings -= 1).or_default() == 0 {
+            originals.users.remove(&uid);
+        }
+    }
+
+    /// None if this user's programs have no page that they could store to. Otherwise a number that changes before any new
+    /// mapping is used, since a mapping begins with no pages. A program may have been root when it opened the file.
+    pub fn era_of_mappings(&self, uid: u32) -> Option<u64> {
+        let originals = self.originals.lock();
+        let may_have_opened = [uid, 0].iter().any(|uid| originals.users.contains_key(uid));
+        (may_have_opened && originals.bytes > 0).then_some(originals.last_serial)
+    }
+
+    /// For the answer to a read of whole pages into the cache.
+    pub fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+        self.change_originals(|originals| originals.serve(id, range, bytes));
+    }
+
+    /// For bytes of the kernel's own pages that have been written to the file.
+    pub fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
+        self.change_originals(|originals| originals.amend(id, offset, bytes));
+    }
+
+    /// The parts of a write-back that were stored to, counted from its start.
+    pub fn stored_parts(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+        self.originals.lock().differences(id, offset, bytes)
+    }
+
+    pub fn may_have_stores(&self, id: INodeNo) -> bool {
+        self.originals.lock().files.get(&id).is_some_and(|file| !file.pages.is_empty())
+    }
+
+    /// Returns once all that was stored through the file's mappings so far has been written back.
+    pub async fn write_back(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
+        if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
+    }
+
+    fn change_originals(&self, change: impl FnOnce(&mut Originals)) {
+        let mut originals = self.originals.lock();
+        change(&mut originals);
+        let (excess, page_bytes) = (originals.excess(MAX_BYTES), originals.page_bytes);
+        drop(originals);
+        // Each file by itself, and with nobody waiting, because its rank may be down.
+        for (id, pages) in excess {
+            let (originals, notifier) = (self.originals.clone(), self.notifier.get().cloned());
+            crate::readers::spawn_blocking(move || {
+                notifier.inspect(|notifier| drop_and_forget(notifier, &originals, id, page_bytes, &pages));
+            });
+        }
+    }
+}
+
+fn drop_and_forget(
+    notifier: &Notifier,
+    originals: &Arc<Mutex<Originals>>,
+    id: INodeNo,
+    page_bytes: u64,
+    pages: &[(u64, u64)],
+) {
+    for run in pages.chunk_by(|one, next| one.0 + page_bytes == next.0) {
+        _ = pages::drop_pages(notifier, id, run[0].0..run[run.len() - 1].0 + page_bytes);
+        originals.lock().forget(id, run);
+    }
+}
+
+impl Originals {
+    pub fn new(page_bytes: usize) -> Originals {
+        let (files, users, by_age) = Default::default();
+        Originals { page_bytes: page_bytes as u64, files, users, by_age, last_serial: 0, bytes: 0 }
+    }
+
+    fn release(&mut self, id: INodeNo) {
+        let Some(file) = self.files.get_mut(&id) else { return };
+        file.openings -= 1;
+        if file.openings == 0 {
+            let pages = self.files.remove(&id).unwrap_or_default().pages;
+            pages.values().for_each(|original| self.stop_counting(original));
+        }
+    }
+
+    fn serve(&mut self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+        if self.files.contains_key(&id) {
+            let mut pages = bytes.chunks(self.page_bytes as usize);
+            for offset in range.step_by(self.page_bytes as usize) {
+                self.keep(id, offset, pages.next().unwrap_or_default());
+            }
+        }
+    }
+
+    fn keep(&mut self, id: INodeNo, offset: u64, page: &[u8]) {
+        let Some(file) = self.files.get_mut(&id) else { return };
+        self.last_serial += 1;
+        let original = Original { serial: self.last_serial, bytes: without_last_zeros(page) };
+        self.by_age.insert(original.serial, (id, offset));
+        self.bytes += original.cost();
+        file.pages.insert(offset, original).inspect(|older| self.stop_counting(older));
+    }
+
+    fn amend(&mut self, id: INodeNo, offset: u64, bytes: &[u8]) {
+        for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
+            let Some(file) = self.files.get_mut(&id) else { return };
+            let Some(original) = file.pages.get_mut(&start) else {
+                // The kernel need not read a page that a write through its cache fills.
+                if skip == 0 {
+                    self.keep(id, start, part);
+                }
+                continue;
+            };
+            let (cost, mut page) = (original.cost(), original.bytes.to_vec());
+            page.resize(self.page_bytes as usize, 0);
+            page[skip..skip + part.len()].copy_from_slice(part);
+            original.bytes = without_last_zeros(&page);
+            if self.by_age.contains_key(&original.serial) {
+                self.bytes = self.bytes - cost + original.cost();
+            }
+        }
+    }
+
+    /// A page with no original differs all over.
+    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+        let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
+        for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
+            let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
+            for (index, byte) in (skip..).zip(part) {
+                if original.is_none_or(|original| original.bytes.get(index).unwrap_or(&0) != byte) {
+                    match runs.last_mut() {
+                        Some(run) if run.end == at => run.end += 1,
+                        _ => runs.push(at..at + 1),
+                    }
+                }
+                at += 1;
+            }
+        }
+        runs
+    }
+
+    /// By file, the offsets and serial numbers of the pages that the kernel should now drop, in order.
+    fn excess(&mut self, most: usize) -> FxHashMap<INodeNo, Vec<(u64, u64)>> {
+        let (mut excess, is_over) = (FxHashMap::<_, Vec<_>>::default(), self.bytes > most);
+        while is_over
+            && self.bytes > most.saturating_sub(DROPPED_AT_ONCE)
+            && let Some((serial, (id, offset))) = self.by_age.pop_first()
+        {
+            self.bytes -= self.files[&id].pages[&offset].cost();
+            excess.entry(id).or_default().push((offset, serial));
+        }
+        excess.values_mut().for_each(|pages| pages.sort_unstable());
+        excess
+    }
+
+    /// For pages that the kernel has dropped. It may have read some of them again since.
+    fn forget(&mut self, id: INodeNo, pages: &[(u64, u64)]) {
+        let Some(file) = self.files.get_mut(&id) else { return };
+        for (offset, serial) in pages {
+            if file.pages.get(offset).is_some_and(|original| original.serial == *serial) {
+                file.pages.remove(offset);
+            }
+        }
+    }
+
+    fn stop_counting(&mut self, original: &Original) {
+        if self.by_age.remove(&original.serial).is_some() {
+            self.bytes -= original.cost();
+        }
+    }
+}
+
+impl Original {
+    fn cost(&self) -> usize {
+        self.bytes.len() + OVERHEAD
+    }
+}
+
+fn without_last_zeros(page: &[u8]) -> Box<[u8]> {
+    page[..page.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].into()
+}
+
+/// Each part of the bytes, after the offset of its page and its own offset in that.
+fn by_page(page_bytes: u64, offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, usize, &[u8])> {
+    let skip = (offset % page_bytes) as usize;
+    let (first, rest) = bytes.split_at(bytes.len().min(page_bytes as usize - skip));
+    let parts = [(skip, first)].into_iter().chain(rest.chunks(page_bytes as usize).map(|part| (0, part)));
+    let starts = (offset - skip as u64..).step_by(page_bytes as usize);
+    starts.zip(parts).map(|(start, (skip, part))| (start, skip, part))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: INodeNo = INodeNo(7);
+
+    fn with_pages(bytes: &[u8]) -> Originals {
+        let mut originals = Originals::new(4);
+        originals.files.entry(FILE).or_default().openings = 1;
+        originals.serve(FILE, 0..8, bytes);
+        originals
+    }
+
+    #[test]
+    fn only_what_was_stored_since_the_last_write_back_differs() {
+        let mut originals = with_pages(b"abcde");
+        assert_eq!(originals.differences(FILE, 0, b"AbcDE\0\0h"), [0..1, 3..5, 7..8]);
+        originals.amend(FILE, 0, b"AbcDE\0\0h");
+        assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0"), [0..1, 7..8]);
+        originals.release(FILE);
+        assert_eq!((originals.bytes, originals.by_age.len()), (0, 0));
+    }
+
+    #[test]
+    fn an_original_lasts_until_its_page_is_dropped_and_longer_if_that_was_read_again() {
+        let mut originals = with_pages(b"abcdefgh");
+        assert!(originals.excess(2 * (4 + OVERHEAD)).is_empty());
+        let dropped = originals.excess(4 + OVERHEAD).remove(&FILE).unwrap();
+        assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh"), [1..2, 5..6]);
+        originals.serve(FILE, 4..8, b"ijkl");
+        originals.forget(FILE, &dropped);
+        assert_eq!(originals.differences(FILE, 0, b"abcdijKl"), [0..4, 6..7]);
+        assert_eq!(originals.bytes, 4 + OVERHEAD);
+    }
+}

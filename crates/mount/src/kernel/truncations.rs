@@ -1,0 +1,66 @@
+//! Tells a caller's `ftruncate` from the kernel's own.
+//!
+//! When a direct or asynchronous write past the kernel's size fails, the kernel cuts the file back to that size, and
+//! with it all that other clients have added. Its request is the same as `ftruncate`'s. But only before a caller's does
+//! it look for capabilities to remove, by asking for the length of `security.capability`. It asks the same before a
+//! few other changes, so each of those uses the *look* up.
+
+use fuser::INodeNo;
+
+use super::Kernel;
+use crate::process::UNSEEN;
+
+/// More threads than this do not change one file at once. The oldest notes are of calls that went no further.
+const MAX_THREADS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Truncations(Vec<(u32, Note)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Note {
+    HasLooked,
+    /// It is opening the file with `O_TRUNC`, for which the kernel looks and then asks nothing more.
+    IsEmptying,
+}
+
+impl Kernel {
+    pub fn note_look_for_capabilities(&self, id: INodeNo, pid: u32) {
+        self.inodes.with(id, |known| {
+            if !known.truncations.take(pid, Note::IsEmptying) {
+                known.truncations.add(pid, Note::HasLooked);
+            }
+        });
+    }
+
+    pub fn note_open_that_truncates(&self, id: INodeNo, pid: u32) {
+        self.inodes.with(id, |known| known.truncations.add(pid, Note::IsEmptying));
+    }
+
+    /// Whether the thread has looked, for the change that it now asks for.
+    pub fn use_look_for_capabilities(&self, id: INodeNo, pid: u32) -> bool {
+        self.inodes.with(id, |known| known.truncations.take(pid, Note::HasLooked))
+    }
+
+    /// Once the `open` has returned. It may have failed before the look, and then the next one is for something else.
+    pub fn end_open_that_truncates(&self, id: INodeNo, pid: u32) {
+        self.inodes.with(id, |known| known.truncations.take(pid, Note::IsEmptying));
+    }
+}
+
+impl Truncations {
+    fn add(&mut self, pid: u32, note: Note) {
+        // One number stands for all the threads that the mount cannot see, so their notes add up.
+        if pid != UNSEEN {
+            self.0.retain(|&(other, _)| other != pid);
+        }
+        if self.0.len() == MAX_THREADS {
+            self.0.remove(0);
+        }
+        self.0.push((pid, note));
+    }
+
+    fn take(&mut self, pid: u32, note: Note) -> bool {
+        let found = self.0.iter().position(|&noted| noted == (pid, note));
+        found.map(|index| self.0.remove(index)).is_some()
+    }
+}

@@ -1,0 +1,191 @@
+//! Filling the kernel's pages, and taking them back.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_client::file::File;
+use rankfs_proto::{Caller, Core, Errno};
+use rustc_hash::FxHashMap;
+
+use super::{OpenFile, attributes::CAPABILITIES};
+use crate::{
+    kernel::{PrivilegedProgram, Privileges},
+    process::{self, Mapping, Transfer},
+    serve::{Call, Result},
+};
+
+/// Each part becomes an extent. An array of small numbers would make one for each, so beyond this many in one
+/// write-back, parts that are close together are joined.
+const MAX_SEPARATE_PARTS: usize = 64;
+const LONGEST_JOINED_GAP: usize = 1024;
+
+const MAX_MAPPERS: usize = 4096;
+
+/// The shared mappings of the threads that read lately, each with its [era](crate::kernel::Kernel::era_of_mappings).
+#[derive(Default)]
+pub struct Mappers(Mutex<FxHashMap<u32, (u64, Mappings)>>);
+
+type Mappings = Arc<[Mapping]>;
+
+impl Call {
+    pub(super) async fn read_pages(&self, open: &OpenFile, offset: u64, length: u32) -> Result<Bytes> {
+        let (kernel, range) = (&self.mount.kernel, offset..offset + u64::from(length));
+        kernel.note_cached_read(open.id, range.clone());
+        let bytes = self.read_into_cache(open.id, &open.file, offset, length).await?;
+        let programs = kernel.privileged_programs(open.id);
+        if !programs.is_empty() {
+            let core = self.mount.client.core(&self.caller, open.file.handle()).await?;
+            let now = self.as_program(&open.file, &core).await?;
+            if programs.iter().any(|then| then.version != now.version && then.privileges != now.privileges) {
+                return Err(Errno::Io);
+            }
+        }
+        kernel.note_pages_served(open.id, range, &bytes);
+        Ok(bytes)
+    }
+
+    pub(super) async fn as_program(&self, file: &File, core: &Core) -> Result<PrivilegedProgram> {
+        let mut capabilities = None;
+        if core.has_xattrs {
+            let (client, root) = (&self.mount.client, Caller::root());
+            capabilities =
+                match client.getxattr(&root, file.handle(), CAPABILITIES).await.map_err(Errno::from) {
+                    Err(Errno::NoAttribute) => None,
+                    found => Some(found?),
+                };
+        }
+        Ok(PrivilegedProgram { version: core.version, privileges: Privileges::new(core, capabilities) })
+    }
+
+    /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
+    pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
+        let kernel = &self.mount.kernel;
+        let stored = kernel.stored_parts(open.id, offset, &pages);
+        let turn = kernel.turn_to_write(open.id).await;
+        let longest_gap = if stored.len() > MAX_SEPARATE_PARTS { LONGEST_JOINED_GAP } else { 0 };
+        for parts in stored.chunk_by(|one, next| next.start - one.end <= longest_gap) {
+            let start = offset + parts[0].start as u64;
+            open.file.write_as(None, Some(start), joined(&open.file, start, &pages, parts).await?).await?;
+        }
+        drop(turn);
+        // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
+        open.file.flush().await?;
+        kernel.note_pages_written(open.id, offset, &pages);
+        Ok(())
+    }
+
+    /// For a read round the cache, before its answer. The kernel has picked the pages that are to get its bytes. If they
+    /// are a file's, and anything drops them meanwhile, such as another `mmap`, the bytes go nowhere. So we write them.
+    pub(super) async fn store_if_read_into_mappings(&self, offset: u64, bytes: &Bytes) -> Result<()> {
+        let kernel = &self.mount.kernel;
+        let Some(era) = kernel.era_of_mappings(self.caller.uid).filter(|_| !bytes.is_empty()) else {
+            return Ok(());
+        };
+        let mappings = self.mappings(era).await;
+        if mappings.is_empty() {
+            return Ok(());
+        }
+        let Some(call) = Transfer::of(self.pid).await else { return Ok(()) };
+        if destinations(&call.buffers, &mappings, 0..u64::MAX).is_empty() {
+            return Ok(());
+        }
+        let Some(skipped) = call.start(self.pid).await.and_then(|start| offset.checked_sub(start)) else {
+            return Ok(());
+        };
+        let mut mappings = self.mappings_now().await;
+        mappings.retain(|mapping| mapping.is_writable);
+        for (id, offset, part) in
+            destinations(&call.buffers, &mappings, skipped..skipped + bytes.len() as u64)
+        {
+            self.store(id, offset, bytes.slice(part)).await?;
+        }
+        Ok(())
+    }
+
+    async fn mappings(&self, era: u64) -> Mappings {
+        if let Some((_, mappings)) = self.mount.mappers.0.lock().get(&self.pid).filter(|known| known.0 == era)
+        {
+            return mappings.clone();
+        }
+        let mappings: Mappings = self.mappings_now().await.into();
+        let mut mappers = self.mount.mappers.0.lock();
+        if mappers.len() == MAX_MAPPERS {
+            mappers.clear();
+        }
+        mappers.insert(self.pid, (era, mappings.clone()));
+        mappings
+    }
+
+    async fn mappings_now(&self) -> Vec<Mapping> {
+        let mut mappings = process::shared_mappings(Some(self.pid)).await.unwrap_or_default();
+        mappings.retain(|mapping| mapping.device == self.mount.kernel.device());
+        mappings
+    }
+
+    /// Like a store through a mapping, which never makes the file longer.
+    async fn store(&self, id: INodeNo, offset: u64, mut bytes: Bytes) -> Result<()> {
+        let kernel = &self.mount.kernel;
+        let Some(open) = self.mount.open_files.filter(|open| open.id == id && open.may_store()).pop() else {
+            return Ok(());
+        };
+        bytes.truncate(
+            self.core_with_own_writes(open.file.handle()).await?.size.saturating_sub(offset) as usize
+        );
+        let range = offset..offset + bytes.len() as u64;
+        // Earlier stores must come first.
+        kernel.drop_overwritten_pages(id, range.clone()).await?;
+        let turn = kernel.turn_to_write(id).await;
+        open.file.write_as(None, Some(offset), bytes).await?;
+        drop(turn);
+        open.file.flush().await?;
+        kernel.drop_overwritten_pages(id, range).await
+    }
+}
+
+/// The files and offsets that get some of a call's bytes in `part`, each with those, counted from the start of `part`.
+fn destinations(
+    buffers: &[Range<u64>],
+    mappings: &[Mapping],
+    part: Range<u64>,
+) -> Vec<(INodeNo, u64, Range<usize>)> {
+    let (mut found, mut before) = (Vec::new(), 0u64);
+    for buffer in buffers {
+        let address = |count: u64| buffer.start.saturating_add(count.saturating_sub(before)).min(buffer.end);
+        for Mapping { addresses, ino, offset, .. } in mappings {
+            let (start, end) =
+                (address(part.start).max(addresses.start), address(part.end).min(addresses.end));
+            if start < end {
+                let at = (before.saturating_add(start - buffer.start) - part.start) as usize;
+                found.push((
+                    INodeNo(*ino),
+                    offset + (start - addresses.start),
+                    at..at.saturating_add((end - start) as usize),
+                ));
+            }
+        }
+        before = before.saturating_add(buffer.end - buffer.start);
+    }
+    found
+}
+
+/// The parts, of which the first belongs at `start`, with what the file now has between them.
+async fn joined(file: &File, start: u64, pages: &[u8], parts: &[Range<usize>]) -> Result<Bytes> {
+    let (first, length) = (parts[0].start, parts[parts.len() - 1].end - parts[0].start);
+    let mut bytes = if parts.len() > 1 { file.read(start, length).await?.to_vec() } else { Vec::new() };
+    bytes.resize(length, 0);
+    for part in parts {
+        bytes[part.start - first..part.end - first].copy_from_slice(&pages[part.clone()]);
+    }
+    Ok(bytes.into())
+}
+
+#[test]
+fn a_part_of_a_read_goes_to_whatever_is_mapped_where_it_lands() {
+    let mapping =
+        |addresses, ino| Mapping { addresses, device: String::new(), ino, offset: 1000, is_writable: true };
+    let mappings = [mapping(100..200, 1), mapping(200..300, 2)];
+    let found = destinations(&[0..10, 190..220, 50..110], &mappings, 15..95);
+    assert_eq!(found, [(INodeNo(1), 1095, 0..5), (INodeNo(2), 1000, 5..25), (INodeNo(1), 1000, 75..80)]);
+}

@@ -1,0 +1,179 @@
+//! A program's own writes: whether each is an append, and keeping an append's parts together.
+//!
+//! A request has only the descriptor's flags, and the offset at which the kernel believes that the file ends. It lacks
+//! `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel cuts a call at 256 pages or buffers with no sign of that. So where
+//! any of this could matter, the mount looks at the [call itself](Transfer).
+
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rankfs_proto::Errno;
+
+use super::OpenFile;
+use crate::{
+    process::{Transfer, UNSEEN},
+    serve::{Call, Result},
+};
+
+const RWF_NOAPPEND: i32 = 0x20;
+/// No part of a call but its last is shorter.
+const SHORTEST_CUT_PART: usize = 256;
+const LONGEST_WHOLE_APPEND: u64 = 1 << 20;
+const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
+
+/// What one opening's writes have shown so far.
+pub struct Writes {
+    habit: Habit,
+    unfinished: Option<Unfinished>,
+    /// Parts that were acknowledged could not be written after all.
+    failure: Option<Errno>,
+}
+
+/// A look at every write at the end of a file would slow down all output. So if the first is a call that can have no
+/// flags, later ones are looked at only when another client is known to have moved the end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Habit {
+    Unknown,
+    Plain,
+    Flags,
+}
+
+/// The first parts of an append.
+struct Unfinished {
+    pid: u32,
+    call: Transfer,
+    bytes: Vec<u8>,
+    /// The offset that the kernel will give the next part.
+    next: u64,
+}
+
+impl Writes {
+    /// Whoever empties a file, or insists on making it, does not expect to share its end.
+    pub fn new(flags: i32) -> Writes {
+        let habit = if flags & (libc::O_TRUNC | libc::O_EXCL) != 0 { Habit::Plain } else { Habit::Unknown };
+        Writes { habit, unfinished: None, failure: None }
+    }
+}
+
+impl Call {
+    /// `appends` says whether the descriptor has `O_APPEND`.
+    pub(super) async fn write_for_program(
+        &self,
+        open: &Arc<OpenFile>,
+        offset: u64,
+        appends: bool,
+        data: Bytes,
+    ) -> Result<()> {
+        let (kernel, end) = (&self.mount.kernel, offset + data.len() as u64);
+        // A write round the cache makes no look, so it must not use up that of another thread with the same number.
+        if !open.is_direct || self.pid != UNSEEN {
+            kernel.use_look_for_capabilities(open.id, self.pid);
+        }
+        let mut writes = open.writes.lock().await;
+        if let Some(unfinished) = &mut writes.unfinished
+            && (unfinished.pid, unfinished.next) == (self.pid, offset)
+        {
+            unfinished.bytes.extend(&data);
+            unfinished.next = end;
+            if (unfinished.bytes.len() as u64) < unfinished.call.length() {
+                return Ok(());
+            }
+            self.finish_append(open, &mut writes).await?;
+            drop(writes);
+            return self.after_append(open, end).await;
+        }
+        self.finish_append(open, &mut writes).await?;
+        let (appends, call) = self.is_append(open, &mut writes.habit, offset, appends, data.len()).await;
+        let is_cut =
+            |call: &Transfer| (data.len() as u64 + 1..=LONGEST_WHOLE_APPEND).contains(&call.length());
+        if let Some(call) = call.filter(|call| appends && open.is_direct && is_cut(call)) {
+            // If the whole would be refused, this part must be.
+            self.buffer(open, None, Bytes::new()).await?;
+            writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
+            tokio::spawn(self.clone().watch_unfinished(open.clone()));
+            return Ok(());
+        }
+        drop(writes);
+        self.buffer(open, (!appends).then_some(offset), data.clone()).await?;
+        if !open.is_direct {
+            kernel.note_cached_write(open.id);
+            kernel.note_pages_written(open.id, offset, &data);
+            Ok(())
+        } else if appends {
+            self.after_append(open, end).await
+        } else {
+            kernel.drop_padding_within(open.id, end).await?;
+            kernel.drop_overwritten_pages(open.id, offset..end).await
+        }
+    }
+
+    /// Also returns the call, if it had to be looked at.
+    async fn is_append(
+        &self,
+        open: &OpenFile,
+        habit: &mut Habit,
+        offset: u64,
+        has_flag: bool,
+        length: usize,
+    ) -> (bool, Option<Transfer>) {
+        let possible_ends = self.mount.kernel.possible_sizes(open.id);
+        if offset < *possible_ends.start() || (!has_flag && offset > *possible_ends.end()) {
+            return (false, None);
+        }
+        let matters = if has_flag { length >= SHORTEST_CUT_PART } else { *habit != Habit::Plain };
+        if !matters
+            && self.core_with_own_writes(open.file.handle()).await.is_ok_and(|core| core.size == offset)
+        {
+            return (has_flag, None);
+        }
+        let call = Transfer::of(self.pid).await;
+        let flags = call.as_ref().and_then(|call| call.flags);
+        *habit = if flags.is_some() || *habit == Habit::Flags { Habit::Flags } else { Habit::Plain };
+        let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
+        ((has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND), call)
+    }
+
+    async fn buffer(&self, open: &OpenFile, offset: Option<u64>, data: Bytes) -> Result<()> {
+        let _turn = self.mount.kernel.turn_to_write(open.id).await;
+        open.file.write_as(Some(&self.caller), offset, data).await
+    }
+
+    /// `end` is where the kernel believes that it ended.
+    async fn after_append(&self, open: &OpenFile, end: u64) -> Result<()> {
+        open.has_appended.store(true, Relaxed);
+        self.mount.kernel.drop_padding_within(open.id, end).await?;
+        self.follow_appends(open, Some(end)).await;
+        Ok(())
+    }
+
+    async fn finish_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {
+        if let Some(unfinished) = mem::take(&mut writes.unfinished) {
+            writes.failure = writes.failure.or(self.buffer(open, None, unfinished.bytes.into()).await.err());
+        }
+        writes.failure.map_or(Ok(()), Err)
+    }
+
+    /// Writes the first parts of an append whose rest will never come, as after a bad address. Returns whether none wait.
+    pub(super) async fn settle_appends(&self, open: &OpenFile) -> Result<bool> {
+        let mut writes = open.writes.lock().await;
+        if let Some(unfinished) = &writes.unfinished
+            && Transfer::of(unfinished.pid).await.as_ref() == Some(&unfinished.call)
+        {
+            return Ok(false);
+        }
+        self.finish_append(open, &mut writes).await.map(|()| true)
+    }
+
+    async fn watch_unfinished(self, open: Arc<OpenFile>) {
+        loop {
+            tokio::time::sleep(LOOK_FOR_THE_REST_EVERY).await;
+            if self.settle_appends(&open).await != Ok(false) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# B12. Appends of under 1 MiB are torn
+
+State: partly mended
+
+**How it showed.** Another node's records came inside a `write` of 1,047,576 bytes, and inside a `writev` of 30 KB in 300 buffers.
+
+**Cause.** The kernel cuts a call at 256 pages or buffers, and does not say that more will follow.
+
+**Mend.** For an append of 256 bytes or more, the mount reads the call's whole length from `/proc`. It keeps the first parts of a call of up to 1 MiB until the last has
+come, or until the thread has left that call (`mount/src/ops/writes.rs`).
+
+**What is left.** An asynchronous call, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
+ms, or for the next write, `fsync` or `close`.
+
+**Test.** The two cases of B12.
+
+**Cost.** A read of `/proc` for each such append.

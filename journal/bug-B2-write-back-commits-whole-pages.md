@@ -1,0 +1,19 @@
+# B2. One dirty mapped byte undoes other nodes' bytes in its page
+
+State: mended
+
+**How it showed.** A job stored one byte in a mapped header. Another node appended 50 bytes and synced them. They became zeros.
+
+**Cause.** The kernel writes a page back whole, with the zeros after the old end, and the mount committed all of it.
+
+**Mend.** While a file is open for reading and writing, the mount keeps the *original* of each page that it gives the kernel, and commits only the bytes that differ
+(`mount/src/kernel/originals.rs`). Beyond 256 MiB it has the kernel drop the oldest pages. A write-back with over 64 separate changes joins those that are within 1 KiB of
+each other, with what the file has between them just then.
+
+**What is left.** Another node's write into such a gap is still undone if it commits in the moment between that read and our commit. A store of the value that a stale
+page has already cannot be seen, and so does not replace another node's byte: a lock or an `open` renews the page first.
+
+**Test.** The three cases of B2, and the unit tests beside the code.
+
+**Cost.** Up to 256 MiB for a mount, which is also all that the kernel may cache of files that are open for reading and writing. Such an `open` drops the file's pages. A
+dense write-back reads its range first. Speed not measured.

@@ -1,0 +1,22 @@
+# B6. Reads that follow a growing log show zeros
+
+State: partly mended
+
+**How it showed.** With no fault, over 1% of such reads had zeros, and with `O_DIRECT` too.
+
+**Cause.** The kernel fills the last page up with zeros, and takes a new size before it drops that page.
+
+**Mend.** From Linux 6.6 on, every opening of an unsealed file goes round the page cache, unless it is to be run. That replaces the rules for makers, appenders and shared
+logs. Older kernels could not map such an opening, and keep the cache. It brought [B21](bug-B21-a-read-into-a-mapping-is-lost.md) and
+[B22](bug-B22-asynchronous-followers-stop.md) with it.
+
+**What is left.** Mappings, `splice`, `sendfile` and `copy_file_range` use the cache whatever the mount says, and can still show these zeros while the size is changing.
+So can every read before Linux 6.6.
+
+**Test.** The three cases of B6. What is left has a case under B8.
+
+**Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Figures to follow.
+
+**Tried and failed.** Keeping the cache, and dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
+attributes that it has asked for, so followers saw the log grow only 2 to 13 times in a run. And B8 stayed, in 21 of 6,686 reads: the kernel ignores a short read if
+anything else has touched the inode meanwhile, and then only an error is not zeros.
