@@ -164,7 +164,6 @@ def sweep(cluster, a, age):
 
 
 @case("E17")
-@expected_to_fail
 @on(stoppable)
 def sweep_of_drafts_empties_a_live_segment(cluster, a, b):
     """On the local store, a lone holder is stopped just before it renames a new segment's draft into place, and an hour passes, or the clock jumps. A tool
@@ -193,7 +192,6 @@ def blink(cluster, a, away_for):
 
 
 @case("E16")
-@expected_to_fail
 def folder_that_blinks_is_taken_for_damage(cluster, a, b):
     """The local store's folder is moved away and straight back, again and again, under a job. That is an outage, so calls should only wait.
     In about one run of four the journal's contents are deleted too, and `journal verify` then finds 0 records."""

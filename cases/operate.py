@@ -168,7 +168,6 @@ def stale_folder(cluster, other):
 
 
 @case("E6")
-@expected_to_fail
 def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
     """The file system was made anew, in the same folder and at the same addresses, on other pools. One machine still has its old rankfs.toml.
     Its server should be refused. If it is not, files that were synced should still be there through two takeovers."""
@@ -193,7 +192,6 @@ def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
 
 
 @case("E6")
-@expected_to_fail
 def mount_of_an_earlier_cluster_loses_its_files(cluster, a, b):
     """The same, but the old rankfs.toml is a compute node's. The mount should be refused, or what it syncs should be readable elsewhere."""
     c, data = mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))), os.urandom(MIB)

@@ -255,7 +255,6 @@ def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
 
 
 @case("E13")
-@expected_to_fail
 def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     """A pack rots in the store while its holder has it cached. A job appends to a small file in it, and before that is durable the holder and
     its witness die. The replay cannot be run. That file may give EIO, but the node's other calls, and other nodes' in that directory, must go on."""

@@ -252,7 +252,6 @@ def snapshot_keeps_damage_that_was_mended(cluster, a, b):
 
 
 @case("E11")
-@expected_to_fail
 def emptied_objects_hang_their_readers(cluster, a, b):
     """In the local store, a block, a pack and a table are cut to nothing. What lay in them should give EIO, as it does when they are deleted or cut in half."""
     (a / "large").write_bytes(os.urandom(MIB)), (a / "small").write_bytes(os.urandom(9000)), sync(a / "large"), sync(a / "small")
@@ -267,7 +266,6 @@ def emptied_objects_hang_their_readers(cluster, a, b):
 
 
 @case("E12")
-@expected_to_fail
 def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
     """A table of rank 1 has one flipped byte. A directory of rank 0 that lies above rank 1's subtree is renamed. That should give EIO, and hold up nobody else."""
     (a / "lab/p").mkdir(parents=True), (a / "lab/p/f").touch(), cluster.run("pin", "/lab/p", 1).check_returncode()
@@ -285,7 +283,6 @@ def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
 
 
 @case("E14")
-@expected_to_fail
 def imports_behind_a_damaged_table_stop_a_rank(cluster, a, b):
     """The newest, small table of a rank is damaged. Forty trees are then imported. The rest of the rank should go on taking changes."""
     (a / "jobs").mkdir()
@@ -361,7 +358,6 @@ def erasure_coded(cluster):
 
 
 @case("E11")
-@expected_to_fail
 @on(erasure_coded)
 def unreadable_objects_hang_their_readers(cluster, a, b):
     """Ceph itself answers EIO for a pack and for one file's blocks, since two of their three shards are bad. Those files should give EIO, and others be readable."""
@@ -381,7 +377,6 @@ def unreadable_objects_hang_their_readers(cluster, a, b):
 
 
 @case("E15")
-@expected_to_fail
 def one_small_table_takes_the_whole_file_system(cluster, a, b):
     """The table of a checkpoint that holds one new file is lost. That file should give EIO, and the 3,000 older ones, and another rank's, be served."""
     fill_directory(cluster, a, 0)
@@ -428,7 +423,6 @@ def block_resent_by_librados_fails_the_write(cluster, a, b):
 
 
 @case("E13")
-@expected_to_fail
 @on(small_disk("100m"))
 def replay_that_meets_damage_locks_a_directory(cluster, a, b):
     """A table's block rots while the holder has it cached. The holder and its witnesses then die under a job that changes files in that block. Those
@@ -453,3 +447,19 @@ def replay_that_meets_damage_locks_a_directory(cluster, a, b):
     time.sleep(0.5), filler.unlink(), start_daemons(cluster), time.sleep(3)
     seen = {"another mount's stat of a sound file": took((b / "p/00000").stat, 70)[1], "the job's fsync": took(lambda: sync(a / "p"), 10)[1]}
     return not any("hung" in it for it in seen.values()), f"{'; '.join(f'{what} {it}' for what, it in seen.items())}; status: {says(cluster)}"
+
+
+@case("E11")
+@on(own_ceph())
+def every_object_comes_back_by_rados_put(cluster, a, b):
+    """Each object of the metadata pool is saved, deleted and put back with `rados`, so that none has its attributes. All should work as before."""
+    rados, copy = lambda *words: tool(cluster, "rados", "-p", METADATA, *words), cluster.folder / "copy"
+    fill_directory(cluster, a, 1, 100), checkpoint(cluster)
+    (a / "p/late").write_bytes(b"only in the journal"), sync(a / "p/late")
+    stop_daemons(cluster)
+    for name in rados("ls").split():
+        copy.unlink(missing_ok=True), rados("get", name, copy), copy.touch(), rados("rm", name), rados("put", name, copy)
+    start_daemons(cluster)
+    c = cluster.mount("c")
+    well, seen = took(lambda: ((c / "p/late").read_bytes(), (c / "p/new").touch(), sync(c / "p"), checkpoint(cluster), cold_holder(cluster, 1), (c / "p/new").stat()), 120)
+    return well and command(cluster, "journal", "verify")[0] == 0, f"reading, writing and another takeover {seen}; status: {troubles(cluster)}"

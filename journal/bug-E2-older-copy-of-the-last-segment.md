@@ -7,7 +7,7 @@ rank served without 100 synced files, and `journal verify` and `check` passed.
 
 **Cause.** Only the manifest knew how far the journal had come, and it is told every 30 s.
 
-**Mend.** A holder that hands over or stops writes the manifest while it journals the handover, so after a clean stop no older
+**Mend.** A holder that hands over or stops writes the manifest while it journals the handover, and `rankfs down` now asks it to. So after a clean stop no older
 copy passes. If it dies, the monitors have its last beacon and a standby has its own reading
 ([E1](bug-E1-journal-that-went-back-is-served.md)). What is left is a copy that lacks only what no survivor has heard of: the last
 0.2 s if the holder, its standby and its witness died together, or the last 30 s if every monitor died with them. The store is

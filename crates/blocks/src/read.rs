@@ -100,7 +100,7 @@ pub fn owner(object: &[u8]) -> Option<Ino> {
 async fn read_exactly(store: &dyn Store, name: BlockName, span: Range<usize>) -> Result<Bytes, ReadError> {
     match store.read(&name.object(), span.start as u64, span.len()).await {
         Ok(bytes) if bytes.len() == span.len() => Ok(bytes),
-        Ok(_) => Err(ReadError::Damaged(name)),
+        Ok(_) | Err(StoreError::Damaged(_)) => Err(ReadError::Damaged(name)),
         Err(StoreError::Missing) => Err(ReadError::Missing(name)),
         Err(error) => Err(ReadError::Store(error)),
     }

@@ -239,6 +239,9 @@ impl Objects {
             match operation(&name).await {
                 Ok(value) => return Ok(value),
                 Err(StoreError::Missing) => return Err(Failure::Missing(name)),
+                Err(StoreError::Damaged(why)) => {
+                    return Err(Failure::Damaged(format!("cannot use {name}: {why}")));
+                }
                 Err(StoreError::Refused) => return Err(Failure::Fenced),
                 Err(StoreError::Unknown(_)) if attempt < ATTEMPTS => {
                     self.store.pause(SHORT_PAUSE * attempt).await

@@ -23,6 +23,8 @@ pub struct Tuning {
     pub partition_blocks: usize,
     /// One object of a table or of a stored ledger.
     pub object_bytes: usize,
+    /// The ranges without rows that the manifest keeps for each table of less than one object.
+    pub holes_per_table: usize,
     /// A table is made as large as one in this many of the rank's bytes, and fills one object at least.
     pub tables_per_rank: usize,
     /// The estimate of dead bytes follows one row for about this many. A change skews it until the next full merge.
@@ -71,6 +73,7 @@ impl Default for Tuning {
             block_bytes: 8 * KIB - 128,
             partition_blocks: 64,
             object_bytes: 4 * MIB,
+            holes_per_table: 64,
             tables_per_rank: 256,
             bytes_per_sample: MIB,
             min_packed_bytes: 256,
@@ -105,6 +108,7 @@ impl Tuning {
             block_bytes: 128,
             partition_blocks: 3,
             object_bytes: 700,
+            holes_per_table: 2,
             tables_per_rank: 32,
             bytes_per_sample: 500,
             min_packed_bytes: 2,

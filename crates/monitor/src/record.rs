@@ -131,7 +131,12 @@ impl Record {
     }
 
     pub fn is_coherent(&self) -> bool {
-        self.notes.len() == self.map.ranks.len() && self.notes.len() <= usize::from(MAX_RANKS)
+        // No cluster counts so far, and one that began there could overflow.
+        let mut counters =
+            self.map.ranks.iter().map(|slot| slot.epoch).chain([self.version, self.map.version]);
+        counters.all(|counter| counter <= u64::MAX / 2)
+            && self.notes.len() == self.map.ranks.len()
+            && self.notes.len() <= usize::from(MAX_RANKS)
     }
 
     pub fn encode(&self) -> Bytes {
@@ -188,6 +193,20 @@ mod tests {
         assert_eq!(record.orders_for(&server("a:1")).witnesses, ["d:1", "c:1", "b:1", "a:2"]);
         assert_eq!(record.orders_for(&server("b:1")).witnesses[0], "c:1");
         assert!(record.orders_for(&server("c:1")).witnesses.is_empty());
+    }
+
+    #[test]
+    fn a_counter_that_is_about_to_overflow_is_refused() {
+        let harms: [fn(&mut Record); 3] = [
+            |record| record.version = u64::MAX,
+            |record| Arc::make_mut(&mut record.map).version = u64::MAX,
+            |record| Arc::make_mut(&mut record.map).ranks[0].epoch = u64::MAX,
+        ];
+        for harm in harms {
+            let mut record = Record::first(1, ClusterKey::default());
+            harm(&mut record);
+            assert!(Record::decode(&record.encode()).unwrap_err().contains("malformed"));
+        }
     }
 
     #[test]

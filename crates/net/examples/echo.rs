@@ -180,7 +180,7 @@ fn main() {
     }
 
     let dir = tempfile::tempdir().unwrap();
-    let authority = Authority::open_or_create(dir.path()).unwrap();
+    let authority = Authority::open_or_create(dir.path(), "test").unwrap();
     for (role, name) in [(Role::Server, "server"), (Role::Client, "client")] {
         authority.issue(&Identity::unrestricted(role, name)).unwrap();
     }

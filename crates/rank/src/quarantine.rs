@@ -70,6 +70,9 @@ async fn update(store: SharedStore, rank: RankId, change: impl Fn(&mut Incidents
             // A damaged list costs two more holders at worst, which is no reason to stop this one.
             Ok((stored, guard)) => (rows::decode(&stored).unwrap_or_default(), Some(guard)),
             Err(StoreError::Missing) => (Incidents::default(), None),
+            Err(StoreError::Damaged(_)) => {
+                store.delete(&name).await.map(|()| (Incidents::default(), None))?
+            }
             Err(error) => return Err(error),
         };
         let before = encode(&incidents);

@@ -50,6 +50,9 @@ pub enum StoreError {
     /// A write that fails like this may have taken effect, or may yet.
     #[error("the object store gave no answer: {0}")]
     Unknown(String),
+    /// The store has answered that it cannot read the object. Trying again is of no use until somebody restores it.
+    #[error("{0}")]
+    Damaged(String),
     /// The pool is not this cluster's. Nothing was sent.
     #[error("{0}")]
     Foreign(String),
@@ -69,7 +72,8 @@ pub enum SetupError {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Guard {
     pub epoch: u64,
-    /// Starts at 0. `append` adds the length written, and `swap` adds one.
+    /// Starts at 0. `append` adds the length written, and `swap` adds one. An object that an administrator has put in
+    /// the place of a deleted one starts with its length, and with epoch 0.
     pub position: u64,
 }
 

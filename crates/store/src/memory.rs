@@ -21,6 +21,7 @@ struct Objects {
 struct Object {
     data: Vec<u8>,
     guard: Guard,
+    is_readable: bool,
 }
 
 impl Default for Objects {
@@ -31,7 +32,8 @@ impl Default for Objects {
 
 impl Objects {
     fn get(&mut self, name: &str) -> Result<&mut Object, StoreError> {
-        self.by_name.get_mut(name).ok_or(StoreError::Missing)
+        let object = self.by_name.get_mut(name).ok_or(StoreError::Missing)?;
+        if object.is_readable { Ok(object) } else { Err(StoreError::Damaged("it cannot be read".into())) }
     }
 
     /// The object's length, if its guard is the expected one.
@@ -75,11 +77,17 @@ impl MemoryStore {
         Ok(())
     }
 
+    /// The object gives [`StoreError::Damaged`] until it is put back or deleted.
+    pub fn make_unreadable(&self, name: &str) -> Result<(), StoreError> {
+        self.0.lock().get(name).map(|object| object.is_readable = false)
+    }
+
     /// Replaces an object and its guard with what `load` once gave, as restoring a backup would.
     pub fn put_back(&self, name: &str, (data, guard): (Bytes, Guard)) {
         let mut objects = self.0.lock();
         objects.used += data.len() as u64;
-        let replaced = objects.by_name.insert(name.to_owned(), Object { data: data.into(), guard });
+        let replaced =
+            objects.by_name.insert(name.to_owned(), Object { data: data.into(), guard, is_readable: true });
         objects.used -= replaced.map_or(0, |object| object.data.len() as u64);
     }
 
@@ -118,7 +126,7 @@ impl Store for MemoryStore {
                 return Err(StoreError::Exists);
             }
             objects.resize(0, data.len())?;
-            let object = Object { data: data.into(), guard: Guard { epoch, position: 0 } };
+            let object = Object { data: data.into(), guard: Guard { epoch, position: 0 }, is_readable: true };
             objects.by_name.insert(name.to_owned(), object);
             Ok(())
         })

@@ -110,8 +110,12 @@ impl Label {
         match persist(store, || store.read(LABEL, 0, 1024)).await {
             Ok(found) if found == text.as_bytes() => Ok(()),
             Ok(found) => Err(StoreError::Foreign(format!(
-                "{pool} holds {}, so it cannot hold {text}: give each cluster empty pools of its own",
+                "{pool} holds {}, so it cannot hold {text}: give each cluster empty pools of its own. If the pool is \
+                 this cluster's, its object `{LABEL}` is damaged, and should hold just the words `{text}`",
                 found.escape_ascii()
+            ))),
+            Err(StoreError::Damaged(why)) => Err(StoreError::Foreign(format!(
+                "the object `{LABEL}` in {pool} is damaged ({why}): it should hold just the words `{text}`"
             ))),
             Err(StoreError::Missing) => Err(StoreError::Foreign(format!(
                 "{pool} has no object `{LABEL}`, so it is not the one that holds {text}: \

@@ -1,9 +1,14 @@
 //! Starting, signalling and stopping the nodes.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use futures::future::join_all;
 
 use super::{LocalCluster, MONITORS, Signal, free_address, server_name, start_ceph};
+
+/// A holder that is asked to stop records how far its journal has come. One that is killed loses nothing either.
+const STOP_PATIENCE: Duration = Duration::from_secs(3);
 
 impl LocalCluster {
     /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
@@ -82,9 +87,13 @@ impl LocalCluster {
         join_all(self.nodes().iter().map(|name| self.kill(name))).await;
     }
 
-    /// Unmounts, and stops everything. The nodes are simply killed, since they keep nothing that the store lacks.
+    /// Unmounts, and stops everything. The monitors go first, so that no holder waits for a successor.
     pub async fn stop(&self) -> Result<()> {
         self.unmount_all().await?;
+        join_all(MONITORS.map(|name| self.kill(name))).await;
+        let servers = self.servers();
+        _ = tokio::time::timeout(STOP_PATIENCE, join_all(servers.iter().map(|name| self.terminate(name))))
+            .await;
         self.kill_all().await;
         self.ceph().map_or(Ok(()), |ceph| ceph.stop())
     }

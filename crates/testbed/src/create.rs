@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rankfs_admin::ceph_key::CephKey;
-use rankfs_net::{Authority, ClusterConfig, CredentialError};
+use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role};
 use rankfs_store::{StoreConfig, replace_file};
 
@@ -25,7 +25,8 @@ impl LocalCluster {
             fs::create_dir_all(dir.join(folder))
                 .with_context(|| format!("cannot write in {}", dir.display()))?;
         }
-        issue_credentials(dir)?;
+        let id = ClusterConfig::new_id();
+        issue_credentials(dir, &id)?;
 
         let address = |name: &str| free_address(&launch, name);
         let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
@@ -39,7 +40,7 @@ impl LocalCluster {
         // Written last, so that a failure before it leaves a folder that can be tried again.
         let config = ClusterConfig {
             version: ClusterConfig::VERSION,
-            id: ClusterConfig::new_id(),
+            id,
             monitors: MONITORS.into_iter().map(address).collect::<Result<_>>()?,
             web: Some(address(MONITORS[0])?),
             initial_ranks: plan.ranks,
@@ -56,13 +57,10 @@ impl LocalCluster {
     }
 }
 
-fn issue_credentials(dir: &Path) -> Result<()> {
-    let authority = Authority::open_or_create(dir)?;
+fn issue_credentials(dir: &Path, cluster: &str) -> Result<()> {
+    let authority = Authority::open_or_create(dir, cluster)?;
     for role in Role::ALL {
-        match authority.issue(&Identity::unrestricted(role, role.name())) {
-            Ok(_) | Err(CredentialError::Exists(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
+        authority.issue_first(&Identity::unrestricted(role, role.name()))?;
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use crate::{
     objects::Id,
     pack::PackId,
     table::{
-        Budget, Findings, TableBuilder,
+        Budget, Findings, Layer, MAX_LAYERS, TableBuilder,
         compact::{Repacking, Rules, Step, Stepped},
         pick_span, table_bytes,
     },
@@ -80,26 +80,34 @@ impl<L: Ledger> Database<L> {
         let all_are_free = self.compactions.is_idle() && self.rows.fetcher.damage.is_empty();
         let victims = if all_are_free { self.packs_to_empty() } else { Arc::default() };
         let layers = self.rows.tables.layers();
-        let is_busy = |id: &Id| {
-            let mut damaged =
-                self.rows.fetcher.damage.tables().filter_map(|table| self.rows.tables.find(table));
-            damaged.any(|table| table.stored.layer == *id)
-                || self.compactions.running.iter().any(|compaction| compaction.layers.contains(id))
-        };
-        let free = &layers[layers.iter().rposition(|layer| is_busy(&layer.id)).map_or(0, |last| last + 1)..];
         let chosen = if all_are_free && (!victims.is_empty() || self.should_merge_everything()) {
             (self.compactions.stepped_over, self.compactions.awaits_a_merge) = (0, false);
             self.compactions.must_merge_all = false;
             layers
         } else {
-            let sizes: Vec<u64> = free.iter().map(|layer| layer.bytes).collect();
-            let Some(span) = pick_span(&sizes) else { return };
-            &free[span]
+            let Some(sound) = self.pick_sound_layers() else { return };
+            sound
         };
         let layers = chosen.iter().map(|layer| layer.id).collect();
         let budget = Budget::new(self.tuning.cache_bytes.max(self.rows.tables.cached_bytes()), &self.tuning);
         let repacking = Repacking { victims, began_after: self.last_id };
         self.compactions.running.push(Compaction { layers, budget, repacking, output: None });
+    }
+
+    /// Nothing is merged across a damaged layer, but each run of sound ones can be by itself. An import adds layers
+    /// anywhere, so it is not only the newest run that grows.
+    fn pick_sound_layers(&self) -> Option<&[Layer]> {
+        let tables = &self.rows.tables;
+        let damaged = self.rows.fetcher.damage.tables().filter_map(|table| tables.find(table));
+        let damaged: Vec<Id> = damaged.map(|table| table.stored.layer).collect();
+        let is_busy = |layer: &Layer| self.compactions.running.iter().any(|it| it.layers.contains(&layer.id));
+        let is_crowded = !damaged.is_empty() && tables.layers().len() >= MAX_LAYERS / 2;
+        tables.layers().rsplit(|layer| damaged.contains(&layer.id)).find_map(|run| {
+            let free = run.rsplit(is_busy).next()?;
+            let sizes: Vec<u64> = free.iter().map(|layer| layer.bytes).collect();
+            let last_two = sizes.len().checked_sub(2).filter(|_| is_crowded).map(|start| start..sizes.len());
+            pick_span(&sizes).or(last_two).map(|span| &free[span])
+        })
     }
 
     pub(super) fn compact(&mut self, jobs: &mut Jobs<L>) {

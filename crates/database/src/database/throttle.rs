@@ -25,7 +25,10 @@ impl<L: Ledger> Database<L> {
             Some("the journal")
         } else if self.owes_too_much() {
             Some("a checkpoint to be stored")
-        } else if self.rows.tables.layers().len() >= MAX_LAYERS {
+        } else if self.rows.tables.layers().len()
+            >= MAX_LAYERS + 2 * self.rows.fetcher.damage.tables().count()
+        {
+            // Each damaged layer stays, and keeps its neighbours apart.
             Some("a compaction")
         } else if self.space.is_critical()
             && !self.compactions.is_idle()

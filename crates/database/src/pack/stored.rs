@@ -114,10 +114,10 @@ impl PackStore {
         self.in_time(pack, self.data.store.create(&self.name(pack), pack.writer.epoch, bytes)).await
     }
 
-    /// A pack that is missing reads as empty, and so shows as damage to each entry that is looked for in it.
+    /// A pack that is missing or unreadable reads as empty, and so shows as damage to each entry that is looked for in it.
     pub async fn read(&self, pack: PackId, offset: u32, length: usize) -> Fallible<Bytes> {
         match self.in_time(pack, self.data.store.read(&self.name(pack), offset.into(), length)).await {
-            Err(Failure::DataPool(_, StoreError::Missing)) => Ok(Bytes::new()),
+            Err(Failure::DataPool(_, StoreError::Missing | StoreError::Damaged(_))) => Ok(Bytes::new()),
             other => other,
         }
     }

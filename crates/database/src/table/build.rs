@@ -1,6 +1,7 @@
 //! Writes sorted rows as new tables, and keeps in memory the blocks that are likely to be read.
 
 use super::{
+    holes::HoleFinder,
     policy::table_bytes,
     sample::Sample,
     stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredTable, TableId},
@@ -86,6 +87,7 @@ pub struct TableBuilder {
     blocks: Vec<Option<(Dense, bool)>>,
     partition_was_cached: bool,
     root: BlockBuilder,
+    holes: HoleFinder,
     part: u32,
     object: Vec<u8>,
     full_objects: Vec<(u32, Vec<u8>)>,
@@ -111,6 +113,7 @@ impl TableBuilder {
             blocks: Vec::new(),
             partition_was_cached: false,
             root: BlockBuilder::default(),
+            holes: HoleFinder::default(),
             part: 0,
             object: Vec::new(),
             full_objects: Vec::new(),
@@ -155,6 +158,9 @@ impl TableBuilder {
         let hash = Hashed::new(row.key).hash;
         self.block.push(row);
         self.hashes.push(hash);
+        if self.table.stored.bytes == 0 {
+            self.holes.add(row.key, &self.tuning);
+        }
         if Sample::takes(row, hash, &self.tuning) {
             self.built.sampled.push(hash);
         }
@@ -220,6 +226,11 @@ impl TableBuilder {
         self.table.stored.first = root.row(0).key.into();
         self.table.root = Some(root);
         self.end_object();
+        // A layer has few tables that are not full, so the manifest stays short.
+        let holes = std::mem::take(&mut self.holes);
+        if self.table.stored.bytes < self.tuning.object_bytes as u64 {
+            self.table.stored.holes = holes.finish();
+        }
         self.rank_bytes += self.table.stored.bytes;
         let budget = &mut self.built.budget;
         budget.cached = budget.cached.saturating_sub(self.table.cached_bytes);

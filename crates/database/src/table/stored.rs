@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::holes::Holes;
 use crate::{
     Key,
     failure::{Fallible, Flaw},
@@ -38,6 +39,7 @@ pub struct StoredTable {
     pub last: Key,
     /// A compaction has taken the rows before `first`. They are still stored, and still in the sums below.
     pub trimmed: bool,
+    pub holes: Holes,
     pub rows: u64,
     pub tombstones: u64,
     pub bytes: u64,

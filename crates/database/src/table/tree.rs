@@ -184,7 +184,7 @@ impl<'a> Cursor<'a> {
     /// The error is the gap that stands in the next block's place.
     fn open_next_block(&mut self) -> Result<Option<&'a Dense>, Step<'a>> {
         let (table, from) = (self.table, self.from);
-        let gap = |first: &'a [u8], cold| Step::Gap(first.max(from), cold);
+        let gap = |first: &'a [u8], cold| Step::Gap(table.stored.holes.skip(first.max(from)), cold);
         let root = table.root.as_ref().ok_or(gap(from, table.lacks(Piece::Root)))?;
         let number = self.next_block.map_or_else(|| root.floor(from).unwrap_or(0), |(number, _)| number);
         if number == root.len() {

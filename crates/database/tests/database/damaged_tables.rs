@@ -1,7 +1,10 @@
 //! A damaged piece of a table fails the reads that need it. No read is wrong, and the holder goes on.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
-use rankfs_database::{Key, Tuning};
+use rankfs_database::{Key, Loader, Tuning};
+use rankfs_proto::Instant;
 use rankfs_store::Store;
 
 use crate::world::{World, key};
@@ -48,7 +51,7 @@ fn no_damage_to_any_table_gives_a_wrong_answer_stops_changes_or_outlasts_the_res
     let (mut cases, mut failed) = (0, 0);
     let places = |seed| (0..abandoned(seed).objects("table").len()).map(move |place| (seed, place));
     for (seed, place) in places(1).chain(places(2)) {
-        for harm in ["flip early", "flip late", "cut", "delete", "swap"] {
+        for harm in ["flip early", "flip late", "cut", "delete", "swap", "unreadable"] {
             let mut world = abandoned(seed);
             let names = world.objects("table");
             let (name, other) = (&names[place], world.copy(&names[(place + 1) % names.len()]).0);
@@ -57,6 +60,7 @@ fn no_damage_to_any_table_gives_a_wrong_answer_stops_changes_or_outlasts_the_res
                 "flip early" => world.store.tamper(name, |bytes| bytes[20] ^= 1).unwrap(),
                 "flip late" => world.store.tamper(name, |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap(),
                 "cut" => world.store.tamper(name, |bytes| bytes.truncate(sound.len() / 2)).unwrap(),
+                "unreadable" => world.store.make_unreadable(name).unwrap(),
                 "swap" => world.store.tamper(name, |bytes| *bytes = other.to_vec()).unwrap(),
                 _ => world.store.delete(name).now_or_never().unwrap().unwrap(),
             }
@@ -103,4 +107,51 @@ fn a_flipped_byte_costs_one_block_and_the_scrub_finds_it_through_takeovers() {
     let (holder, trouble) = holder.expect("nobody found it");
     assert!(trouble.contains(&name) && trouble.contains("EIO"), "{trouble}");
     assert!(unreadable(&mut world, holder) < 15);
+}
+
+fn load(world: &mut World, holder: usize, keys: impl Iterator<Item = Vec<u8>>) {
+    let name = world.database(holder).reserve_layer(Instant::NEVER);
+    let mut loader = Loader::new(Arc::new(world.store.clone()), 3, name, world.tuning.clone());
+    for key in keys {
+        loader.push(&key, &key).now_or_never().unwrap().unwrap();
+        world.nodes[holder].model.insert(key.clone(), key);
+    }
+    world.database(holder).ingest(loader.finish().now_or_never().unwrap().unwrap());
+    world.run_until(|world| world.database(holder).is_published());
+}
+
+/// Loads the keys as a layer, and then loses its table.
+fn load_and_lose(world: &mut World, holder: usize, keys: &[&[u8]]) {
+    let before = world.objects("table");
+    load(world, holder, keys.iter().map(|key| key.to_vec()));
+    for table in world.objects("table").iter().filter(|table| !before.contains(table)) {
+        world.store.delete(table).now_or_never().unwrap().unwrap();
+    }
+    assert_eq!(world.try_read(holder, |database| database.get(keys[0]).map(drop)), None);
+}
+
+/// Each is larger than the damaged layer, and so goes beneath it.
+#[test]
+fn layers_that_are_loaded_beneath_a_damaged_one_are_merged() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    load_and_lose(&mut world, holder, &[&[8]]);
+    for layer in 0..60 {
+        load(&mut world, holder, (0..50).map(|row| vec![9, layer, row]));
+        world.run_until(|world| !world.database(holder).throttled());
+    }
+    world.check_scan(holder, &[9], &[10], usize::MAX);
+}
+
+#[test]
+fn a_small_table_that_is_lost_takes_no_rows_from_between_its_own() {
+    let mut world = World::new(1, Tuning::default());
+    let holder = world.cold_takeover();
+    load(&mut world, holder, (0..200).map(|row| vec![5, row]));
+    load_and_lose(&mut world, holder, &[&[1], &[5, 100, 1], &[9]]);
+    (0..200).for_each(|row| world.check_get(holder, &[5, row]));
+    world.check_scan(holder, &[2], &[5, 100, 1], 7);
+    world.check_scan(holder, &[5, 101], &[9], 7);
+    assert_eq!(world.try_read(holder, |database| database.get(&[5, 100, 1]).map(drop)), None);
+    assert_eq!(world.try_read(holder, |database| database.scan(&[5, 100, 1], &[6], |_, _| true)), None);
 }

@@ -235,7 +235,7 @@ fn the_markers_of_stray_packs_go_in_the_end() {
 
 #[test]
 fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restored() {
-    for (harm, lost) in [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16)] {
+    for (harm, lost) in [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16), ("unreadable", 16)] {
         let (mut world, _) = with_files(1, 100);
         let packs: Vec<_> = names(&world.data).into_iter().collect();
         let sound = load(&world.data, &packs[0]);
@@ -243,9 +243,13 @@ fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restore
             "flip" => Some([&sound[..5000], &[!sound[5000]], &sound[5001..]].concat().into()),
             "cut" => Some(sound.slice(..sound.len() - 1500)),
             "swap" => Some(load(&world.data, &packs[2])),
+            "unreadable" => Some(sound.clone()),
             _ => None,
         };
         replace(&world.data, &packs[0], harmed);
+        if harm == "unreadable" {
+            world.data.make_unreadable(&packs[0]).unwrap();
+        }
         let holder = world.cold_takeover();
         let unreadable: Vec<_> =
             (0..100).filter(|n| try_get(&mut world, holder, *n).is_none()).map(file).collect();

@@ -46,7 +46,7 @@ impl<'a> Draft<'a> {
             self.map_mut().standbys = standbys.cloned().collect();
         }
         if self.record.map != self.before.map {
-            self.map_mut().version = self.before.map.version.saturating_add(1);
+            self.map_mut().version += 1;
         }
         self.note_reached();
         self.record

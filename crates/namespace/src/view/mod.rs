@@ -46,6 +46,8 @@ const RECENT_CLAIMS: usize = 16;
 pub struct RemoteRows {
     pub fetched: BTreeMap<(RankId, Key), Option<Value>>,
     pub wanted: BTreeSet<(RankId, Key)>,
+    /// Their ranks cannot read them.
+    pub damaged: BTreeSet<(RankId, Key)>,
     /// It follows a path upwards, so the directories above those that it wants should come with them.
     pub climbs: bool,
     /// The connections that it has asked on.
@@ -177,6 +179,9 @@ impl<'a> View<'a> {
         }
         if rank != self.rank {
             return self.remote.fetched.get(&(rank, key.clone())).cloned().ok_or_else(|| {
+                if self.remote.damaged.contains(&(rank, key.clone())) {
+                    return Stop::Damaged;
+                }
                 self.remote.wanted.insert((rank, key.clone()));
                 Stop::Fetch(rank)
             });
@@ -214,8 +219,11 @@ impl<'a> View<'a> {
             // The next read says so.
         } else if rank == self.rank {
             _ = self.host.get(&key.encode());
-        } else if !self.remote.fetched.contains_key(&(rank, key.clone())) {
-            self.remote.wanted.insert((rank, key));
+        } else if let row = (rank, key)
+            && !self.remote.fetched.contains_key(&row)
+            && !self.remote.damaged.contains(&row)
+        {
+            self.remote.wanted.insert(row);
         }
     }
 

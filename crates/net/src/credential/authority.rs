@@ -14,8 +14,11 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::{
-    Cause, CredentialError, HOST_NAME, SCHEME, authority_paths, credential_path, identity_in, read, unusable,
+    CLUSTER_SCHEME, Cause, CredentialError, HOST_NAME, SCHEME, authority_paths, credential_path, identity_in,
+    read, unusable,
 };
+
+use crate::ClusterConfig;
 
 /// Signatures are most of a handshake's cost, and P-384, the library's default, takes ten times as long.
 const SIGNATURES: &SignatureAlgorithm = &rcgen::PKCS_ED25519;
@@ -23,22 +26,28 @@ const SIGNATURES: &SignatureAlgorithm = &rcgen::PKCS_ED25519;
 /// Signs a cluster's credentials. Only the machine that issues them needs its key.
 pub struct Authority {
     dir: PathBuf,
+    cluster: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
 impl Authority {
-    /// Makes a new authority in the cluster's folder, unless one is there.
-    pub fn open_or_create(dir: &Path) -> Result<Authority, CredentialError> {
+    /// For a new cluster with this id. It makes an authority in the folder, unless one is there.
+    pub fn open_or_create(dir: &Path, cluster: &str) -> Result<Authority, CredentialError> {
         let (certificate_path, key_path) = authority_paths(dir);
         if !certificate_path.exists() {
             let (certificate, key) = new_authority().map_err(unusable(&certificate_path))?;
             write_new(&key_path, &key, 0o600)?;
             write_new(&certificate_path, &certificate, 0o644)?;
         }
-        Authority::open(dir)
+        Authority::open_for(dir, cluster.to_owned())
     }
 
     pub fn open(dir: &Path) -> Result<Authority, CredentialError> {
+        let config = ClusterConfig::load(dir).map_err(unusable(dir))?;
+        Authority::open_for(dir, config.id)
+    }
+
+    fn open_for(dir: &Path, cluster: String) -> Result<Authority, CredentialError> {
         let (certificate_path, key_path) = authority_paths(dir);
         if !key_path.exists() {
             return Err(CredentialError::NoAuthority(dir.to_owned()));
@@ -46,7 +55,7 @@ impl Authority {
         let key = KeyPair::from_pem(&read(&key_path)?).map_err(unusable(&key_path))?;
         let issuer =
             Issuer::from_ca_cert_pem(&read(&certificate_path)?, key).map_err(unusable(&certificate_path))?;
-        Ok(Authority { dir: dir.to_owned(), issuer })
+        Ok(Authority { dir: dir.to_owned(), cluster, issuer })
     }
 
     /// Writes a new key and its certificate to one file, and returns its path.
@@ -54,6 +63,12 @@ impl Authority {
         let path = credential_path(&self.dir, &identity.name)?;
         write_new(&path, &self.sign(identity).map_err(unusable(&path))?, 0o600)?;
         Ok(path)
+    }
+
+    /// For a new cluster. One of the same name, from an earlier cluster in this folder or a failed attempt, is replaced.
+    pub fn issue_first(&self, identity: &Identity) -> Result<PathBuf, CredentialError> {
+        _ = fs::remove_file(credential_path(&self.dir, &identity.name)?);
+        self.issue(identity)
     }
 
     /// Gives another cluster folder the credential `name`, under `alias`, and the authority's certificate.
@@ -78,7 +93,9 @@ impl Authority {
         let mut params = CertificateParams::new([HOST_NAME.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, &identity.name);
         let uri = format!("{SCHEME}{}", serde_urlencoded::to_string(identity)?);
-        params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        for uri in [uri, format!("{CLUSTER_SCHEME}{}", self.cluster)] {
+            params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        }
         let key = KeyPair::generate_for(SIGNATURES)?;
         Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
     }

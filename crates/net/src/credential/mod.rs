@@ -1,5 +1,6 @@
 //! Certificates. A cluster has one authority, and each certificate that it signs carries an
-//! [`Identity`] as a URI, such as `rankfs:role=client&name=lab&path=%2Flab&read_only=true&…`.
+//! [`Identity`] as a URI, such as `rankfs:role=client&name=lab&path=%2Flab&read_only=true&…`. A second URI names the cluster,
+//! since an authority may outlive the file system that it was made for.
 
 mod authority;
 
@@ -21,10 +22,12 @@ use rustls::{
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
 pub use self::authority::Authority;
+use crate::ClusterConfig;
 
 /// Every certificate has this host name. Nodes are told apart by role, not by address.
 pub(crate) const HOST_NAME: &str = "rankfs";
 const SCHEME: &str = "rankfs:";
+const CLUSTER_SCHEME: &str = "rankfs-cluster:";
 const AUTHORITY: &str = "authority";
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
@@ -41,6 +44,10 @@ pub enum CredentialError {
     BadName(String),
     #[error("{0} lacks the authority's key: use the folder that `rankfs init` or `rankfs up` made")]
     NoAuthority(PathBuf),
+    #[error(
+        "{0} is for the cluster {1}, and rankfs.toml for {2}: get both anew from `rankfs credential issue`"
+    )]
+    Foreign(PathBuf, String, String),
     #[error("cannot use {0}: {1}")]
     Unusable(PathBuf, Cause),
 }
@@ -49,6 +56,7 @@ pub enum CredentialError {
 #[derive(Clone, Debug)]
 pub struct Credential {
     identity: Identity,
+    pub(crate) cluster: String,
     pub(crate) dialing: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -59,7 +67,14 @@ impl Credential {
         let (authority_path, _) = authority_paths(dir.as_ref());
         let roots = parse_roots(&read(&authority_path)?).map_err(unusable(&authority_path))?;
         let path = credential_path(dir.as_ref(), name)?;
-        Credential::parse(&read(&path)?, Arc::new(roots)).map_err(unusable(&path))
+        let credential = Credential::parse(&read(&path)?, Arc::new(roots)).map_err(unusable(&path))?;
+        // The configuration says which store is used, and the credential which nodes are talked to.
+        match ClusterConfig::load(dir) {
+            Ok(config) if config.id != credential.cluster => {
+                Err(CredentialError::Foreign(path, credential.cluster, config.id))
+            }
+            _ => Ok(credential),
+        }
     }
 
     pub fn identity(&self) -> &Identity {
@@ -71,6 +86,7 @@ impl Credential {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
         let identity = identity_in(&certificate)
             .ok_or("its certificate carries no identity that this version of rankfs understands")?;
+        let cluster = cluster_in(&certificate).ok_or("its certificate names no cluster: issue a new one")?;
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, which would slow a reconnect storm"
@@ -97,7 +113,7 @@ impl Credential {
         accepting.send_tls13_tickets = 0;
         accepting.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Credential { identity, dialing: Arc::new(dialing), accepting: Arc::new(accepting) })
+        Ok(Credential { identity, cluster, dialing: Arc::new(dialing), accepting: Arc::new(accepting) })
     }
 }
 
@@ -108,10 +124,18 @@ fn parse_roots(pem: &str) -> Result<RootCertStore, Cause> {
 }
 
 pub(crate) fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
+    serde_urlencoded::from_str(&uri_in(certificate, SCHEME)?).ok()
+}
+
+pub(crate) fn cluster_in(certificate: &CertificateDer) -> Option<String> {
+    uri_in(certificate, CLUSTER_SCHEME)
+}
+
+fn uri_in(certificate: &CertificateDer, scheme: &str) -> Option<String> {
     let (_, certificate) = parse_x509_certificate(certificate).ok()?;
     let names = certificate.subject_alternative_name().ok()??;
     names.value.general_names.iter().find_map(|name| match name {
-        GeneralName::URI(uri) => serde_urlencoded::from_str(uri.strip_prefix(SCHEME)?).ok(),
+        GeneralName::URI(uri) => uri.strip_prefix(scheme).map(str::to_owned),
         _ => None,
     })
 }

@@ -14,7 +14,7 @@ use tokio::{
 use super::{Refusal, socket};
 use crate::{
     Credential,
-    credential::{HOST_NAME, identity_in},
+    credential::{HOST_NAME, cluster_in, identity_in},
 };
 
 /// A client that gave up would go to the back of the same queue, and what was done for it would be wasted.
@@ -50,7 +50,7 @@ pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::R
     let handshake = async {
         send_flight(&mut socket, &mut tls, preamble(credential)).await?;
         read_preamble(&mut socket).await?;
-        secure(socket, tls, Vec::new()).await
+        secure(socket, tls, credential, Vec::new()).await
     };
     let secured = timeout(patience, handshake).await??;
     match secured.peer.role {
@@ -76,7 +76,7 @@ pub async fn greet(socket: &mut TcpStream, credential: &Credential) -> io::Resul
 /// Follows [`greet`].
 pub async fn accept(socket: TcpStream, credential: &Credential) -> io::Result<Secured> {
     let tls = ServerConnection::new(credential.accepting.clone()).map_err(Refusal::from)?;
-    secure(socket, Box::new(tls.into()), preamble(credential)).await
+    secure(socket, Box::new(tls.into()), credential, preamble(credential)).await
 }
 
 fn preamble(credential: &Credential) -> Vec<u8> {
@@ -96,7 +96,12 @@ async fn read_preamble(socket: &mut TcpStream) -> io::Result<bool> {
 
 /// Runs TLS's handshake, with `prefix` in front of what it sends next. A dialer's last flight is left
 /// in `tls`, to travel with its first messages.
-async fn secure(mut socket: TcpStream, mut tls: Box<Connection>, mut prefix: Vec<u8>) -> io::Result<Secured> {
+async fn secure(
+    mut socket: TcpStream,
+    mut tls: Box<Connection>,
+    credential: &Credential,
+    mut prefix: Vec<u8>,
+) -> io::Result<Secured> {
     while tls.is_handshaking() {
         if tls.wants_write() {
             send_flight(&mut socket, &mut tls, std::mem::take(&mut prefix)).await?;
@@ -114,8 +119,12 @@ async fn secure(mut socket: TcpStream, mut tls: Box<Connection>, mut prefix: Vec
             return Err(Refusal::from(error).into());
         }
     }
-    let peer = tls.peer_certificates().and_then(|chain| identity_in(chain.first()?));
-    Ok(Secured { socket, peer: peer.ok_or(Refusal::Stranger)?, tls })
+    let certificate = tls.peer_certificates().and_then(<[_]>::first).ok_or(Refusal::Stranger)?;
+    let peer = identity_in(certificate).ok_or(Refusal::Stranger)?;
+    if cluster_in(certificate).as_ref() != Some(&credential.cluster) {
+        return Err(Refusal::OtherCluster.into());
+    }
+    Ok(Secured { socket, peer, tls })
 }
 
 async fn send_flight(socket: &mut TcpStream, tls: &mut Connection, mut bytes: Vec<u8>) -> io::Result<()> {

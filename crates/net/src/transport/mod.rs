@@ -21,6 +21,10 @@ pub enum Refusal {
     Version(u16),
     #[error("its certificate is not from this cluster's authority: check the cluster folder")]
     Stranger,
+    #[error(
+        "it belongs to another file system than this folder does: get a new folder from `rankfs credential issue`"
+    )]
+    OtherCluster,
     #[error("it does not accept this credential: use one that this cluster's authority issued")]
     Unwelcome,
     #[error("it has the role {found:?}, where a {wanted:?} was expected: check the address")]

@@ -114,7 +114,7 @@ mod tests {
 
     async fn both_ends(dialer: Role) -> [TcpStream; 2] {
         let dir = tempfile::tempdir().unwrap();
-        let authority = Authority::open_or_create(dir.path()).unwrap();
+        let authority = Authority::open_or_create(dir.path(), "test").unwrap();
         let [dialer, server] = [(dialer, "dialer"), (Role::Server, "server")].map(|(role, name)| {
             authority.issue(&Identity::unrestricted(role, name)).unwrap();
             Credential::load(&dir, name).unwrap()

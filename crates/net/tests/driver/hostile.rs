@@ -64,6 +64,17 @@ async fn another_clusters_server_is_refused() {
 }
 
 #[tokio::test]
+async fn a_node_of_an_earlier_cluster_with_the_same_authority_is_refused() {
+    let cluster = Cluster::new();
+    let (mut server, client) = cluster.server_and_client();
+    let earlier = rankfs_net::Authority::open_or_create(cluster.dir.path(), "earlier").unwrap();
+    earlier.issue(&Identity::unrestricted(Role::Server, "stray")).unwrap();
+    let mut stray = Node::start(Credential::load(&cluster.dir, "stray").unwrap());
+    assert_eq!(refusal(&mut stray, &server.address).await, Refusal::OtherCluster);
+    assert_serves(&mut server, &client).await;
+}
+
+#[tokio::test]
 async fn a_strangers_certificate_is_refused_and_told_so() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
     let (mut server, client) = ours.server_and_client();

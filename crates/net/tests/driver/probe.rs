@@ -106,7 +106,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn new() -> Cluster {
         let dir = tempfile::tempdir().unwrap();
-        Cluster { authority: Authority::open_or_create(dir.path()).unwrap(), dir }
+        Cluster { authority: Authority::open_or_create(dir.path(), "test").unwrap(), dir }
     }
 
     pub fn credential(&self, identity: &Identity) -> Credential {

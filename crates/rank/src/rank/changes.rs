@@ -42,6 +42,18 @@ impl Rank {
             self.sessions.change_ended(no, request.id);
             return Ok(None);
         };
+        if task.met_damage && replay.is_some() {
+            // Its result has been promised, and the session's later changes may build on it. An eviction loses those
+            // too, and tells the client of each.
+            tracing::error!(session = no, "a replay needs a row that is damaged, so its client is evicted");
+            self.sessions.change_ended(no, request.id);
+            self.sessions.expel_where(&mut self.cx, &mut self.coherence, |_, session, _| session == no);
+            return Ok(None);
+        } else if task.met_damage {
+            // Nothing is true or false because of what it read.
+            let (plan, outcome) = (Plan { safe_only: true, ..Plan::default() }, Outcome::Error(Errno::Io));
+            return Ok(Some(Proposal { plan, edits: Edits::new(), tombstones: Vec::new(), outcome }));
+        }
         let author = Author {
             caller: &request.caller,
             session: no,
@@ -96,7 +108,7 @@ impl Rank {
         }
         let outcome = ran.or_else(|stop| {
             edits.clear();
-            refusal(stop, replay.is_some(), &mut plan)
+            refusal(stop, &mut plan)
         })?;
         if replay.is_some() && !self.coherence.is_within_intents(&mut self.cx, no, &plan)? {
             tracing::warn!(
@@ -131,7 +143,7 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
 }
 
 /// The outcome of a change that stopped for good, whose plan then keeps only what the refusal rests on.
-fn refusal(stop: Stop, is_replay: bool, plan: &mut Plan) -> Step<Outcome> {
+fn refusal(stop: Stop, plan: &mut Plan) -> Step<Outcome> {
     let outcome = match stop {
         Stop::Fail(errno) => Outcome::Error(errno),
         Stop::Moved(rank) => Outcome::Moved(rank),
@@ -139,11 +151,6 @@ fn refusal(stop: Stop, is_replay: bool, plan: &mut Plan) -> Step<Outcome> {
             // Nothing is true or false because of what it read, which could be too much to check.
             *plan = Plan { safe_only: true, ..Plan::default() };
             Outcome::Error(Errno::TooBig)
-        }
-        // A replay's result has been promised.
-        Stop::Damaged if !is_replay => {
-            *plan = Plan { safe_only: true, ..Plan::default() };
-            Outcome::Error(Errno::Io)
         }
         stop => return Err(stop),
     };

@@ -76,7 +76,7 @@ impl Rank {
 
     fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
         let (
-            ChangeTask { session: no, identity, request, replay, mut charge },
+            ChangeTask { session: no, identity, request, replay, mut charge, .. },
             Proposal { plan, mut edits, outcome, .. },
         ) = (task, proposal);
         let id = request.id;

@@ -124,6 +124,7 @@ impl Rank {
                 cx.spawn(Goal::background(Work::Cast(Cast::new(dir, ranks)), None));
             }
             Interrupt::Stop(Stop::Yield) => cx.tasks.push(task),
+            Interrupt::Stop(Stop::Damaged) => cx.tasks.fail_for_damage(cx.now, task),
             // Requests turn a failure into their result. For anything else it came from stale rows, or
             // from deleted ones that a compaction will drop. If it lasts, the task is reported as stuck.
             Interrupt::Stop(_) => cx.retry(task),

@@ -93,7 +93,7 @@ impl Sessions {
         cx.counters.changes_total += 1;
         cx.spawn_for(
             charge.tenant(),
-            Goal::Change(ChangeTask { session: no, identity, request, replay, charge }),
+            Goal::Change(ChangeTask { session: no, identity, request, replay, met_damage: false, charge }),
         );
         Ok(())
     }

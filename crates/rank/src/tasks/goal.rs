@@ -41,6 +41,8 @@ pub struct ChangeTask {
     pub request: Request,
     /// The time in the early reply that a predecessor gave.
     pub replay: Option<Timestamp>,
+    /// An earlier attempt needed a row that cannot be read, so the next one ends it.
+    pub met_damage: bool,
     pub charge: Charge,
 }
 

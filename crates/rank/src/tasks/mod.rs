@@ -92,6 +92,22 @@ impl Tasks {
         self.park(Wait::Until(now.instant + Duration::from_micros((pause + jitter) / 2)), task);
     }
 
+    /// The task needs a row that cannot be read, here or on another rank. A change then ends with an error. Other work
+    /// holds up no caller, and keeps trying until the row has been restored.
+    pub fn fail_for_damage(&mut self, now: Now, mut task: Task) {
+        match &mut task.goal {
+            Goal::Change(change) => {
+                change.met_damage = true;
+                self.push(task);
+            }
+            Goal::Background(BackgroundTask { work: Work::Cast(cast), .. }) => {
+                let waiting = self.parked.remove(&Wait::Shadows(cast.dir()));
+                waiting.into_iter().flatten().for_each(|task| self.fail_for_damage(now, task));
+            }
+            _ => self.retry(now, task),
+        }
+    }
+
     pub fn begin_turn(&mut self) {
         self.ready.begin_turn();
     }

@@ -1,5 +1,6 @@
 //! The rank that accepted the request.
 
+use rankfs_database::Miss;
 use rankfs_namespace::{
     Mode, Rows,
     rows::{self, Key, SessionNo, StoredCounts},
@@ -134,7 +135,13 @@ impl Transactions {
             self.abort(cx, txn);
             return Ok(None);
         }
-        let rows = undecided.proposal.plan.local.rows(&mut cx.db)?;
+        let rows = match undecided.proposal.plan.local.rows(&mut cx.db) {
+            Err(Miss::Damaged) => {
+                self.abort_for_damage(cx, txn);
+                return Ok(None);
+            }
+            rows => rows?,
+        };
         cx.budget.count(rows.len());
         let name_lock = name_locks::needed_for(&undecided.proposal.plan, undecided.task.born);
         // Before the other locks go, or a waiter would lose its place.
@@ -153,12 +160,24 @@ impl Transactions {
     }
 
     fn abort(&mut self, cx: &mut Context, txn: TxnId) {
-        let Some(Undecided { task, proposal, .. }) = self.close_transaction(cx, txn) else { return };
-        mark!("rank: aborts a transaction, to try it again");
+        if let Some(task) = self.call_off(cx, txn) {
+            mark!("rank: aborts a transaction, to try it again");
+            cx.retry(task);
+        }
+    }
+
+    pub(super) fn abort_for_damage(&mut self, cx: &mut Context, txn: TxnId) {
+        if let Some(task) = self.call_off(cx, txn) {
+            cx.tasks.fail_for_damage(cx.now, task);
+        }
+    }
+
+    fn call_off(&mut self, cx: &mut Context, txn: TxnId) -> Option<Task> {
+        let Undecided { task, proposal, .. } = self.close_transaction(cx, txn)?;
         for &rank in proposal.plan.remote.keys() {
             self.send_to_peer(cx, rank, PeerMessage::Decide { txn, commit: false });
         }
-        cx.retry(task);
+        Some(task)
     }
 
     fn close_transaction(&mut self, cx: &mut Context, txn: TxnId) -> Option<Undecided> {

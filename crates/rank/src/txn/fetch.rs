@@ -62,6 +62,13 @@ impl Transactions {
         cx.tasks.push(task);
     }
 
+    /// The row may have been asked for only in case it was needed, so the task goes on until it reads it.
+    pub(super) fn fetch_met_damage(&mut self, cx: &mut Context, id: u64) {
+        let Some(Fetch { rank, mut task, keys }) = self.fetches.remove(&id) else { return };
+        task.remote.damaged.extend(keys.into_iter().next().map(|key| (rank, key)));
+        cx.tasks.push(task);
+    }
+
     pub(super) fn abandon_fetches(&mut self, cx: &mut Context, rank: RankId) {
         let lost = self.fetches.iter().filter(|(_, fetch)| fetch.rank == rank);
         for id in lost.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -109,10 +116,14 @@ fn read_rows(view: &mut View, read: &PeerRead, durable: Seq) -> Step<(PeerMessag
         if !values.is_empty() && view.budget.spent_in_task() > view.budget.limits().task / 2 {
             break;
         }
-        if let Key::Counts(ino) = *key {
-            view.require_current_counts(ino)?;
+        let is_current = if let Key::Counts(ino) = *key { view.require_current_counts(ino) } else { Ok(()) };
+        match is_current.and_then(|()| view.peek_raw(view.rank, key)) {
+            Err(Stop::Damaged) if values.is_empty() => {
+                return Ok((PeerMessage::DamagedRow { id: read.id }, 0));
+            }
+            Err(Stop::Damaged) => break,
+            value => values.push(value?),
         }
-        values.push(view.peek_raw(view.rank, key)?);
         // Counts are either checked again when it prepares, or known to be rough.
         let hidden_until = std::mem::take(&mut view.plan.depends_on);
         depends_on = if matches!(key, Key::Counts(_)) { depends_on } else { hidden_until.max(depends_on) };

@@ -87,6 +87,14 @@ pub enum PeerMessage {
         txn: TxnId,
     },
     Snapshot(SnapshotMessage),
+    /// In place of `Rows`: the first of the keys lies in a damaged piece of the store.
+    DamagedRow {
+        id: u64,
+    },
+    /// In place of a vote: the participant's share needs such a row.
+    DamagedShare {
+        txn: TxnId,
+    },
 }
 
 impl PeerMessage {
@@ -228,6 +236,8 @@ impl Transactions {
                 self.accept_prepare(cx, conn, tenant, txn, born, *share)
             }
             PeerMessage::Vote { txn, yes } => self.vote(cx, from, txn, yes),
+            PeerMessage::DamagedRow { id } => self.fetch_met_damage(cx, id),
+            PeerMessage::DamagedShare { txn } => self.abort_for_damage(cx, txn),
             PeerMessage::Decide { txn, commit } => self.decided(cx, txn, commit),
             PeerMessage::Applied { txn } => self.participant_applied(cx, from, txn),
             PeerMessage::Finished { txn } => self.participant_finished(cx, from, txn),

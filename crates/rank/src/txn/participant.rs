@@ -81,6 +81,10 @@ impl Transactions {
                 self.incoming.insert(txn, incoming);
                 return Err(wait.into());
             }
+            Err(Interrupt::Stop(Stop::Damaged)) => {
+                cx.send_without_lease(incoming.conn, PeerMessage::DamagedShare { txn });
+                return Ok(());
+            }
             Err(_) => mark!("rank: a transaction's rows have changed"),
         }
         cx.send_without_lease(incoming.conn, PeerMessage::Vote { txn, yes: false });

@@ -62,9 +62,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         },
         tuning: Default::default(),
     };
-    let authority = Authority::open_or_create(dir)?;
+    let authority = Authority::open_or_create(dir, &config.id)?;
     config.create(dir)?;
-    authority.issue(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
+    authority.issue_first(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
     say(format_args!(
         "{} is ready; keep it safe, and give each machine a `rankfs credential issue`",
         dir.display()

@@ -104,7 +104,7 @@ async fn a_wrong_setup_is_explained(cluster: &mut Harness) {
     cluster.refuses("fs ls --credential nobody", "nobody.pem does not exist");
 
     let other = &cluster.scratch().join("other");
-    let authority = Authority::open_or_create(other).unwrap();
+    let authority = Authority::open_or_create(other, &cluster.config().unwrap().id).unwrap();
     let forged = authority.issue(&Identity::unrestricted(Role::Client, "client")).unwrap();
     cluster.config().unwrap().save(other).unwrap();
     for command in ["status", "fs ls"] {
@@ -114,6 +114,8 @@ async fn a_wrong_setup_is_explained(cluster: &mut Harness) {
     cluster.refuses("fs ls --credential forged", "does not accept this credential");
 
     let config = fs::read_to_string(ClusterConfig::path(other)).unwrap();
+    fs::write(ClusterConfig::path(other), config.replace("id = \"", "id = \"earlier")).unwrap();
+    fails(other, "fs ls", "is for the cluster");
     fs::write(ClusterConfig::path(other), config.replace("version = 1", "version = 9")).unwrap();
     for command in ["up", "status", "fs ls", "mon --name a", "server --listen 127.0.0.1:0"] {
         fails(other, command, "rankfs.toml is wrong: it has version 9");

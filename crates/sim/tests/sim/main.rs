@@ -12,6 +12,7 @@ mod checker;
 mod confined;
 mod counts;
 mod cross_rank;
+mod damaged_rows;
 mod exactly_once;
 mod fencing;
 mod file_locks;

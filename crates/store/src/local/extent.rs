@@ -77,9 +77,17 @@ impl Extent {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
         let mut bytes = [0; HEADER_BYTES];
-        let header = file.read_exact_at(&mut bytes, 0).ok().and_then(|()| Header::decode(&bytes));
-        let unreadable =
-            || io::Error::other(format!("{} is damaged, or of an unknown version", path.display()));
+        let header = match file.read_exact_at(&mut bytes, 0) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+            read => read.map_err(unreadable).map(|()| Header::decode(&bytes))?,
+        };
+        let unreadable = || {
+            let name = path.file_name().unwrap_or_default().display();
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the file {name} is damaged, or of an unknown version"),
+            )
+        };
         Ok(Self { file, header: header.ok_or_else(unreadable)? })
     }
 
@@ -93,7 +101,7 @@ impl Extent {
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         match self.file.read_exact_at(buffer, self.file_offset(offset)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
-            other => other,
+            other => other.map_err(unreadable),
         }
     }
 
@@ -107,5 +115,13 @@ impl Extent {
 
     fn file_offset(&self, offset: u64) -> u64 {
         HEADER_BYTES as u64 + offset - self.header.start
+    }
+}
+
+/// A disk that answers a read with EIO has lost those bytes.
+fn unreadable(error: io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(libc::EIO) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
     }
 }

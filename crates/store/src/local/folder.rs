@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -26,6 +26,11 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'
 const ABANDONED: Duration = Duration::from_secs(3600);
 
 pub struct Folder {
+    /// Where it was when it was opened.
+    place: PathBuf,
+    handle: fs::File,
+    /// Leads through `handle`, and so to this folder wherever it is. A file that is not found under it is truly gone,
+    /// whereas a path through `place` fails too if the folder is away for an instant.
     root: PathBuf,
     drafts: PathBuf,
 }
@@ -33,8 +38,12 @@ pub struct Folder {
 impl Folder {
     pub fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let root = dir.canonicalize()?;
-        let folder = Self { drafts: root.join("drafts"), root };
+        let place = dir.canonicalize()?;
+        let handle = fs::File::open(&place)?;
+        let alias = PathBuf::from(format!("/proc/thread-self/fd/{}", handle.as_raw_fd()));
+        // There may be no /proc.
+        let root = if alias.exists() { alias } else { place.clone() };
+        let folder = Self { drafts: root.join("drafts"), root, place, handle };
         folder.check_format()?;
         if !folder.drafts.exists() {
             folder.lay_out()?;
@@ -62,7 +71,7 @@ impl Folder {
         fs::create_dir_all(self.root.join(format!("format.{FORMAT}")))?;
         sync_dir(&self.root)?;
         // The path may be new too. A directory that we cannot read is not one that we made.
-        self.root
+        self.place
             .ancestors()
             .skip(1)
             .try_for_each(|dir| fs::File::open(dir).map_or(Ok(()), |dir| dir.sync_all()))?;
@@ -73,8 +82,11 @@ impl Folder {
         for entry in fs::read_dir(&self.drafts)? {
             let path = entry?.path();
             let age = path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-            if age.is_some_and(|age| age > ABANDONED) {
-                let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+            // Its writer may yet rename it into place, and a removal that had begun would follow it there. Under
+            // another name it is out of the writer's reach.
+            let doomed = self.drafts.join(format!("{:016x}", rand::random::<u64>()));
+            if age.is_some_and(|age| age > ABANDONED) && fs::rename(&path, &doomed).is_ok() {
+                let _ = fs::remove_file(&doomed).or_else(|_| fs::remove_dir_all(&doomed));
             }
         }
         Ok(())
@@ -82,9 +94,17 @@ impl Folder {
 
     /// Fails while the folder is moved away, or its disk unmounted.
     pub fn check_reachable(&self) -> Result<(), StoreError> {
-        let unreachable =
-            |error| StoreError::Unknown(format!("cannot reach {}: {error}", self.root.display()));
-        fs::metadata(&self.drafts).map(drop).map_err(unreachable)
+        let check = || {
+            let (found, ours) = (fs::metadata(&self.place)?, self.handle.metadata()?);
+            if (found.dev(), found.ino()) != (ours.dev(), ours.ino()) {
+                return Err(io::Error::other(
+                    "another folder has taken its place: put it back, or start this again",
+                ));
+            }
+            fs::metadata(&self.drafts).map(drop)
+        };
+        check()
+            .map_err(|error| StoreError::Unknown(format!("cannot reach {}: {error}", self.place.display())))
     }
 
     fn shard(&self, number: u32) -> PathBuf {

@@ -159,6 +159,7 @@ impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
             _ => unknown(error),
         }
     }

@@ -233,7 +233,8 @@ impl Object {
     }
 
     fn damaged(&self, how: &str) -> StoreError {
-        StoreError::Unknown(format!("{} is damaged: it {how}", self.changes.display()))
+        let name = self.changes.file_name().unwrap_or_default().display();
+        StoreError::Damaged(format!("the folder {name} is damaged: it {how}"))
     }
 }
 

@@ -12,7 +12,13 @@ mod ffi;
 mod pool;
 mod users;
 
-use std::{collections::HashMap, ffi::CStr, fs, io, sync::LazyLock, time::Duration};
+use std::{
+    collections::HashMap,
+    ffi::{CStr, CString},
+    fs, io,
+    sync::LazyLock,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::BoxFuture};
@@ -69,14 +75,28 @@ impl RadosStore {
 
     /// Does `change` and moves to `position`, if the guard is `expected`.
     fn write_guarded(&self, name: &str, expected: Guard, change: Step, position: u64) -> Pending<()> {
-        let steps = vec![
-            Step::MustExist,
-            Step::MustEqual(EPOCH, expected.epoch),
-            Step::MustEqual(POSITION, expected.position),
-            change,
-            Step::Set(POSITION, position),
-        ];
-        self.write(name, steps)
+        let (store, name) = (*self, name.to_owned());
+        Box::pin(async move {
+            let write = |first: &[Step]| {
+                let last = [change.clone(), Step::Set(POSITION, position)];
+                store.write(&name, [&[Step::MustExist], first, &last].concat())
+            };
+            let same_epoch = Step::MustEqual(EPOCH, expected.epoch);
+            let written = write(&[same_epoch.clone(), Step::MustEqual(POSITION, expected.position)]).await;
+            if written != Err(StoreError::Refused) {
+                return written;
+            }
+            // It may have been put there by hand, and lack the attributes. Only one writer can find it so.
+            let mut found = store.snapshot(&name, 0, 0, true).await?;
+            let numbers = found.take_numbers();
+            if found.size != expected.position || number(&numbers, POSITION).is_some() {
+                return written;
+            }
+            if expected.epoch == 0 && number(&numbers, EPOCH).is_none() {
+                return write(&[Step::MustLack(POSITION), Step::MustLack(EPOCH), Step::Set(EPOCH, 0)]).await;
+            }
+            write(&[Step::MustLack(POSITION), same_epoch]).await
+        })
     }
 
     fn snapshot(&self, name: &str, offset: u64, length: usize, with_guard: bool) -> Pending<Snapshot> {
@@ -85,7 +105,7 @@ impl RadosStore {
             let mut buffer_bytes = length.min(FIRST_BUFFER_BYTES);
             loop {
                 let snapshot =
-                    pool.read(&object, offset, buffer_bytes, with_guard).await.map_err(translate)?;
+                    pool.read(&object, offset, buffer_bytes, with_guard).await.map_err(unreadable)?;
                 let wanted = snapshot.size.saturating_sub(offset).min(length as u64) as usize;
                 if wanted <= buffer_bytes {
                     return Ok(snapshot);
@@ -106,13 +126,13 @@ impl Store for RadosStore {
         let snapshot = self.snapshot(name, 0, usize::MAX, true);
         Box::pin(async {
             let mut snapshot = snapshot.await?;
-            Ok((take_data(&mut snapshot), take_guard(&mut snapshot)?))
+            Ok((take_data(&mut snapshot), take_guard(&mut snapshot)))
         })
     }
 
     fn guard(&self, name: &str) -> Pending<Guard> {
         let snapshot = self.snapshot(name, 0, 0, true);
-        Box::pin(async { take_guard(&mut snapshot.await?) })
+        Box::pin(async { Ok(take_guard(&mut snapshot.await?)) })
     }
 
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
@@ -186,15 +206,23 @@ fn take_data(snapshot: &mut Snapshot) -> Bytes {
     std::mem::take(&mut snapshot.data).into()
 }
 
-fn take_guard(snapshot: &mut Snapshot) -> Result<Guard, StoreError> {
+/// `rados put` gives a new object no attributes. Checksums decide whether its contents are of any use.
+fn take_guard(snapshot: &mut Snapshot) -> Guard {
     let numbers = snapshot.take_numbers();
-    let number = |wanted: &CStr| {
-        let found = numbers.iter().find(|(name, _)| **name == *wanted).map(|(_, number)| *number);
-        found.ok_or_else(|| {
-            StoreError::Unknown(format!("the object lacks {wanted:?}, so rankfs did not make it"))
-        })
-    };
-    Ok(Guard { epoch: number(EPOCH)?, position: number(POSITION)? })
+    let position = number(&numbers, POSITION).unwrap_or(snapshot.size);
+    Guard { epoch: number(&numbers, EPOCH).unwrap_or(0), position }
+}
+
+fn number(attributes: &[(CString, u64)], wanted: &CStr) -> Option<u64> {
+    attributes.iter().find(|(name, _)| **name == *wanted).map(|(_, number)| *number)
+}
+
+/// Ceph waits while copies of an object are out of reach. It answers EIO when those that it has are bad.
+fn unreadable(error: io::Error) -> StoreError {
+    match error.raw_os_error() {
+        Some(libc::EIO) => StoreError::Damaged(format!("Ceph cannot read it: {error}")),
+        _ => translate(error),
+    }
 }
 
 fn translate(error: io::Error) -> StoreError {

@@ -43,11 +43,14 @@ unsafe impl Send for Pool {}
 unsafe impl Sync for Pool {}
 
 /// A part of a write. If any fails, none takes effect.
+#[derive(Clone)]
 pub enum Step {
     MustExist,
     MustBeNew,
     /// Fails with `ECANCELED` unless the attribute is this number.
     MustEqual(&'static CStr, u64),
+    /// Fails with `ECANCELED` if the attribute is there.
+    MustLack(&'static CStr),
     /// Fails with `ECANCELED` if the attribute is above this number.
     MustNotExceed(&'static CStr, u64),
     Set(&'static CStr, u64),
@@ -249,6 +252,10 @@ impl Step {
                 Self::MustExist => (api.write_op_assert_exists)(op),
                 Self::MustBeNew => (api.write_op_create)(op, ffi::CREATE_EXCLUSIVE, null()),
                 Self::MustEqual(name, value) => compare(name, ffi::COMPARE_EQUAL, *value),
+                // The OSD takes a missing one for empty.
+                Self::MustLack(name) => {
+                    (api.write_op_cmpxattr)(op, name.as_ptr(), ffi::COMPARE_EQUAL, b"".as_ptr(), 0)
+                }
                 Self::MustNotExceed(name, value) => compare(name, ffi::COMPARE_AT_LEAST, *value),
                 Self::Set(name, value) => {
                     (api.write_op_setxattr)(op, name.as_ptr(), digits(*value).as_ptr(), DIGITS)

@@ -209,3 +209,38 @@ fn an_object_that_is_being_created_has_no_draft_to_leave_behind() {
         }
     });
 }
+
+/// Each operation either works or gives no answer. None says that an object is missing, or has changed.
+#[test]
+fn a_folder_that_keeps_vanishing_for_an_instant_is_only_an_outage() {
+    let dir = tempdir().unwrap();
+    let (home, away) = (dir.path().join("store"), dir.path().join("away"));
+    let store = LocalStore::open(&home).unwrap();
+    finish(store.create("journal", 1, Bytes::new())).unwrap();
+    finish(store.append("journal", Guard { epoch: 1, position: 0 }, "x".into())).unwrap();
+    thread::scope(|scope| {
+        let mover = scope.spawn(|| {
+            for _ in 0..20_000 {
+                fs::rename(&home, &away).and_then(|()| fs::rename(&away, &home)).unwrap();
+                thread::yield_now();
+            }
+        });
+        while !mover.is_finished() {
+            let guards = finish(futures::future::join_all((0..8).map(|_| store.guard("journal"))));
+            for guard in guards.into_iter().filter(|it| !matches!(it, Err(StoreError::Unknown(_)))) {
+                assert_eq!(guard, Ok(Guard { epoch: 1, position: 1 }));
+            }
+        }
+    });
+}
+
+#[test]
+fn an_emptied_object_is_damage_and_not_an_outage() {
+    let dir = tempdir().unwrap();
+    let store = LocalStore::open(dir.path()).unwrap();
+    finish(store.create("block", 1, "contents".into())).unwrap();
+    let mut paths = fs::read_dir(dir.path()).unwrap().map(|shard| shard.unwrap().path().join("block"));
+    fs::write(paths.find(|path| path.exists()).unwrap(), "").unwrap();
+    assert!(matches!(finish(store.read("block", 0, 8)), Err(StoreError::Damaged(_))));
+    finish(store.delete("block")).unwrap();
+}

@@ -31,6 +31,7 @@ fn conforms_and_survives_faults() {
     race_seals(&ceph.store_config(), 5);
     the_data_key_cannot_reach_the_metadata(ceph);
     a_missing_pool_is_named(ceph);
+    an_object_that_was_put_back_by_hand_can_be_used(dir.path(), ceph, store);
     a_blocklisted_connection_is_replaced(ceph, store);
     operations_wait_through_a_pause(ceph, store);
     a_full_pool_refuses_only_what_needs_space(ceph, store);
@@ -51,6 +52,30 @@ fn a_folder_that_ceph_would_misread_is_refused() {
     let dir = tempdir().unwrap();
     let error = LocalCeph::new(dir.path().join("my cluster")).start(&Options::default()).unwrap_err();
     assert!(error.to_string().contains("a path with ' ' in it"), "{error}");
+}
+
+/// It has none of the attributes that hold a guard.
+fn an_object_that_was_put_back_by_hand_can_be_used(
+    dir: &std::path::Path,
+    ceph: &LocalCeph,
+    store: &dyn Store,
+) {
+    let StoreConfig::Rados { ceph_conf, .. } = ceph.store_config() else { unreachable!() };
+    fs::write(dir.join("copy"), "four").unwrap();
+    for name in ["put-back", "map-put-back"] {
+        let mut rados = Command::new("rados");
+        rados.arg("--conf").arg(&ceph_conf).args(["-p", METADATA_POOL, "put", name]).arg(dir.join("copy"));
+        assert!(rados.status().unwrap().success());
+    }
+    let swap = || finish(store.swap("map-put-back", Guard { epoch: 0, position: 4 }, "next".into()));
+    assert_eq!([swap(), swap()], [Ok(()), Err(StoreError::Refused)]);
+    finish(store.swap("map-put-back", Guard { epoch: 0, position: 5 }, "last".into())).unwrap();
+    assert_eq!(finish(store.guard("put-back")), Ok(Guard { epoch: 0, position: 4 }));
+    finish(store.seal("put-back", 7)).unwrap();
+    let append = |epoch, position| finish(store.append("put-back", Guard { epoch, position }, "+".into()));
+    assert_eq!([append(6, 4), append(7, 3)], [Err(StoreError::Refused), Err(StoreError::Refused)]);
+    assert_eq!([append(7, 4), append(7, 4)], [Ok(()), Err(StoreError::Refused)]);
+    assert_eq!(finish(store.load("put-back")), Ok(("four+".into(), Guard { epoch: 7, position: 5 })));
 }
 
 fn refusal(config: StoreConfig) -> String {

@@ -1,0 +1,16 @@
+# E13. A replay that meets damage hangs its mount, and locks a directory
+
+State: mended
+
+**How it showed.** A table or a pack rotted while the holder had it cached. The holder and its witness died with early replies
+that needed it. The client's replay never ended, so its session never rejoined and its intents stayed locked.
+
+**Cause.** A replay's result has been promised, so it was never given an error, and was tried for ever.
+
+**Mend.** The rank evicts that client. Failing only the one replay would let later ones run without it, and the rename that
+follows a lost write would then destroy a sound file. An eviction loses the rest in order, tells the client of each, and keeps the
+promise that only an evicted client loses an early reply.
+
+**Test.** `a_replay_that_meets_damage_is_lost_with_all_after_it_and_locks_nothing` in `crates/sim/tests/sim/damaged_rows.rs`.
+
+**Cost.** The node's other jobs lose their locks, and their changes that were not yet safe, at that rank.
