@@ -3,6 +3,7 @@
 //!
 //! Nothing but a newer map ever moves it, so it keeps serving with no monitor up.
 
+mod answers;
 mod backlog;
 mod monitors;
 mod post;
@@ -20,7 +21,7 @@ use rankfs_store::{SharedStore, Watch};
 
 use rankfs_witness::Witness;
 
-use self::{backlog::Backlog, monitors::Monitors, post::Post, probe::Probes};
+use self::{answers::Clocks, backlog::Backlog, monitors::Monitors, post::Post, probe::Probes};
 use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
@@ -80,9 +81,8 @@ pub struct Server {
     data_watch: Watch,
     /// The operation on either store that has waited longest, in words, if that is too long.
     unanswered: Option<String>,
-    /// Time that passed while the process ran. Its own pauses are not held against others.
-    awake: Instant,
-    last_poll: Instant,
+    /// As of the last poll.
+    now: Clocks,
     next_beacon: Instant,
     serial: u64,
     announced: Option<Standing>,
@@ -110,8 +110,7 @@ impl Server {
             metadata_watch,
             data_watch,
             unanswered: None,
-            awake: Instant(0),
-            last_poll: Instant(0),
+            now: Clocks::default(),
             next_beacon: Instant(0),
             serial: 0,
             announced: None,
@@ -136,14 +135,14 @@ impl Server {
 
     /// What it would tell a monitor now.
     pub fn status(&self) -> Beacon {
-        let trouble = self.post.trouble().or_else(|| self.probes.trouble(self.awake));
+        let trouble = self.post.trouble().or_else(|| self.probes.trouble(self.now));
         let mut beacon = Beacon {
             server: self.id.clone(),
             pid: self.pid,
             serial: self.serial,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
-            status: self.post.status(self.last_poll),
+            status: self.post.status(self.now.real),
             progress: self.post.progress(),
             trouble: trouble.or_else(|| self.unanswered.clone()),
             reached: self.post.reached(),
@@ -163,16 +162,16 @@ impl Server {
     }
 
     fn standing(&self) -> Standing {
-        let (mut duty, cannot_reach) = (self.post.duty(), self.probes.cannot_reach(self.awake));
+        let (mut duty, cannot_reach) = (self.post.duty(), self.probes.cannot_reach(self.now));
         if let Duty::Standby { warm, .. } = &mut duty {
             *warm &= cannot_reach.is_none();
         }
         Standing {
             duty,
-            store: self.probes.reach(self.awake),
+            store: self.probes.reach(self.now),
             cannot_reach,
-            reaches: self.probes.reaches(self.awake),
-            hears_monitors: self.monitors.any_heard(self.awake),
+            reaches: self.probes.reaches(self.now),
+            hears_monitors: self.monitors.any_heard(self.now.awake),
             stopping: self.life != Life::Running,
         }
     }
@@ -180,8 +179,8 @@ impl Server {
     fn hear_monitor(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
         let Message::Control(control) = message else { return };
         let Control::Orders(orders) = *control else { return };
-        self.monitors.heard(self.awake, conn, out);
-        self.probes.compare(self.awake, &orders.probe);
+        self.monitors.heard(self.now.awake, conn, out);
+        self.probes.compare(self.now, &orders.probe);
         if let Some(newer) = self.orders.as_ref().filter(|last| last.version > orders.version) {
             out.push(Effect::Send { conn, message: Control::Orders(newer.clone()).into() });
         } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
@@ -208,7 +207,7 @@ impl Server {
 
     fn watch_stores(&mut self, out: &mut Out) {
         let [metadata, data] = [&self.metadata_watch, &self.data_watch]
-            .map(|watch| watch.look(self.awake - Instant(0), SUSPECT_AFTER));
+            .map(|watch| watch.look(self.now.awake - Instant(0), SUSPECT_AFTER));
         // A listing takes as long as the pool is large.
         let [metadata, data] = [metadata, data].map(|mut all| {
             all.retain(|it| it.object.is_some());
@@ -219,9 +218,9 @@ impl Server {
         );
         for object in metadata.into_iter().filter(|it| it.waited >= SUSPECT_AFTER).filter_map(|it| it.object)
         {
-            self.probes.suspect(self.awake, object);
+            self.probes.suspect(self.now, object);
         }
-        self.probes.poll(self.awake, out);
+        self.probes.poll(self.now, out);
     }
 
     fn wind_down(&mut self, now: Instant, out: &mut Out) {
@@ -247,7 +246,7 @@ impl Server {
         self.announced = Some(standing);
         self.next_beacon = now + BEACON_EVERY;
         self.serial += 1;
-        self.monitors.send(self.awake, &self.status(), out);
+        self.monitors.send(self.now.awake, &self.status(), out);
         self.watch_stores(out);
         self.backlog.expire(now, out);
     }
@@ -290,7 +289,7 @@ impl Machine for Server {
                 self.post.deliver(now, Event::Closed { conn }, out);
             }
             Event::Done(ServerDone(Done::Probe { object, answered })) => {
-                self.probes.finish(self.awake, object, answered)
+                self.probes.finish(self.now, object, answered)
             }
             Event::Done(ServerDone(Done::Follower(done))) => self.post.finish_following(now.instant, done),
             Event::Done(ServerDone(Done::Rank(term, done))) => self.post.finish(now, term, done, out),
@@ -298,13 +297,12 @@ impl Machine for Server {
     }
 
     fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
-        self.awake = self.awake + (now.instant - self.last_poll).min(BEACON_EVERY * 2);
-        self.last_poll = now.instant;
+        self.now.advance(now.instant);
         self.wind_down(now.instant, out);
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
-        let wake = self.post.poll(now, self.monitors.any_heard(self.awake), &mut self.witness, out);
+        let wake = self.post.poll(now, self.monitors.any_heard(self.now.awake), &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
         let feeding = self.rank().is_some() && self.backlog.has_backlog();

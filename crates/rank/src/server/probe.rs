@@ -13,14 +13,15 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, StoreError};
 
-use super::{Done, Out, ServerDone};
+use super::{Done, Out, ServerDone, answers::{Answers, Clocks, Patience}};
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED: u32 = 16;
-const FALTERING_AFTER: Duration = Duration::from_millis(1500);
-const LOST_AFTER: Duration = Duration::from_secs(4);
-/// Long enough for every server to notice that a stall has ended.
-const STEADY_AFTER: Duration = Duration::from_secs(3);
+const PATIENCE: Patience = Patience {
+    faltering: Duration::from_millis(1500),
+    lost: Duration::from_secs(4),
+    steady: Duration::from_secs(3),
+};
 /// An object is probed for this long after it was last named.
 const KEEP_FOR: Duration = Duration::from_secs(2);
 /// Of the objects that hold up this server's own work.
@@ -42,30 +43,30 @@ struct Target {
 
 impl Probes {
     pub fn new(store: SharedStore) -> Probes {
-        Probes { store, map: Probe::new(Instant(0)), others: BTreeMap::new() }
+        Probes { store, map: Probe::new(Clocks::default()), others: BTreeMap::new() }
     }
 
     /// This server's own work waits for the object.
-    pub fn suspect(&mut self, now: Instant, object: String) {
+    pub fn suspect(&mut self, now: Clocks, object: String) {
         if self.others.values().filter(|target| target.suspect).count() < MAX_SUSPECTS {
             self.target(now, object).suspect = true;
         }
     }
 
     /// Some server cannot reach these objects.
-    pub fn compare(&mut self, now: Instant, objects: &[String]) {
+    pub fn compare(&mut self, now: Clocks, objects: &[String]) {
         objects.iter().take(MAX_PROBED).for_each(|object| _ = self.target(now, object.clone()));
     }
 
-    fn target(&mut self, now: Instant, object: String) -> &mut Target {
-        let new = || Target { probe: Probe::new(now), wanted_until: now, suspect: false };
+    fn target(&mut self, now: Clocks, object: String) -> &mut Target {
+        let new = || Target { probe: Probe::new(now), wanted_until: now.awake, suspect: false };
         let target = self.others.entry(object).or_insert_with(new);
-        target.wanted_until = now + KEEP_FOR;
+        target.wanted_until = now.awake + KEEP_FOR;
         target
     }
 
-    pub fn poll(&mut self, now: Instant, out: &mut Out) {
-        self.others.retain(|_, target| target.suspect || now < target.wanted_until);
+    pub fn poll(&mut self, now: Clocks, out: &mut Out) {
+        self.others.retain(|_, target| target.suspect || now.awake < target.wanted_until);
         let others = self.others.iter_mut().map(|(object, target)| (Some(object), &mut target.probe));
         for (object, probe) in [(None, &mut self.map)].into_iter().chain(others) {
             if probe.start(now) {
@@ -82,7 +83,7 @@ impl Probes {
     }
 
     /// No object means the rank map.
-    pub fn finish(&mut self, now: Instant, object: Option<String>, answered: bool) {
+    pub fn finish(&mut self, now: Clocks, object: Option<String>, answered: bool) {
         let Some(object) = object else { return self.map.finish(now, answered) };
         if let Some(target) = self.others.get_mut(&object) {
             target.probe.finish(now, answered);
@@ -90,79 +91,58 @@ impl Probes {
         }
     }
 
-    pub fn reach(&self, now: Instant) -> Reach {
-        self.map.reach(now)
+    pub fn reach(&self, now: Clocks) -> Reach {
+        self.map.answers.reach(now)
     }
 
-    pub fn cannot_reach(&self, now: Instant) -> Option<String> {
+    pub fn cannot_reach(&self, now: Clocks) -> Option<String> {
         self.at(now, Reach::Lost).find(|(_, target)| target.suspect).map(|(object, _)| object.clone())
     }
 
-    pub fn reaches(&self, now: Instant) -> Vec<String> {
+    pub fn reaches(&self, now: Clocks) -> Vec<String> {
         self.at(now, Reach::Steady).map(|(object, _)| object.clone()).collect()
     }
 
-    fn at(&self, now: Instant, reach: Reach) -> impl Iterator<Item = (&String, &Target)> {
-        self.others.iter().filter(move |(_, target)| target.probe.reach(now) == reach)
+    fn at(&self, now: Clocks, reach: Reach) -> impl Iterator<Item = (&String, &Target)> {
+        self.others.iter().filter(move |(_, target)| target.probe.answers.reach(now) == reach)
     }
 
-    pub fn trouble(&self, now: Instant) -> Option<String> {
-        let silence = self.map.silence(now);
-        if silence >= FALTERING_AFTER {
+    pub fn trouble(&self, now: Clocks) -> Option<String> {
+        let silence = self.map.answers.silence(now);
+        if silence >= PATIENCE.faltering {
             return Some(format!("the object store has not answered for {} s", silence.as_secs()));
         }
         self.cannot_reach(now).map(|object| format!("it cannot reach {object} in the object store"))
     }
 }
 
-/// The answers for one object.
+/// The questions about one object.
 struct Probe {
-    began: Instant,
     next: Instant,
     unanswered: u32,
-    /// The first and the last of the latest unbroken run of answers.
-    run: Option<(Instant, Instant)>,
+    answers: Answers,
 }
 
 impl Probe {
-    fn new(now: Instant) -> Probe {
-        Probe { began: now, next: now, unanswered: 0, run: None }
+    fn new(now: Clocks) -> Probe {
+        Probe { next: now.real, unanswered: 0, answers: Answers::new(now, &PATIENCE) }
     }
 
     /// Says whether to ask now.
-    fn start(&mut self, now: Instant) -> bool {
-        let due = now >= self.next && self.unanswered < MAX_UNANSWERED;
+    fn start(&mut self, now: Clocks) -> bool {
+        let due = now.real >= self.next && self.unanswered < MAX_UNANSWERED;
         if due {
-            self.next = now + PROBE_EVERY;
+            self.next = now.real + PROBE_EVERY;
             self.unanswered += 1;
         }
         due
     }
 
-    fn finish(&mut self, now: Instant, answered: bool) {
+    fn finish(&mut self, now: Clocks, answered: bool) {
         // The question may be that of an earlier probe of the same object.
         self.unanswered = self.unanswered.saturating_sub(1);
         if answered {
-            let unbroken = self.run.filter(|(_, last)| now - *last < FALTERING_AFTER);
-            self.run = Some((unbroken.map_or(now, |(first, _)| first), now));
-        }
-    }
-
-    fn silence(&self, now: Instant) -> Duration {
-        now - self.run.map_or(self.began, |(_, last)| last)
-    }
-
-    fn reach(&self, now: Instant) -> Reach {
-        match self.run {
-            _ if self.silence(now) >= LOST_AFTER => Reach::Lost,
-            Some((first, last)) if now - last < FALTERING_AFTER => {
-                if last - first >= STEADY_AFTER {
-                    Reach::Steady
-                } else {
-                    Reach::Recovering
-                }
-            }
-            _ => Reach::Faltering,
+            self.answers.hear(now);
         }
     }
 }
