@@ -59,7 +59,6 @@ def shut_port(server):
 
 
 @case("G1")
-@expected_to_fail
 @on(own_network)
 def holder_that_nobody_reaches(cluster, a, b):
     """A firewall shuts the port of rank 1's holder. A standby that everyone reaches should take the rank within 60 s,
@@ -78,7 +77,6 @@ def holder_that_nobody_reaches(cluster, a, b):
 
 
 @case("G2")
-@expected_to_fail
 @on(own_network)
 def standby_that_nobody_reaches(cluster, a, b):
     """The port of rank 1's standby is shut, as by a forgotten firewall rule or a wrong --advertise. Then the holder dies.
@@ -94,7 +92,6 @@ def standby_that_nobody_reaches(cluster, a, b):
 
 
 @case("G3")
-@expected_to_fail
 @on(own_ceph())
 def holder_cut_from_the_data_pool(cluster, a, b):
     """The pools are served by different OSDs. The path from rank 1's holder to the data pool's drops all packets, and a job

@@ -94,7 +94,6 @@ def two_sides(cluster, b, verdict):
 
 
 @case("G14")
-@expected_to_fail
 @on(ceph_with(grace=20))
 def deposed_holder_answers_behind_a_firewall(cluster, a, b):
     """One machine has an OSD, the holder and a mount. A firewall cuts it off by refusing connections, as `iptables -j REJECT` does. A standby takes over, and

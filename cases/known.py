@@ -437,7 +437,6 @@ def free_range_cannot_be_locked(cluster, a, b):
 
 
 @case("G12")
-@expected_to_fail
 def woken_standby_deposes_a_healthy_holder(cluster, a, b):
     """The store is away for everybody for 8 s. The standbys are paused meanwhile, and wake just before it returns. No rank should move,
     as none does if they are not paused. (The simulator's mixed seed 30909461; promise 19)"""

@@ -98,7 +98,6 @@ def logs_on_a_small_disk(cluster):
 
 
 @case("G5")
-@expected_to_fail
 @on(logs_on_a_small_disk)
 def full_log_disk_kills_the_cluster(cluster, a, b):
     """The disk with the daemons' logs fills up; the store has room. Then one holder dies. A standby should take its rank."""
@@ -111,7 +110,6 @@ def full_log_disk_kills_the_cluster(cluster, a, b):
 
 
 @case("G5")
-@expected_to_fail
 def full_log_disk_kills_a_mount(cluster, a, b):
     """A node's system disk, which has the mount's log, is full. Then the mount has something to log: it is evicted, as after a pause.
     It should go on with new sessions."""
@@ -129,7 +127,6 @@ def full_log_disk_kills_a_mount(cluster, a, b):
 
 
 @case("G6")
-@expected_to_fail
 def stalled_log_hangs_the_servers(cluster, a, b):
     """The servers' standard error is a pipe whose reader has stopped, as when the journal daemon is stuck. A stranger with no credential, such as a
     port scanner, talks nonsense to them. They should keep serving."""
@@ -213,7 +210,6 @@ def set_clock(cluster, year):
 
 
 @case("I2")
-@expected_to_fail
 def chaos_cannot_move_a_servers_clock(cluster, a, b):
     """`rankfs chaos` moves wall clocks with libfaketime. A server that is started so, and set to 2100, should stamp files with 2100."""
     status, before = cluster.status(), own_clock(cluster)
@@ -225,7 +221,6 @@ def chaos_cannot_move_a_servers_clock(cluster, a, b):
 
 
 @case("G8")
-@expected_to_fail
 def holder_at_1970_turns_clients_away(cluster, a, b):
     """The servers' wall clocks jump to 1970. A new client should still be served."""
     status, before = cluster.status(), own_clock(cluster)
@@ -237,7 +232,6 @@ def holder_at_1970_turns_clients_away(cluster, a, b):
 
 
 @case("G8")
-@expected_to_fail
 def clock_at_1970_cuts_a_node_off(cluster, a, b):
     """A node's wall clock jumps to 1970, as after a dead battery, and a rank is handed over. "Wall clocks may jump", so its jobs should go on."""
     log = cluster.folder / "log"
@@ -250,7 +244,6 @@ def clock_at_1970_cuts_a_node_off(cluster, a, b):
 
 
 @case("G11")
-@expected_to_fail
 def leader_can_be_revoked(cluster, a, b):
     """Each monitor has its own credential, as in the guide. One is down for its replacement, and the administrator revokes the wrong name:
     a running monitor's. That is meant to be refused ("would lock out you, a monitor or every server"), for the leader as for the others."""
@@ -300,7 +293,6 @@ def name_server(address):
 
 
 @case("G7")
-@expected_to_fail
 @on(own_names)
 def dead_first_name_server_stops_takeovers(cluster, a, b):
     """Daemons are known by host names. The first of two name servers dies, so each look-up takes 5 s and succeeds. Then a holder dies.
@@ -377,7 +369,6 @@ def umount_returns_before_changes_are_safe(cluster, a, b):
 
 
 @case("G10")
-@expected_to_fail
 def automount_deadlocks(cluster, a, b):
     """With `x-systemd.automount` or autofs, whoever touches the mount point waits until it is mounted, unless it is in the automounter's process
     group. So a mount helper must stay in its caller's group until it has mounted, or it waits for itself (in `autofs_wait`, on Debian 12).
@@ -396,7 +387,6 @@ def automount_deadlocks(cluster, a, b):
 
 
 @case("G9")
-@expected_to_fail
 @on(ceph_of_its_own)
 def thread_limit_kills_the_servers(cluster, a, b):
     """The servers' user is at its limit on threads for a while, as under `ulimit -u` or TasksMax. Work may wait, but no server should crash."""

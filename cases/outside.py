@@ -164,7 +164,6 @@ def own_network(cluster):
 
 
 @case("G1")
-@expected_to_fail
 @on(own_network)
 def an_unreachable_holder_evicts_living_clients(cluster, a, b):
     """For 55 s nothing reaches the holder's port. It still has the monitors and the store, as the mounts have, and there are standbys. A job's lock and unsynced write should outlast that."""

@@ -168,7 +168,6 @@ def took(work, limit):
 
 
 @case("G4")
-@expected_to_fail
 @on(own_network)
 def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
     """A node has a read-only credential for `/lab`, and has looked up many names there. Its path goes bad: every connection is reset after
@@ -192,7 +191,6 @@ def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
 
 
 @case("G1")
-@expected_to_fail
 @on(own_network)
 def holder_that_no_client_can_reach(cluster, a, b):
     """Only the clients lose their path to the holder of rank 0. It still has the monitors and the store, and every node reaches both standbys.

@@ -5,6 +5,7 @@ pub mod ceph_key;
 pub mod check;
 pub mod import;
 pub mod kit;
+pub mod log;
 mod monitors;
 pub mod output;
 pub mod runtime;

@@ -21,6 +21,7 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 /// threads still use, so a connection to Ceph that broke just then would end it with a segmentation fault.
 pub fn exit(status: i32) -> ! {
     _ = io::stdout().flush();
+    crate::log::flush();
     signal_hook::low_level::exit(status)
 }
 

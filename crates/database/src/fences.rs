@@ -4,8 +4,10 @@
 //! proved the lease, the rank would then answer nothing, though most calls need nothing from the store.
 //!
 //! So a rank has several empty *fence* objects, which the store spreads over its disks. A successor seals them all
-//! before it begins to outwait the lease. A holder that reads any one, and finds no later epoch, has therefore proved
-//! as much as by an append that was sent at the same moment. It reads them only while its appends are late.
+//! before it begins to outwait the lease. A holder that seals any one again with its own epoch, and is not refused, has
+//! therefore proved as much as by an append that was sent at the same moment. It does so only while its appends are late.
+//!
+//! A read would not do. A disk that has been cut off and replaced may go on answering reads, but its copies take no write.
 
 use std::time::Duration;
 
@@ -20,9 +22,9 @@ use crate::{
 
 /// Even if half of all objects hang, one rank in 256 has none left.
 const FENCES: u8 = 8;
-/// They are read once this little is left of the lease.
+/// They are sealed again once this little is left of the lease.
 const MARGIN: Duration = HOLDER_LEASE.checked_div(2).unwrap();
-const READ_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
+const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 
 pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
     let seal = async |fence| match objects.seal(fence, epoch).await {
@@ -36,7 +38,7 @@ pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
     try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await.map(drop)
 }
 
-pub struct Reading {
+pub struct Renewal {
     number: u8,
     sent: Instant,
     is_ours: bool,
@@ -44,8 +46,8 @@ pub struct Reading {
 
 #[derive(Default)]
 pub struct Fences {
-    /// A fence that hangs has one read waiting for it, and no more.
-    is_being_read: [bool; FENCES as usize],
+    /// A fence that hangs has one write waiting for it, and no more.
+    is_busy: [bool; FENCES as usize],
     rest_until: Instant,
     lease_end: Instant,
 }
@@ -55,34 +57,34 @@ impl Fences {
         self.lease_end
     }
 
-    pub fn next_read_at(&self, journal: &Writer) -> Instant {
+    pub fn next_renewal_at(&self, journal: &Writer) -> Instant {
         // Until a holder has appended, nothing tells a successor that there is a lease to outwait.
         let has_appended = journal.lease_end > Instant(0);
-        // Where the whole store is slow, reads would only add to its load.
+        // Where the whole store is slow, more writes would only add to its load.
         let is_slow = journal.latency.usual() >= HOLDER_LEASE;
-        if !has_appended || is_slow || self.is_being_read.iter().all(|&is| is) {
+        if !has_appended || is_slow || self.is_busy.iter().all(|&is| is) {
             return Instant::NEVER;
         }
         self.rest_until.max(journal.lease_end.max(self.lease_end).minus(MARGIN))
     }
 
-    pub fn read(&mut self, now: Instant, objects: &Objects, epoch: Epoch) -> Vec<Job<Reading>> {
-        self.rest_until = now + READ_EVERY;
-        let idle = (0..FENCES).zip(&mut self.is_being_read).filter_map(|(number, is_being_read)| {
-            (!std::mem::replace(is_being_read, true)).then_some(number)
-        });
-        let read = |number| {
+    pub fn renew(&mut self, now: Instant, objects: &Objects, epoch: Epoch) -> Vec<Job<Renewal>> {
+        self.rest_until = now + RENEW_EVERY;
+        let idle = (0..FENCES)
+            .zip(&mut self.is_busy)
+            .filter_map(|(number, is_busy)| (!std::mem::replace(is_busy, true)).then_some(number));
+        let renew = |number| {
             let objects = objects.clone();
             Job::light(async move {
-                let is_ours = objects.guard(Object::Fence(number)).await.is_ok_and(|it| it.epoch == epoch);
-                Reading { number, sent: now, is_ours }
+                let is_ours = objects.seal(Object::Fence(number), epoch).await.is_ok();
+                Renewal { number, sent: now, is_ours }
             })
         };
-        idle.map(read).collect()
+        idle.map(renew).collect()
     }
 
-    pub fn was_read(&mut self, Reading { number, sent, is_ours }: Reading) {
-        self.is_being_read[usize::from(number)] = false;
+    pub fn finish(&mut self, Renewal { number, sent, is_ours }: Renewal) {
+        self.is_busy[usize::from(number)] = false;
         if is_ours {
             mark!("database: a fence proved the lease while an append was late");
             self.lease_end = self.lease_end.max(sent + HOLDER_LEASE);

@@ -55,11 +55,16 @@ impl Monitor {
                     self.next_round = now;
                 }
                 if let Some(record) = self.map_store.record() {
-                    self.watch.answer(now, conn, record, out);
+                    self.watch.answer(now, conn, record, self.appeals.counts(), out);
                 }
             }
             (Role::Server, Control::Orders(newer)) => self.map_store.hear_of(now, Record::from_orders(newer)),
             (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
+            (Role::Client | Role::Admin, Control::Appeal(seats)) => {
+                if self.accepted.get(&conn).is_some_and(|peer| self.appeals.admit(now, conn, peer)) {
+                    self.appeals.hear(now, conn, &seats);
+                }
+            }
             (Role::Monitor, Control::Gossip(bytes)) => {
                 let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
                 record.into_iter().for_each(|record| self.map_store.adopt(record));
@@ -98,6 +103,7 @@ impl Monitor {
         let users = |role| self.accepted.values().filter(move |peer| peer.role == role);
         let uses_it = |peer: &Identity| peer.name == *credential;
         let vital = uses_it(asker)
+            || self.config.credential == *credential
             || users(Role::Monitor).any(uses_it)
             || (users(Role::Server).any(uses_it) && users(Role::Server).all(uses_it));
         if vital {
@@ -117,6 +123,7 @@ impl Monitor {
         self.accepted.remove(&conn);
         self.subscribers.remove(conn);
         self.waits.forget(conn);
+        self.appeals.forget(conn);
         if self.watch.closed(now, conn) | self.quorum.closed(now, conn) {
             self.next_round = now;
         }

@@ -25,7 +25,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Identity, Instant, Now,
-    control::{Control, RankMap},
+    control::{Appeals, Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     token::ClusterKey,
 };
@@ -62,6 +62,8 @@ pub struct MonitorConfig {
     pub initial_ranks: u16,
     /// Random. It too is used only for the first map.
     pub initial_key: ClusterKey,
+    /// The name of its own.
+    pub credential: String,
     pub pid: u32,
     /// Different for each run of the process.
     pub incarnation: u64,
@@ -76,6 +78,7 @@ pub struct Monitor {
     subscribers: Subscribers,
     requests: Requests,
     waits: Waits,
+    appeals: Appeals,
     /// The version of the record that servers and subscribers have been told of.
     published: Option<u64>,
     /// Events that may call for a decision bring this forward. A flood of subscribers does not.
@@ -93,6 +96,7 @@ impl Monitor {
             subscribers: Subscribers::default(),
             requests: Requests::default(),
             waits: Waits::default(),
+            appeals: Appeals::default(),
             published: None,
             next_round: Instant(0),
             config,
@@ -136,6 +140,9 @@ impl Monitor {
             self.disconnect(now.instant, conn, out);
         }
         self.waits.expire(now.instant);
+        if let Some(record) = self.map_store.record() {
+            self.appeals.review(now.instant, &record.map);
+        }
         let view = self.view(now.instant);
         self.quorum.poll(now.instant, &view, self.map_store.record(), out);
         self.requests.poll(
@@ -155,6 +162,13 @@ impl Monitor {
         let survey = Survey::new(self.quorum.views(now.instant, view), self.quorum.majority());
         // Either this monitor lags, or the store has gone back. A read will mend both.
         if survey.all_living().any(|beacon| beacon.orders_version > record.version) {
+            return;
+        }
+        // It knows nothing that the record does not. It may be a stray, whose list of monitors makes it a majority by itself.
+        if survey.all_living().next().is_none()
+            && record.holders().next().is_some()
+            && !self.requests.any_open()
+        {
             return;
         }
         let mut draft = plan::Draft::new(record, &survey, now.wall);

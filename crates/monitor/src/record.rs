@@ -94,9 +94,10 @@ impl Record {
 
     /// Whether it takes a rank from a holder that may yet turn out to be well.
     pub fn deposes_since(&self, before: &Record) -> bool {
-        use Cause::{Deaf, Exited, Silent, StoreUnreachable};
-        self.takeovers_since(Some(before))
-            .any(|it| matches!(it.cause, Exited | Silent | StoreUnreachable | Deaf))
+        use Cause::{CutFromPeers, Deaf, Exited, Silent, StoreUnreachable, Unreachable};
+        self.takeovers_since(Some(before)).any(|it| {
+            matches!(it.cause, Exited | Silent | StoreUnreachable | Deaf | Unreachable | CutFromPeers)
+        })
     }
 
     pub fn orders_for(&self, server: &ServerId) -> Orders {
@@ -111,6 +112,7 @@ impl Record {
             witnesses: rank.map(|rank| self.witnesses_for(rank, server)).unwrap_or_default(),
             probe: Vec::new(),
             reached: rank.and_then(|rank| self.reached.get(&rank).copied()),
+            missed_by: 0,
         }
     }
 

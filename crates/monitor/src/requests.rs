@@ -52,6 +52,10 @@ impl Requests {
         self.next += 1;
     }
 
+    pub fn any_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     /// Takes the leader's answer to a forwarded request.
     pub fn relay(&mut self, number: u64, response: AdminResponse) {
         if let Some(request) = self.open.get_mut(&number) {

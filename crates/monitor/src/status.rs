@@ -21,7 +21,7 @@ impl Monitor {
         ClusterStatus {
             map_version: record.map.version,
             ranks: (0..).take(record.notes.len()).map(|rank| rank_info(rank, record, &survey)).collect(),
-            standbys: idle.filter_map(standby_info).collect(),
+            standbys: idle.filter_map(|beacon| standby_info(beacon, &survey)).collect(),
             takeovers: record.takeovers.iter().cloned().collect(),
             revoked: record.map.revoked.iter().cloned().collect(),
             balancer: record.map.balancer,
@@ -58,12 +58,16 @@ fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
         service: slot.service,
         status,
         handing_over: note.handover.is_some(),
-        trouble: living.and_then(|beacon| beacon.trouble.clone()),
+        trouble: living.and_then(|beacon| trouble(beacon, survey)),
         damage: note.damage.clone(),
     }
 }
 
-fn standby_info(beacon: &Beacon) -> Option<StandbyInfo> {
+fn trouble(beacon: &Beacon, survey: &Survey) -> Option<String> {
+    beacon.trouble.clone().or_else(|| survey.path_trouble(beacon))
+}
+
+fn standby_info(beacon: &Beacon, survey: &Survey) -> Option<StandbyInfo> {
     let Duty::Standby { following, warm } = beacon.standing.duty else { return None };
     (!beacon.standing.stopping).then(|| StandbyInfo {
         server: beacon.server.name.clone(),
@@ -73,6 +77,6 @@ fn standby_info(beacon: &Beacon) -> Option<StandbyInfo> {
         warm,
         progress: beacon.progress.clone(),
         store: beacon.standing.store,
-        trouble: beacon.trouble.clone(),
+        trouble: trouble(beacon, survey),
     })
 }

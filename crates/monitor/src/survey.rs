@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_proto::control::{Beacon, Cause, ServerId};
+use rankfs_proto::control::{Beacon, Cause, Path, ServerId};
 
 use crate::{quorum::View, watch::Health};
 
@@ -54,6 +54,13 @@ impl<'a> Survey<'a> {
     pub fn is_cut_off(&self, beacon: &Beacon) -> bool {
         let others_reach = |object| self.all_living().any(|other| other.standing.reaches.contains(object));
         beacon.standing.cannot_reach.as_ref().is_some_and(others_reach)
+    }
+
+    /// In words, if some server's calls on this one go unanswered.
+    pub fn path_trouble(&self, callee: &Beacon) -> Option<String> {
+        let address = &callee.server.address;
+        let caller = self.all_living().find(|caller| caller.paths.to(address) == Path::Lost)?;
+        Some(format!("server {} cannot connect to it at {address}", caller.server.name))
     }
 
     pub fn is_deaf(&self, server: &ServerId) -> bool {

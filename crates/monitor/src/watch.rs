@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{Beacon, Control, MAX_PROBED, Orders, REPEAT_ORDERS_EVERY, ServerId},
+    control::{AppealCount, Beacon, Control, MAX_PROBED, Orders, Probed, REPEAT_ORDERS_EVERY, ServerId},
     machine::Conn,
     mark,
 };
@@ -79,6 +79,14 @@ struct Link {
     told: Option<u64>,
 }
 
+/// What servers are told besides the record.
+struct News {
+    /// What servers say that they cannot reach, the holders' first.
+    probe: Vec<Probed>,
+    /// As this monitor and each standby have counted them.
+    appeals: Vec<AppealCount>,
+}
+
 #[derive(Default)]
 pub struct Watch {
     servers: BTreeMap<ServerId, Watched>,
@@ -133,26 +141,39 @@ impl Watch {
     }
 
     /// Orders are repeated only in answer to beacons, so none pile up behind a paused server.
-    pub fn answer(&mut self, now: Instant, conn: Conn, record: &Record, out: &mut Out) {
+    pub fn answer(
+        &mut self,
+        now: Instant,
+        conn: Conn,
+        record: &Record,
+        appeals: &[AppealCount],
+        out: &mut Out,
+    ) {
         if self.links.get(&conn).is_some_and(|link| now >= link.next_orders) {
-            let probe = self.unreachable_objects(now);
-            self.links.entry(conn).and_modify(|link| link.give_orders(now, conn, record, &probe, out));
+            let news = self.news(now, appeals);
+            self.links.entry(conn).and_modify(|link| link.give_orders(now, conn, record, &news, out));
         }
     }
 
-    /// What servers say that they cannot reach, the holders' first.
-    fn unreachable_objects(&self, now: Instant) -> Vec<String> {
+    fn news(&self, now: Instant, appeals: &[AppealCount]) -> News {
         let mut living: Vec<_> = self.servers.values().filter(|watched| watched.is_alive(now)).collect();
         living.sort_by_key(|watched| !watched.holds_rank);
-        let objects = living.into_iter().filter_map(|it| it.beacon.as_ref()?.standing.cannot_reach.clone());
-        objects.take(MAX_PROBED).collect()
+        let beacons = living.iter().filter_map(|watched| watched.beacon.as_deref());
+        News {
+            probe: beacons
+                .clone()
+                .filter_map(|it| it.standing.cannot_reach.clone())
+                .take(MAX_PROBED)
+                .collect(),
+            appeals: beacons.flat_map(|it| &it.paths.appeals).chain(appeals).copied().collect(),
+        }
     }
 
     pub fn publish(&mut self, now: Instant, record: &Record, out: &mut Out) {
         self.has_spoken = true;
-        let probe = self.unreachable_objects(now);
+        let news = self.news(now, &[]);
         for (conn, link) in &mut self.links {
-            link.give_orders(now, *conn, record, &probe, out);
+            link.give_orders(now, *conn, record, &news, out);
         }
         self.servers.values_mut().for_each(|watched| watched.holds_rank = false);
         let heard_after = self.clock(now);
@@ -230,8 +251,11 @@ impl Watched {
 }
 
 impl Link {
-    fn give_orders(&mut self, now: Instant, conn: Conn, record: &Record, probe: &[String], out: &mut Out) {
-        let mut orders = Orders { probe: probe.to_vec(), ..record.orders_for(&self.server) };
+    fn give_orders(&mut self, now: Instant, conn: Conn, record: &Record, news: &News, out: &mut Out) {
+        let seat = record.map.held_by(&self.server);
+        let appeals = news.appeals.iter().filter(|count| Some(count.seat) == seat);
+        let missed_by = appeals.map(|count| count.nodes).max().unwrap_or(0);
+        let mut orders = Orders { probe: news.probe.clone(), missed_by, ..record.orders_for(&self.server) };
         // A server does not look at the map of a version that it has had.
         if self.told.replace(record.version) == Some(record.version) && !orders.map.revoked.is_empty() {
             orders.map = orders.map.without_revoked().into();

@@ -1,5 +1,7 @@
 //! The real clocks.
 
+use std::time::SystemTime;
+
 use rankfs_proto::{Instant, Now, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -10,7 +12,8 @@ pub fn instant() -> Instant {
     Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
 
+/// The wall clock is read through the C library, which is where `rankfs chaos` moves it.
 pub fn now() -> Now {
-    let wall = clock_gettime(ClockId::Realtime);
-    Now { instant: instant(), wall: Timestamp { seconds: wall.tv_sec, nanos: wall.tv_nsec as u32 } }
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { instant: instant(), wall: Timestamp { seconds: wall.as_secs() as i64, nanos: wall.subsec_nanos() } }
 }

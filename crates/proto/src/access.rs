@@ -1,5 +1,10 @@
 //! Who is asking: the machine's credential, and the user on that machine.
 
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    net::IpAddr,
+};
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -48,11 +53,24 @@ pub struct Identity {
     pub path: Option<String>,
     pub read_only: bool,
     pub root_squash: bool,
+    /// Where the connection comes from, unless that is loopback. It is no part of the certificate.
+    #[serde(skip)]
+    pub host: Option<IpAddr>,
 }
+
+/// One credential on one machine. A client can pose as many clients, but not as many nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(u64);
 
 impl Identity {
     pub fn unrestricted(role: Role, name: &str) -> Identity {
-        Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false }
+        Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false, host: None }
+    }
+
+    pub fn node(&self) -> Node {
+        let mut hasher = DefaultHasher::new();
+        (&self.name, self.host).hash(&mut hasher);
+        Node(hasher.finish())
     }
 
     pub fn is_limited(&self) -> bool {

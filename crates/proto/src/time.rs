@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub const DRIFT_PERCENT: u32 = 5;
 
-/// A holder may say what it knew up to this long after it sent its last successful append, or a read
-/// that found one of its fences unsealed.
+/// A holder may say what it knew up to this long after it sent its last successful append, or a write
+/// to one of its fences that was not refused.
 pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
 /// A client may use what a rank has leased to it for this long after it sent the last query that the rank has
 /// answered. So this is also how long a dead client can hold up a change.

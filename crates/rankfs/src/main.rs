@@ -3,8 +3,10 @@
 mod commands;
 mod web;
 
+use std::io::Write;
+
 use crate::commands::Cli;
-use rankfs_admin::{output::OutputClosed, runtime::exit};
+use rankfs_admin::{log::Log, output::OutputClosed, runtime::exit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -15,7 +17,7 @@ fn main() {
         // The reader has seen enough, as with `rankfs fs ls | head`.
         Err(error) if error.is::<OutputClosed>() => exit(0),
         Err(error) => {
-            eprintln!("rankfs: {error:#}");
+            _ = Log.write_all(format!("rankfs: {error:#}\n").as_bytes());
             exit(1)
         }
     }

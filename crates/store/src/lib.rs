@@ -126,9 +126,22 @@ pub struct Space {
 
 /// The threads behind [`off_thread`] and [`sleep`], so that a store's futures need no particular executor.
 static THREADS: PerProcess<Runtime> = PerProcess::new(|| {
-    let built = Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_time().build();
-    built.expect("a runtime can be started")
+    pool(Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_time())
 });
+
+/// Starts what would otherwise start on first use, when the process may be at its limit on threads.
+pub fn start_threads() {
+    THREADS.get();
+}
+
+/// A pool that has no thread and cannot start one panics, where one that has any makes do. So it starts with one, and keeps
+/// those that are idle.
+fn pool(builder: &mut Builder) -> Runtime {
+    let pool = builder.thread_keep_alive(Duration::from_secs(u32::MAX.into())).build();
+    let pool = pool.expect("a runtime can be started");
+    pool.spawn_blocking(|| ());
+    pool
+}
 
 /// Runs `work` on a pool of threads, once the future is polled.
 fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {

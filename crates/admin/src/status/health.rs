@@ -114,7 +114,7 @@ fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
     let troubled = status.standbys.iter().filter_map(|standby| {
         let cause = format!("standby {} is in trouble: {}", standby.server, standby.trouble.as_ref()?);
         let remedy =
-            "If it found damage, run `rankfs journal verify`. Otherwise check that it reaches the store.";
+            "If it found damage, run `rankfs journal verify`. Otherwise check that it reaches the store, and that other machines reach it.";
         Some(warning("standby_trouble", cause, remedy))
     });
     troubled.collect()

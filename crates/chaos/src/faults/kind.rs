@@ -69,6 +69,12 @@ pub enum Kind {
     AddAndDrain,
     /// Cut the holders off from the store, then kill them, their witnesses and every client, so that nobody replays what they lose
     LoseChanges,
+    /// Cut a holder off from all the clients, all the other servers or both, one way or both ways, with packets dropped or refused, until it is replaced
+    ShunHolder,
+    /// Like partition, with connections refused
+    RefusingPartition,
+    /// Like zombie, with connections refused
+    RefusingZombie,
 }
 
 impl Kind {
@@ -82,7 +88,7 @@ impl Kind {
         use Kind::*;
         match self {
             PauseStore | FillStore | EvictClient => 1,
-            WipeOsd | PauseOsd | SlowStore | CutFromOsd | KillEverything | KillWithStandbys => 2,
+            WipeOsd | PauseOsd | SlowStore | CutFromOsd | ShunHolder | KillEverything | KillWithStandbys => 2,
             KillOsd | KillClient | EvictByHand | AddAndDrain => 4,
             KillHolder | Partition | Zombie => 16,
             _ => 8,
@@ -99,7 +105,8 @@ impl Kind {
         use Kind::*;
         match self {
             Partition | OneWayPartition | FlappingPartition | Zombie | LoseChanges | CutFromOsd
-            | MissRevokes | UpsetWitness | KillWitnessed | KillPastWitness | KillWithWitnesses
+            | ShunHolder | RefusingPartition | RefusingZombie | MissRevokes | UpsetWitness
+            | KillWitnessed | KillPastWitness | KillWithWitnesses
                 if testbed.network.is_none() =>
             {
                 Some("root, iproute2, nftables and a store of the run's own")

@@ -25,6 +25,7 @@ use tokio::{
 
 pub use self::{kind::Kind, stage::Stage};
 use self::{nodes::Role, partitions::Style};
+use crate::testbed::network::Packets;
 
 pub struct Schedule {
     pub kinds: Vec<Kind>,
@@ -91,7 +92,10 @@ impl Injector<'_> {
             Kind::AddAndDrain => self.add_and_drain().await,
             Kind::LoseChanges => self.lose_changes().await,
             Kind::CutFromOsd => self.cut_from_osd().await,
-            Kind::Zombie => self.zombie().await,
+            Kind::RefusingPartition => self.partition(kind, Style::Refusing).await,
+            Kind::Zombie => self.zombie(kind, Packets::Dropped).await,
+            Kind::RefusingZombie => self.zombie(kind, Packets::Refused).await,
+            Kind::ShunHolder => self.shun_holder().await,
             Kind::UpsetWitness => self.upset_witness().await,
             Kind::KillWitnessed | Kind::KillPastWitness | Kind::KillWithWitnesses => {
                 self.kill_with_a_tail(kind).await

@@ -7,23 +7,27 @@ use futures::future::{join_all, try_join_all};
 use rand::{Rng, seq::SliceRandom};
 use rankfs_proto::time::{CACHE_LEASE, HOLDER_LEASE};
 use rankfs_testbed::ceph::OSDS;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Injector, Kind, nodes::Role};
 use crate::{
+    check::Promise,
     history::Fault,
     load::client_name,
-    testbed::network::{Path, STORE},
+    testbed::network::{Packets, Path, STORE},
 };
 
 /// Claimed by whoever cuts a monitor off. Two that hear nothing may fairly depose any server.
 const A_MONITORS_LINKS: &str = "a monitor's links";
+/// Long enough for an eviction, and well inside the promised limit on a takeover.
+const LONGEST_SHUNNING: Duration = Duration::from_secs(50);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Style {
     Full,
     OneWay,
     Flapping,
+    Refusing,
 }
 
 impl Injector<'_> {
@@ -57,13 +61,53 @@ impl Injector<'_> {
             Fault { kind, what, servers: victim.into_iter().filter(|_| is_server).collect(), silenced };
         let Some(_harm) = self.stage.begin(fault, &claims) else { return Ok(false) };
         if style != Style::Flapping {
-            return self.cut(&paths, 1.0, 7.0).await;
+            let packets = if style == Style::Refusing { Packets::Refused } else { Packets::Dropped };
+            return self.bar(&paths, packets, 1.0, 7.0).await;
         }
         for _ in 0..self.random.random_range(3..7) {
             self.cut(&paths, 0.1, 1.5).await?;
             self.wait(0.05, 0.6).await;
         }
         Ok(true)
+    }
+
+    /// The holder keeps the monitors and the store. The fault is its own, so it excuses no eviction.
+    pub(super) async fn shun_holder(&mut self) -> Result<bool> {
+        let (stage, Some(holder)) = (self.stage, self.pick(&self.free(Role::Holder))) else {
+            return Ok(false);
+        };
+        let (clients, mut peers) = (self.clients(), stage.testbed.cluster.servers());
+        peers.retain(|server| *server != holder);
+        let mut groups = vec![[clients.clone(), peers.clone()].concat(), clients];
+        groups.extend((stage.layout.ranks > 1).then_some(peers));
+        let (others, victim) = (self.pick(&groups).expect("there are some"), [holder.clone()]);
+        let (paths, arrow) = match self.random.random_range(0..3) {
+            0 => (one_way(&victim, &others), "to"),
+            1 => (one_way(&others, &victim), "from"),
+            _ => (both_ways(&victim, &others), "and"),
+        };
+        let packets = if self.random.random() { Packets::Dropped } else { Packets::Refused };
+        let what = format!("{holder} {arrow} {}, {packets:?}", others.join(" "));
+        let fault = Fault {
+            kind: Kind::ShunHolder,
+            what: what.clone(),
+            servers: victim.to_vec(),
+            silenced: Vec::new(),
+        };
+        let Some(_harm) = stage.begin(fault, &victim) else { return Ok(false) };
+        let network = stage.testbed.network.as_ref().expect("it was checked");
+        network.set_barrier(&paths, packets, true)?;
+        let holds = || stage.status().ranks.iter().any(|rank| rank.server.as_ref() == Some(&holder));
+        let (began, mut was_alone) = (Instant::now(), true);
+        while holds() && began.elapsed() < LONGEST_SHUNNING {
+            was_alone &= stage.harms_only(&holder) && !stage.status().standbys.is_empty();
+            sleep(Duration::from_millis(100)).await;
+        }
+        if holds() && was_alone {
+            stage.report(Promise::Takeover, format!("a holder kept its rank through a cut: {what}"));
+        }
+        self.wait(1.0, 3.0).await;
+        network.set_barrier(&paths, packets, false).map(|()| true)
     }
 
     /// It lasts longer than the 15 s in which a holder must give up a rank that it cannot serve.
@@ -81,14 +125,13 @@ impl Injector<'_> {
     }
 
     /// The holder is deposed, and neither it nor its followers are told.
-    pub(super) async fn zombie(&mut self) -> Result<bool> {
+    pub(super) async fn zombie(&mut self, kind: Kind, packets: Packets) -> Result<bool> {
         let Some(holder) = self.pick(&self.free(Role::Holder)) else { return Ok(false) };
         let mut side = self.clients();
         side.retain(|_| self.random.random());
         let silenced = self.stage.seats_among(&side);
         side.insert(0, holder.clone());
-        let mut fault =
-            Fault { kind: Kind::Zombie, what: side.join(" "), servers: vec![holder.clone()], silenced };
+        let mut fault = Fault { kind, what: side.join(" "), servers: vec![holder.clone()], silenced };
         let mut paths = both_ways(&side, &self.stage.testbed.cluster.monitors());
         // Without the store it cannot find out that it is fenced, and after a cache lease its followers'
         // grants no longer hold its successor back.
@@ -102,7 +145,8 @@ impl Injector<'_> {
             fault.what += ", stranded";
         }
         let _harm = self.stage.begin(fault, &[holder]);
-        if stranded { self.cut(&paths, 14.0, 16.0).await } else { self.cut(&paths, 3.0, 7.0).await }
+        let (least, most) = if stranded { (14.0, 16.0) } else { (3.0, 7.0) };
+        self.bar(&paths, packets, least, most).await
     }
 
     /// The client never hears those revokes, so only the successor can tell it that its cache is stale.
@@ -147,10 +191,14 @@ impl Injector<'_> {
     }
 
     pub(super) async fn cut(&mut self, paths: &[Path], least: f64, most: f64) -> Result<bool> {
+        self.bar(paths, Packets::Dropped, least, most).await
+    }
+
+    async fn bar(&mut self, paths: &[Path], packets: Packets, least: f64, most: f64) -> Result<bool> {
         let network = self.stage.testbed.network.as_ref().expect("it was checked");
-        network.set_cut(paths, true)?;
+        network.set_barrier(paths, packets, true)?;
         self.wait(least, most).await;
-        network.set_cut(paths, false).map(|()| true)
+        network.set_barrier(paths, packets, false).map(|()| true)
     }
 
     pub(super) fn clients(&self) -> Vec<String> {

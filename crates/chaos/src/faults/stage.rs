@@ -137,6 +137,15 @@ impl<'a> Stage<'a> {
         !self.claimed.lock().contains(name)
     }
 
+    /// Whether no fault is in force but the one that has this victim.
+    pub fn harms_only(&self, name: &str) -> bool {
+        self.claimed.lock().iter().all(|victim| victim == name)
+    }
+
+    pub fn report(&self, broken: Promise, what: String) {
+        self.recorder.record(Event::Broken(broken, what));
+    }
+
     pub fn seats(&self) -> Vec<Seat> {
         (0..self.layout.seats).collect()
     }

@@ -17,10 +17,18 @@ pub const STORE: &str = "store";
 /// Packets from the first to the second, or to one port of it if it is written as `name:port`.
 pub type Path = (String, String);
 
+/// What becomes of the packets on a path that is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Packets {
+    Dropped,
+    /// With a reset, as by a firewall.
+    Refused,
+}
+
 pub struct Network {
     names: Vec<String>,
     /// With the number of faults that cut each.
-    cuts: Mutex<BTreeMap<Path, usize>>,
+    cuts: Mutex<BTreeMap<(Path, Packets), usize>>,
 }
 
 impl Network {
@@ -58,9 +66,13 @@ impl Network {
 
     /// Drops these packets silently, or takes back one call that did.
     pub fn set_cut(&self, paths: &[Path], cut: bool) -> Result<()> {
+        self.set_barrier(paths, Packets::Dropped, cut)
+    }
+
+    pub fn set_barrier(&self, paths: &[Path], packets: Packets, cut: bool) -> Result<()> {
         let mut cuts = self.cuts.lock();
         for path in paths {
-            let count = cuts.entry(path.clone()).or_default();
+            let count = cuts.entry((path.clone(), packets)).or_default();
             *count = if cut { *count + 1 } else { *count - 1 };
         }
         cuts.retain(|_, count| *count > 0);
@@ -68,15 +80,23 @@ impl Network {
             let (to, port) = to
                 .split_once(':')
                 .map_or((&**to, String::new()), |(to, port)| (to, format!("tcp dport {port}")));
-            format!("ip saddr {} ip daddr {} {port} drop\n", self.address(from), self.address(to))
+            format!("ip saddr {} ip daddr {} {port}", self.address(from), self.address(to))
         };
-        let rules: String = cuts.keys().map(rule).collect();
-        let chain = |hook| format!("chain {hook} {{ type filter hook {hook} priority 0;\n{rules}}}\n");
-        feed(
-            "nft",
-            "-f-",
-            &format!("flush ruleset\ntable ip cuts {{\n{}{}}}\n", chain("input"), chain("postrouting")),
-        )
+        let rules = |packets, verdict| -> String {
+            let paths = cuts.keys().filter(|(_, its)| *its == packets);
+            paths.map(|(path, _)| format!("{} {verdict}\n", rule(path))).collect()
+        };
+        let drops = rules(Packets::Dropped, "drop");
+        // The resets must get through a cut that goes both ways.
+        let refusals = format!("tcp flags rst accept\n{}", rules(Packets::Refused, "reject with tcp reset"));
+        let chain = |name, hook, rules| {
+            format!("chain {name}-{hook} {{ type filter hook {hook} priority 0;\n{rules}}}\n")
+        };
+        let chains = [
+            ["input", "postrouting"].map(|hook| chain("drops", hook, &drops)).concat(),
+            ["input", "forward", "output"].map(|hook| chain("refusals", hook, &refusals)).concat(),
+        ];
+        feed("nft", "-f-", &format!("flush ruleset\ntable ip cuts {{\n{}}}\n", chains.concat()))
     }
 }
 

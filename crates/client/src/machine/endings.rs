@@ -87,6 +87,7 @@ impl ClientMachine {
         self.revoked = true;
         let refusal = Error::Refused(REVOKED.to_owned());
         self.monitors.close(&mut self.env);
+        self.appeals.close(&mut self.env);
         self.fail_reads(&refusal);
         while let Some(&rank) = self.sessions.keys().next() {
             self.end_session(rank, Ending::Refused(REVOKED.to_owned()), None);
@@ -154,6 +155,7 @@ impl ClientMachine {
         self.fail_resting(&Error::Closed);
         self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
+        self.appeals.close(&mut self.env);
         self.finish_syncs();
         let lost = self.losses.for_closing();
         if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost.clone())) {

@@ -15,7 +15,7 @@ use crate::Result;
 #[derive(Clone, Copy)]
 pub(super) enum Peer {
     Monitor,
-    /// A server that is asked in a monitor's place. Its connection is known as a monitor's.
+    /// A server that is asked in a monitor's place, or appealed to. Its connection is known as a monitor's.
     Relay,
     Rank(RankId),
 }

@@ -9,10 +9,13 @@ use rankfs_proto::{
     machine::Conn,
     mark,
     session::{Hello, SessionToken, ToRank},
-    time::{CACHE_LEASE, RENEW_EVERY},
+    time::{CACHE_LEASE, PATH_TIMEOUT, RENEW_EVERY},
 };
 
-use super::env::{Env, Peer, backoff};
+use super::{
+    appeals::APPEAL_AFTER,
+    env::{Env, Peer, backoff},
+};
 
 const CLOSEST_RENEWALS: Duration = CACHE_LEASE.checked_div(2).unwrap();
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
@@ -25,6 +28,9 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(120);
 /// has just shown that it is current, and a reconnect storm needs no further handshakes.
 const BROKEN_GRACE: Duration = Duration::from_millis(100);
 const NEW_EPOCH_GRACE: Duration = Duration::from_secs(2);
+const CONFIRMATION_GRACE: Duration = Duration::from_secs(8);
+/// A dial that gets no answer fails sooner. A connection that has stood for this long leads to a holder that is only slow.
+const LONGEST_DIAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Link {
@@ -38,6 +44,8 @@ pub(super) struct Link {
     heard_at: Instant,
     /// When the oldest hello or renewal was sent that nothing has followed.
     unanswered_since: Option<Instant>,
+    /// When the oldest renewal was sent that no lease has followed.
+    unconfirmed_since: Option<Instant>,
     /// When the last renewal was sent.
     renewed_at: Instant,
     /// With a connection, when to renew. Without, when to dial.
@@ -46,6 +54,8 @@ pub(super) struct Link {
     failures: u32,
     /// When not being welcomed becomes a worry.
     doubt_at: Instant,
+    /// When a connection last broke, or could not be made.
+    broke_at: Option<Instant>,
 }
 
 impl Link {
@@ -64,6 +74,30 @@ impl Link {
     /// Whether it is down, or has been since it last worked.
     pub fn is_failing(&self) -> bool {
         self.is_down() || self.failures > 0
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Whether one dial after another has failed.
+    pub fn is_unreachable(&self, env: &mut Env) -> bool {
+        let keeps_failing = self.broke_at.is_some_and(|at| at > self.heard_at && env.now - at < LONGEST_DIAL);
+        keeps_failing && env.is_due(self.heard_at + APPEAL_AFTER)
+    }
+
+    /// The holder may be swamped, or a relay may be swallowing what it is sent.
+    pub fn is_unanswered(&self, env: &mut Env) -> bool {
+        env.is_due(self.heard_at + RENEW_EVERY + PATH_TIMEOUT)
+    }
+
+    /// Whether the holder has long granted no lease. It may have been deposed, with nobody to tell it or us.
+    pub fn is_unconfirmed(&self, env: &mut Env) -> bool {
+        self.unconfirmed_since.is_some_and(|since| env.is_due(since + CONFIRMATION_GRACE))
+    }
+
+    pub fn on_lease(&mut self) {
+        self.unconfirmed_since = None;
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -100,11 +134,13 @@ impl Link {
 
     pub fn on_welcome(&mut self) {
         self.welcomed = true;
+        self.on_lease();
         self.failures = 0;
     }
 
     pub fn on_closed(&mut self, env: &mut Env) {
         self.take();
+        self.broke_at = Some(env.now);
         self.next_at = env.now + env.jitter(backoff(FIRST_REDIAL, self.failures, SLOWEST_REDIAL));
         self.failures += 1;
         self.doubt_at = self.doubt_at.min(env.now + BROKEN_GRACE);
@@ -160,6 +196,7 @@ impl Link {
             return false;
         }
         self.renewed_at = env.now;
+        self.unconfirmed_since.get_or_insert(env.now);
         env.wake_by(if wanted_at.is_some() { env.now + CLOSEST_RENEWALS } else { Instant::NEVER });
         self.unanswered_since.get_or_insert(env.now);
         self.next_at = env.now + RENEW_EVERY;

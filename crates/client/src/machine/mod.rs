@@ -14,9 +14,11 @@
 //! | `losses` | what has been lost, and who has yet to hear of it |
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `censuses` | tells the ranks what is open |
+//! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
+mod appeals;
 mod cache;
 mod call;
 mod censuses;
@@ -66,6 +68,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::censuses::Question;
 use self::{
+    appeals::Appeals,
     censuses::Censuses,
     endings::{Life, REVOKED},
     env::{Env, Peer},
@@ -95,6 +98,7 @@ const TICK: Duration = Duration::from_millis(5);
 pub struct ClientMachine {
     env: Env,
     monitors: Monitors,
+    appeals: Appeals,
     routes: Routes,
     tokens: Tokens,
     sessions: BTreeMap<RankId, Box<Session>>,
@@ -125,6 +129,7 @@ impl ClientMachine {
         let mut env = Env::new(config);
         ClientMachine {
             monitors: Monitors::new(&mut env),
+            appeals: Appeals::default(),
             tokens: Tokens::new(&env.config),
             sealed: SealedCache::new(env.config.cache_entries),
             env,
@@ -367,6 +372,7 @@ impl ClientMachine {
             ToClient::Busy(request) => session.deferrals.add(request, env),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
+                session.link.on_lease();
                 let had_lapsed = !session.cache.has_lease(env.now);
                 session.cache.renew(sent.min(env.now) + lease);
                 if had_lapsed {
@@ -400,7 +406,10 @@ impl ClientMachine {
 
     fn on_closed(&mut self, conn: Conn) {
         match Peer::of(conn) {
-            Peer::Monitor | Peer::Relay => self.monitors.on_closed(conn, &mut self.env),
+            Peer::Monitor | Peer::Relay => {
+                self.monitors.on_closed(conn, &mut self.env);
+                self.appeals.on_closed(conn);
+            }
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
                 None => self.goodbyes.on_closed(conn, &mut self.env),
@@ -421,6 +430,8 @@ impl ClientMachine {
         if !self.revoked {
             self.review_waits();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
+            let links = self.sessions.values().map(|session| (session.host, &session.link));
+            self.appeals.tick(links, &self.routes.map, &self.monitors, &mut self.env);
         }
         self.tick_reads();
         self.tick_changes();

@@ -129,11 +129,16 @@ impl Monitors {
 
     pub fn report(&mut self, wait: Option<ClientWait>, env: &mut Env) {
         if wait.is_some() || self.waiting.is_some() {
-            for conn in self.subscriptions.iter().filter(|it| it.version.is_some()).filter_map(|it| it.conn) {
-                env.send(conn, Control::Waiting(wait.clone()));
-            }
+            self.tell(&Control::Waiting(wait.clone()), env);
         }
         self.waiting = wait;
+    }
+
+    /// Each monitor that has answered.
+    pub fn tell(&self, control: &Control, env: &mut Env) {
+        for conn in self.subscriptions.iter().filter(|it| it.version.is_some()).filter_map(|it| it.conn) {
+            env.send(conn, control.clone());
+        }
     }
 
     pub fn has_report(&self) -> bool {

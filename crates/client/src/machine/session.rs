@@ -111,7 +111,8 @@ impl Session {
         if !self.link.is_welcomed() {
             return env.is_due(self.link.doubt_at());
         }
-        !self.is_idle() && env.is_due(self.busy_since.max(self.link.heard_at()) + OVERDUE)
+        self.link.is_unconfirmed(env)
+            || (!self.is_idle() && env.is_due(self.busy_since.max(self.link.heard_at()) + OVERDUE))
     }
 
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {

@@ -13,7 +13,7 @@ use super::{Database, Packs, checkpoint::Written, scrub::Purpose, throttle::SLOW
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
-    fences::Reading,
+    fences::Renewal,
     journal::frame::Handover,
     memory::Merged,
     objects::{Id, Object},
@@ -67,7 +67,7 @@ impl Lane {
 
 pub enum Finished {
     Append(Fallible<()>),
-    Fence(Reading),
+    Fence(Renewal),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
     FetchedForSnapshot(SnapshotId, Fetched),
@@ -109,8 +109,8 @@ impl<L: Ledger> Database<L> {
                 self.begin_checkpoint(jobs);
             }
         }
-        if upkeep && self.fences.next_read_at(&self.journal) <= now {
-            for job in self.fences.read(now, &self.objects, self.last_id.epoch) {
+        if upkeep && self.fences.next_renewal_at(&self.journal) <= now {
+            for job in self.fences.renew(now, &self.objects, self.last_id.epoch) {
                 jobs.run(job, Finished::Fence);
             }
         }
@@ -156,7 +156,7 @@ impl<L: Ledger> Database<L> {
         let newly_warmed = (self.has_warmed() && !had_warmed).then_some(now);
         let append = may_append.then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
-        let fences = upkeep.then(|| self.fences.next_read_at(&self.journal));
+        let fences = upkeep.then(|| self.fences.next_renewal_at(&self.journal));
         pauses
             .into_iter()
             .chain([newly_warmed, append, spare, fences])
@@ -171,7 +171,7 @@ impl<L: Ledger> Database<L> {
         }
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
-            Finished::Fence(reading) => return self.fences.was_read(reading),
+            Finished::Fence(renewal) => return self.fences.finish(renewal),
             Finished::Space(result) => return self.space_measured(result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {

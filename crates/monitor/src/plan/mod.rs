@@ -4,6 +4,7 @@
 mod action;
 mod follow;
 mod handover;
+mod paths;
 mod reached;
 mod takeover;
 

@@ -1,5 +1,7 @@
 //! When a holder is replaced, and by whom.
 
+use std::cmp::Reverse;
+
 use rankfs_proto::{
     RankId,
     control::{Beacon, Cause, Duty, Release, ServerId, Takeover},
@@ -26,6 +28,16 @@ impl<'a> Draft<'a> {
                 Cause::Damaged(damage) if self.note(rank).suspect => self.set_aside(rank, damage),
                 // With no successor the holder keeps its rank: it may yet come back.
                 cause => _ = self.replace(rank, cause),
+            }
+        }
+        // A holder that serves some takes no standby from a rank that serves none.
+        if self.survey.all_living().any(|beacon| beacon.paths.has_trouble()) {
+            let mut ranks = self.wanted_ranks();
+            ranks.sort_by_cached_key(|rank| Reverse(self.doubtful_paths_of(*rank)));
+            for rank in ranks {
+                if let Some(cause) = self.path_failure(rank) {
+                    self.replace(rank, cause);
+                }
             }
         }
     }
@@ -86,8 +98,9 @@ impl<'a> Draft<'a> {
         // Only a server that the store has answered all along shows that the holder alone is cut off.
         let holder = self.slot(rank).holder.as_ref().and_then(|holder| self.survey.last_word(holder));
         let stranded = holder.filter(|_| *cause == Cause::StoreUnreachable);
-        let credible = |beacon: &&Beacon| {
-            stranded.is_none_or(|it| beacon.standing.reaches_all_that_strands(&it.standing))
+        let credible = |beacon: &&Beacon| match cause {
+            Cause::Unreachable | Cause::CutFromPeers => self.does_better(rank, cause, beacon),
+            _ => stranded.is_none_or(|it| beacon.standing.reaches_all_that_strands(&it.standing)),
         };
         let best = self.standbys().filter(credible).min_by_key(|beacon| {
             let follows = self.record.follows.get(&beacon.server).copied();
@@ -96,6 +109,8 @@ impl<'a> Draft<'a> {
             let same_host = self.shares_host_with_holder(rank, &beacon.server);
             (
                 beacon.standing.is_stranded(),
+                self.holders_cut_from(beacon),
+                self.is_shunned(beacon),
                 !is_warm(beacon, rank),
                 follows != Some(rank),
                 same_host,

@@ -46,7 +46,7 @@ fn impossible_actions_are_refused_with_a_reason() {
     refused(&mut world, Action::Fail { rank: 0, epoch: 5 }, "only at epoch 1");
     refused(&mut world, Action::Fail { rank: 0, epoch: 1 }, "no standby");
     refused(&mut world, Action::HandOver { rank: 0, epoch: 1 }, "no standby");
-    for vital in ["monitor", "server", "visitor"] {
+    for vital in ["monitor0", "server", "visitor"] {
         refused(&mut world, Action::Revoke { credential: vital.into() }, "lock out");
     }
 }
@@ -216,4 +216,14 @@ fn over_a_thousand_credentials_can_be_revoked_and_no_client_is_sent_the_list() {
     assert!(
         matches!(world.exchange(client, Control::Subscribe), Some(Control::Map(map)) if map.revoked.is_empty())
     );
+}
+
+#[test]
+fn no_running_monitors_credential_can_be_revoked_whichever_is_asked() {
+    let mut world = World::new(1, 1);
+    for (asked, victim) in (0..9).map(|pair| (pair / 3, pair % 3)) {
+        let request = AdminRequest::Act(Action::Revoke { credential: format!("monitor{victim}") });
+        let response = world.ask(asked, Role::Admin, request);
+        assert!(matches!(response, AdminResponse::Refused(_)), "{asked} of {victim}: {response:?}");
+    }
 }

@@ -209,3 +209,12 @@ fn one_monitor_alone_moves_nothing() {
     world.run(10_000);
     assert_eq!((world.epochs(), world.leaders()), (vec![1], vec![]));
 }
+
+#[test]
+fn a_stray_monitor_that_is_a_majority_by_itself_leaves_the_map_alone() {
+    let mut world = World::new(2, 4);
+    let before = world.status().map_version;
+    world.start_monitor_among(7, &[7]);
+    world.run(10_000);
+    assert_eq!(world.status().map_version, before);
+}

@@ -95,6 +95,7 @@ impl Puppet {
             serial: self.serial,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing,
+            paths: Default::default(),
             status,
             progress: String::new(),
             trouble: None,

@@ -79,12 +79,17 @@ impl World {
     }
 
     pub fn start_monitor(&mut self, index: usize) {
-        let monitors = MONITORS.iter().map(usize::to_string).collect();
+        self.start_monitor_among(index, &MONITORS);
+    }
+
+    pub fn start_monitor_among(&mut self, index: usize, among: &[usize]) {
+        let monitors = among.iter().map(usize::to_string).collect();
         let config = MonitorConfig {
-            index,
+            index: among.iter().position(|other| *other == index).unwrap(),
             monitors,
             initial_ranks: self.ranks,
             initial_key: Default::default(),
+            credential: format!("monitor{index}"),
             pid: 1,
             incarnation: self.number(),
         };
@@ -212,7 +217,7 @@ impl World {
                 Effect::Dial { conn, address, .. } => self.dial(
                     (node, conn),
                     address.parse().unwrap(),
-                    Identity::unrestricted(Role::Monitor, "monitor"),
+                    Identity::unrestricted(Role::Monitor, &format!("monitor{index}")),
                 ),
                 Effect::Send { conn, message } => self.send((node, conn), message),
                 Effect::Close { conn } => self.close((node, conn)),

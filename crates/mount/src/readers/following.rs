@@ -221,7 +221,7 @@ impl Readers {
             if check == Check::Leaving
                 && let Some(send) = follower.take_mail()
             {
-                thread::spawn(send);
+                run_aside(send);
             }
             is_any_at_work |= matches!(check, Check::Serving | Check::Stalled);
             is_any_evicted |= matches!(check, Check::Stalled | Check::Leaving);
@@ -245,4 +245,13 @@ fn stints_that_do_not_pay_suspend_following_for_longer_and_longer_until_one_does
     let suspensions = [0; 10].map(|answers| suspension_after(answers, COST_OF_STARVING));
     assert!(suspensions.is_sorted() && suspensions[0] > 0 && suspensions[9] == 256, "{suspensions:?}");
     assert_eq!([1000, 0].map(|answers| suspension_after(answers, COST_OF_STARVING)), [0, 0]);
+}
+
+/// On a thread of its own or, if the process is at its limit on those, at once.
+fn run_aside(work: impl FnOnce() + Send + 'static) {
+    let work = std::sync::Arc::new(parking_lot::Mutex::new(Some(work)));
+    let run = move || work.lock().take().into_iter().for_each(|work| work());
+    if thread::Builder::new().spawn(run.clone()).is_err() {
+        run();
+    }
 }

@@ -8,6 +8,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use rankfs_proto::Identity;
@@ -15,8 +16,9 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
+    time_provider::TimeProvider,
     version::TLS13,
 };
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
@@ -99,14 +101,14 @@ impl Credential {
         });
 
         // No resumption: after a takeover the server is a different one, and could not resume.
-        let mut dialing = ClientConfig::builder_with_provider(provider.clone())
+        let mut dialing = ClientConfig::builder_with_details(provider.clone(), Arc::new(PlausibleTime))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         dialing.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut accepting = ServerConfig::builder_with_provider(provider)
+        let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(PlausibleTime))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
@@ -114,6 +116,18 @@ impl Credential {
         accepting.session_storage = Arc::new(NoServerSessionStorage {});
 
         Ok(Credential { identity, cluster, dialing: Arc::new(dialing), accepting: Arc::new(accepting) })
+    }
+}
+
+/// Certificates are valid from 1975 to 4096. A wall clock may jump anywhere, and must not cut its machine off.
+#[derive(Debug)]
+struct PlausibleTime;
+
+impl TimeProvider for PlausibleTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        const YEAR: i64 = 365 * 24 * 60 * 60;
+        let seconds = crate::clock::now().wall.seconds.clamp(10 * YEAR, 2000 * YEAR);
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(seconds as u64)))
     }
 }
 

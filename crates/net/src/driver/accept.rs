@@ -4,7 +4,10 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rankfs_proto::machine::{Conn, Machine};
+use rankfs_proto::{
+    Identity,
+    machine::{Conn, Machine},
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -116,7 +119,8 @@ impl<M: Machine + Send + 'static> Acceptor<M> {
     }
 
     fn welcome(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) {
-        let (conn, peer) = (Conn::Accepted(arrival), secured.peer.clone());
+        let host = Some(from.ip().to_canonical()).filter(|host| !host.is_loopback());
+        let (conn, peer) = (Conn::Accepted(arrival), Identity { host, ..secured.peer.clone() });
         let (link, wire) =
             (Link::new(self.shared.is_urgent(peer.role), self.intakes.of(&peer)), Wire::new(secured));
         let home =

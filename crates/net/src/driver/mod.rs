@@ -23,7 +23,7 @@ use rankfs_proto::{
 };
 
 use self::shared::Shared;
-pub use self::threads::{Threads, spin_before_sleeping};
+pub use self::threads::{Threads, spin_before_sleeping, start_threads_for_jobs};
 use crate::{Credential, Refusal, clock};
 
 /// Dropping it stops the machine.
@@ -49,6 +49,8 @@ impl<M: Machine + Send + 'static> Driver<M> {
         shared.turn(|_, _| ());
         shared.spawn_until_stopped(timer::run(shared.clone()));
         if let Some(listener) = listener {
+            // By the first client, the process may be at its limit on threads.
+            threads::for_handshake();
             shared.spawn_until_stopped(accept::run(shared.clone(), listener));
         }
         Driver { shared }

@@ -2,6 +2,7 @@
 
 pub mod frame;
 pub mod handshake;
+mod names;
 pub mod socket;
 pub mod wire;
 

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{TcpListener, ToSocketAddrs},
+    net::{SocketAddr, TcpListener, ToSocketAddrs},
     time::Duration,
 };
 
@@ -44,7 +44,19 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
+/// Tries each of the name's addresses in turn.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in super::names::resolve(address).await? {
+        result = connect_to(address).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     // Dialing a local port with no listener can, rarely, connect a socket to itself.
     if socket.local_addr()? == socket.peer_addr()? {

@@ -16,8 +16,14 @@ async fn the_machine_learns_the_identity_in_the_certificate() {
     let cluster = Cluster::new();
     let mut server = cluster.node(Role::Server, "server");
     let path = Some("/lab/ä b&role=admin".to_owned());
-    let identity =
-        Identity { role: Role::Client, name: "lab".into(), path, read_only: true, root_squash: true };
+    let identity = Identity {
+        role: Role::Client,
+        name: "lab".into(),
+        path,
+        read_only: true,
+        root_squash: true,
+        host: None,
+    };
     let client = Node::start(cluster.credential(&identity));
     client.dial(1, &server.address);
     assert!(matches!(server.next().await, Seen::Accepted(_, peer) if peer == identity));

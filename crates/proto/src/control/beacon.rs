@@ -1,10 +1,10 @@
 //! The conversation between a server and a monitor.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{RankMap, RankStatus, ServerId};
+use super::{Paths, RankMap, RankStatus, ServerId};
 use crate::{Epoch, RankId, token::ClusterKey};
 
 /// A server also sends a beacon at once when its [`Standing`] changes.
@@ -30,6 +30,7 @@ pub struct Beacon {
     /// Of the newest orders that it has had.
     pub orders_version: u64,
     pub standing: Standing,
+    pub paths: Paths,
     /// From a holder, replay included.
     pub status: Option<RankStatus>,
     /// From a standby: how far it has read.
@@ -90,9 +91,9 @@ pub struct Standing {
     /// For the rank map.
     pub store: Reach,
     /// An object that its own work has needed, and for which the store gives it no answer.
-    pub cannot_reach: Option<String>,
+    pub cannot_reach: Option<Probed>,
     /// Those of the objects in [`Orders::probe`] for which the store answers it steadily.
-    pub reaches: Vec<String>,
+    pub reaches: Vec<Probed>,
     /// Orders get through to it.
     pub hears_monitors: bool,
     /// It has been asked to exit.
@@ -105,12 +106,43 @@ impl Standing {
         self.store == Reach::Lost || self.cannot_reach.is_some()
     }
 
-    /// Whether the store answers it steadily for all that `other` cannot reach, and it lacks nothing itself.
+    /// Whether the store answers it steadily for all that `other` cannot reach, and it lacks nothing as vital itself.
     pub fn reaches_all_that_strands(&self, other: &Standing) -> bool {
         self.store == Reach::Steady
-            && self.cannot_reach.is_none()
+            && self.lacks() < other.lacks()
             && (other.store == Reach::Lost || other.cannot_reach.iter().all(|it| self.reaches.contains(it)))
     }
+
+    fn lacks(&self) -> Option<Pool> {
+        if self.store == Reach::Lost {
+            Some(Pool::Metadata)
+        } else {
+            self.cannot_reach.as_ref().map(|it| it.pool)
+        }
+    }
+}
+
+/// The more vital comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pool {
+    Data,
+    Metadata,
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Pool::Data => "the data pool",
+            Pool::Metadata => "the object store",
+        })
+    }
+}
+
+/// An object that servers ask after.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Probed {
+    pub pool: Pool,
+    pub name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,7 +205,9 @@ pub struct Orders {
     /// The addresses of servers that could be witnesses for that rank, the best first.
     pub witnesses: Vec<String>,
     /// Objects that some server cannot reach, as this monitor has heard. They count whatever the version.
-    pub probe: Vec<String>,
+    pub probe: Vec<Probed>,
     /// For the rank that `map` gives it. None unless that is known to have served.
     pub reached: Option<Reached>,
+    /// How many of the clients' nodes say that they cannot connect to this server. That too counts whatever the version.
+    pub missed_by: u32,
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod beacon;
 mod map;
+mod paths;
 mod rank;
 mod status;
 
@@ -11,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::{admin::*, beacon::*, map::*, rank::*, status::*};
+pub use self::{admin::*, beacon::*, map::*, paths::*, rank::*, status::*};
 use crate::{Epoch, RankId};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
@@ -53,4 +54,12 @@ pub enum Control {
     Waiting(Option<ClientWait>),
     /// From a client that hears no monitor, to any server. That passes the wait on, sends its own map, and hangs up.
     Relay(Option<ClientWait>),
+    /// From a server to another, to find out whether it can be reached.
+    Call,
+    /// The answer, with the address that the server advertises.
+    Here {
+        address: String,
+    },
+    /// From a client to the standbys and the monitors, every [`APPEAL_EVERY`] while it cannot connect to these holders.
+    Appeal(Vec<Seat>),
 }

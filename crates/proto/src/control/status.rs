@@ -141,6 +141,8 @@ pub enum Cause {
     Damaged(String),
     HandedOver,
     Failed,
+    Unreachable,
+    CutFromPeers,
 }
 
 impl fmt::Display for Cause {
@@ -155,6 +157,8 @@ impl fmt::Display for Cause {
             Cause::Damaged(damage) => return write!(f, "the holder found damage: {damage}"),
             Cause::HandedOver => "the holder handed over",
             Cause::Failed => "an administrator failed the holder",
+            Cause::Unreachable => "clients could reach a standby, and not the holder",
+            Cause::CutFromPeers => "other holders could reach a standby, and not the holder",
         })
     }
 }

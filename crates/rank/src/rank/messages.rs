@@ -141,8 +141,12 @@ impl Rank {
     }
 
     pub(super) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
-        if self.sessions.welcome(&mut self.cx, no, conn, settled) && self.background.is_closed() {
-            self.cx.send_without_lease(conn, ToClient::Leave);
+        if self.sessions.welcome(&mut self.cx, no, conn, settled) {
+            // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
+            self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);
+            if self.background.is_closed() {
+                self.cx.send_without_lease(conn, ToClient::Leave);
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use rankfs_namespace::{
 };
 use rankfs_proto::{
     Core, Counts, Epoch, Handle, Ino, Instant, Kind, Message, Now, RankId,
+    access::Node,
     control::{Phase, RankCounters, RankMap},
     hash::HashMap,
     machine::{Effect, Event, Machine},
@@ -87,7 +88,7 @@ pub struct Rank {
     background: Background,
     ready_pages: ReadyPages,
 
-    hears_monitors: bool,
+    may_be_out_of_reach: bool,
     map_changed: bool,
     durable: Seq,
     next_tick: Instant,
@@ -141,7 +142,7 @@ impl Rank {
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             ready_pages: ReadyPages::default(),
-            hears_monitors: true,
+            may_be_out_of_reach: false,
             map_changed: true,
             durable: cx.db.durable(),
             next_tick: now.instant + TICK,
@@ -178,8 +179,14 @@ impl Rank {
         self.cx.map = map;
     }
 
-    pub fn set_hears_monitors(&mut self, hears: bool) {
-        self.hears_monitors = hears;
+    /// Most of its clients' nodes say that they cannot connect to it, or it hears no monitor that could tell it so.
+    pub fn set_may_be_out_of_reach(&mut self, may: bool) {
+        self.may_be_out_of_reach = may;
+    }
+
+    /// With repeats.
+    pub fn nodes_heard_within(&self, time: Duration) -> impl Iterator<Item = Node> {
+        self.sessions.nodes_heard_since(self.cx.now.instant.minus(time))
     }
 
     pub fn offer_witnesses(&mut self, addresses: &[String]) {
@@ -259,7 +266,7 @@ impl Rank {
         if late > PAUSE {
             self.sessions.excuse_silence(&mut self.cx, late);
         } else {
-            self.sessions.excuse_isolation(&mut self.cx, late + TICK, self.hears_monitors);
+            self.sessions.excuse_isolation(&mut self.cx, late + TICK, self.may_be_out_of_reach);
         }
         self.next_tick = self.cx.now.instant + TICK;
         self.ticks += 1;

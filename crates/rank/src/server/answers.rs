@@ -60,6 +60,8 @@ impl Answers {
         match self.unbroken_run(now) {
             Some((first, last)) if last - first >= self.patience.steady => Reach::Steady,
             Some(_) => Reach::Recovering,
+            // Only a pause has broken the run.
+            None if self.run.is_some() && self.silence(now) < self.patience.faltering => Reach::Recovering,
             None if self.silence(now) >= self.patience.lost => Reach::Lost,
             None => Reach::Faltering,
         }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use rankfs_proto::{
-    Epoch, Identity, Instant, Message, RankId, Role,
-    control::{Control, RankMap},
+    Identity, Instant, Message, Role,
+    control::{Control, RankMap, Seat},
     machine::{Conn, Effect, Event},
     mark,
     session::{ToClient, ToRank},
@@ -30,9 +30,6 @@ const GUEST_BYTES: usize = 8 << 10;
 const SLICE_BYTES: usize = 256 << 10;
 /// For a hello, and for a map that bears it out.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-/// A rank, at one epoch.
-pub type Seat = (RankId, Epoch);
 
 struct Guest {
     /// None once the rank has been told of the connection.

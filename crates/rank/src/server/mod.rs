@@ -4,7 +4,9 @@
 //! Nothing but a newer map ever moves it, so it keeps serving with no monitor up.
 
 mod answers;
+mod audience;
 mod backlog;
+mod calls;
 mod monitors;
 mod post;
 mod probe;
@@ -13,15 +15,21 @@ use std::time::Duration;
 
 use rankfs_database::Tuning;
 use rankfs_proto::{
-    Epoch, Instant, Message, Now, RankId,
-    control::{BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Phase, ServerId, Standing},
+    Epoch, Instant, Message, Now, RankId, Role,
+    control::{
+        Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Seat,
+        ServerId, Standing,
+    },
     machine::{Conn, Effect, Event, Machine},
 };
 use rankfs_store::{SharedStore, Watch};
 
 use rankfs_witness::Witness;
 
-use self::{answers::Clocks, backlog::Backlog, monitors::Monitors, post::Post, probe::Probes};
+use self::{
+    answers::Clocks, audience::Audience, backlog::Backlog, calls::Calls, monitors::Monitors, post::Post,
+    probe::Probes,
+};
 use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
@@ -30,6 +38,8 @@ const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
 const STOP_WITHIN: Duration = Duration::from_secs(8);
 /// An operation that the store has left open for this long has its object probed.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// Sooner in the data pool, where the database gives operations up.
+const SUSPECT_DATA_AFTER: Duration = Duration::from_secs(1);
 /// After this long it is reported, whatever work it belongs to.
 const REPORT_AFTER: Duration = Duration::from_secs(6);
 
@@ -49,7 +59,7 @@ pub struct ServerDone(Done);
 
 enum Done {
     Probe {
-        object: Option<String>,
+        object: Option<Probed>,
         answered: bool,
     },
     Follower(rankfs_database::Done<Ledger>),
@@ -77,6 +87,9 @@ pub struct Server {
     witness: Witness,
     monitors: Monitors,
     probes: Probes,
+    calls: Calls,
+    appeals: Appeals,
+    audience: Audience,
     metadata_watch: Watch,
     data_watch: Watch,
     /// The operation on either store that has waited longest, in words, if that is too long.
@@ -98,7 +111,7 @@ impl Server {
             orders: None,
             post: Post::new(
                 metadata_watch.over(metadata.clone()),
-                data_watch.over(data),
+                data_watch.over(data.clone()),
                 config.tuning,
                 config.limits,
                 config.witnesses,
@@ -106,7 +119,10 @@ impl Server {
             backlog: Backlog::default(),
             witness: Witness::default(),
             monitors: Monitors::new(config.monitors),
-            probes: Probes::new(metadata),
+            probes: Probes::new(metadata, data),
+            calls: Calls::default(),
+            appeals: Appeals::default(),
+            audience: Audience::default(),
             metadata_watch,
             data_watch,
             unanswered: None,
@@ -142,6 +158,7 @@ impl Server {
             serial: self.serial,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
+            paths: self.paths(),
             status: self.post.status(self.now.real),
             progress: self.post.progress(),
             trouble: trouble.or_else(|| self.unanswered.clone()),
@@ -161,6 +178,11 @@ impl Server {
         self.post.rank()
     }
 
+    /// The same as [`Rank::evictions`], for the last rank that it gave up. Its last step may have evicted someone.
+    pub fn former_evictions(&self) -> Option<&(Seat, u64, Vec<u64>)> {
+        self.post.former_evictions.as_ref()
+    }
+
     fn standing(&self) -> Standing {
         let (mut duty, cannot_reach) = (self.post.duty(), self.probes.cannot_reach(self.now));
         if let Duty::Standby { warm, .. } = &mut duty {
@@ -176,17 +198,71 @@ impl Server {
         }
     }
 
+    fn paths(&self) -> Paths {
+        let mut paths = Paths::default();
+        (paths.audience, paths.appeals) = (self.audience.size(), self.appeals.counts().to_vec());
+        self.calls.report(self.now, &mut paths);
+        paths
+    }
+
     fn hear_monitor(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
         let Message::Control(control) = message else { return };
         let Control::Orders(orders) = *control else { return };
         self.monitors.heard(self.now.awake, conn, out);
         self.probes.compare(self.now, &orders.probe);
+        self.audience.hear_of_appeals(self.now.awake, orders.missed_by);
         if let Some(newer) = self.orders.as_ref().filter(|last| last.version > orders.version) {
             out.push(Effect::Send { conn, message: Control::Orders(newer.clone()).into() });
         } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
             self.post.obey(now.instant, &self.id, &orders, out);
             self.backlog.review(orders.map.clone(), self.post.seat(), out);
+            self.calls.follow_map(self.now, &self.id, &orders.map, out);
             self.orders = Some(orders);
+        }
+    }
+
+    /// Most of these are for the server itself, whatever its post.
+    fn hear_control(&mut self, now: Now, conn: Conn, control: Control, out: &mut Out) {
+        match control {
+            Control::Relay(wait) if self.backlog.has(conn) => self.relay(conn, wait, out),
+            Control::Call if self.calls.is_caller(conn) || self.backlog.take_server(conn) => {
+                self.calls.answer(self.now, conn, &self.id, out)
+            }
+            Control::Here { address } if Calls::owns(conn) => {
+                self.calls.hear_answer(self.now, conn, &address, out)
+            }
+            Control::Appeal(seats) if self.appeals.has(conn) || self.backlog.has(conn) => {
+                self.hear_appeal(now.instant, conn, &seats, out)
+            }
+            other => self.pass_to_post(now, conn, other.into(), out),
+        }
+    }
+
+    fn pass_to_post(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
+        if self.backlog.has(conn) {
+            self.backlog.hear(conn, message, out)
+        } else {
+            self.post.deliver(now, Event::Message { conn, message }, out)
+        }
+    }
+
+    fn hear_appeal(&mut self, now: Instant, conn: Conn, seats: &[Seat], out: &mut Out) {
+        if let Some(peer) = self.backlog.take_newcomer(conn) {
+            let stands = self.orders.as_ref().is_some_and(|orders| !orders.map.revoked.contains(&peer.name));
+            if !(stands && self.appeals.admit(now, conn, &peer)) {
+                out.push(Effect::Close { conn });
+            }
+        }
+        self.appeals.hear(now, conn, seats);
+    }
+
+    fn watch_paths(&mut self, out: &mut Out) {
+        self.calls.poll(self.now, out);
+        self.audience.count(self.now.awake, self.post.rank());
+        if let Some(Orders { map, .. }) = &self.orders {
+            out.extend(
+                self.appeals.review(self.now.real, map).into_iter().map(|conn| Effect::Close { conn }),
+            );
         }
     }
 
@@ -206,19 +282,19 @@ impl Server {
     }
 
     fn watch_stores(&mut self, out: &mut Out) {
-        let [metadata, data] = [&self.metadata_watch, &self.data_watch]
-            .map(|watch| watch.look(self.now.awake - Instant(0), SUSPECT_AFTER));
-        // A listing takes as long as the pool is large.
-        let [metadata, data] = [metadata, data].map(|mut all| {
-            all.retain(|it| it.object.is_some());
-            all
-        });
-        self.unanswered = [(&metadata, "the object store"), (&data, "the data pool")].into_iter().find_map(
-            |(all, store)| all.first().filter(|it| it.waited >= REPORT_AFTER).map(|it| it.describe(store)),
-        );
-        for object in metadata.into_iter().filter(|it| it.waited >= SUSPECT_AFTER).filter_map(|it| it.object)
-        {
-            self.probes.suspect(self.now, object);
+        self.unanswered = None;
+        let metadata = (Pool::Metadata, &self.metadata_watch, SUSPECT_AFTER);
+        for (pool, watch, patience) in [metadata, (Pool::Data, &self.data_watch, SUSPECT_DATA_AFTER)] {
+            for open in watch.look(self.now.awake - Instant(0), patience) {
+                // A listing takes as long as the pool is large.
+                let Some(name) = open.object.clone().filter(|_| open.waited >= patience) else {
+                    continue;
+                };
+                self.probes.suspect(self.now, Probed { pool, name });
+                if open.waited >= REPORT_AFTER {
+                    self.unanswered.get_or_insert_with(|| open.describe(&pool.to_string()));
+                }
+            }
         }
         self.probes.poll(self.now, out);
     }
@@ -246,6 +322,7 @@ impl Server {
         self.announced = Some(standing);
         self.next_beacon = now + BEACON_EVERY;
         self.serial += 1;
+        self.watch_paths(out);
         self.monitors.send(self.now.awake, &self.status(), out);
         self.watch_stores(out);
         self.backlog.expire(now, out);
@@ -257,26 +334,24 @@ impl Machine for Server {
 
     fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
         match event {
-            Event::Accepted { conn, peer } => self.backlog.enter(now.instant, conn, peer, out),
+            Event::Accepted { conn, peer } => {
+                if peer.role == Role::Client {
+                    self.audience.note_newcomer(self.now.awake, &peer);
+                }
+                self.backlog.enter(now.instant, conn, peer, out)
+            }
             Event::Message { conn, message } if Monitors::owns(conn) => {
                 self.hear_monitor(now, conn, message, out)
             }
-            Event::Message { conn, message: Message::Control(control) }
-                if matches!(*control, Control::Relay(_)) && self.backlog.has(conn) =>
-            {
-                if let Control::Relay(wait) = *control {
-                    self.relay(conn, wait, out);
-                }
+            Event::Message { conn, message: Message::Control(control) } => {
+                self.hear_control(now, conn, *control, out)
             }
             Event::Message { conn, message: Message::ToWitness(message) }
                 if self.witness.owns(conn) || self.backlog.take_server(conn) =>
             {
                 self.witness.hear(now.instant, conn, message, out)
             }
-            Event::Message { conn, message } if self.backlog.has(conn) => {
-                self.backlog.hear(conn, message, out)
-            }
-            Event::Message { conn, message } => self.post.deliver(now, Event::Message { conn, message }, out),
+            Event::Message { conn, message } => self.pass_to_post(now, conn, message, out),
             Event::Closed { conn } if Monitors::owns(conn) => {
                 // The monitor is about to take this server for dead, unless it hears from it again.
                 if self.monitors.closed(conn) {
@@ -286,6 +361,8 @@ impl Machine for Server {
             Event::Closed { conn } => {
                 self.backlog.remove(conn);
                 self.witness.closed(conn);
+                self.calls.closed(conn);
+                self.appeals.forget(conn);
                 self.post.deliver(now, Event::Closed { conn }, out);
             }
             Event::Done(ServerDone(Done::Probe { object, answered })) => {
@@ -302,7 +379,9 @@ impl Machine for Server {
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
-        let wake = self.post.poll(now, self.monitors.any_heard(self.now.awake), &mut self.witness, out);
+        let may_be_out_of_reach =
+            !self.monitors.any_heard(self.now.awake) || self.audience.is_out_of_reach(self.now.awake);
+        let wake = self.post.poll(now, may_be_out_of_reach, &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
         let feeding = self.rank().is_some() && self.backlog.has_backlog();

@@ -7,7 +7,9 @@ use rankfs_database::{Follower, Halt, Packing, Tuning};
 use rankfs_namespace::rows::head_length;
 use rankfs_proto::{
     Epoch, Instant, Now, RankId,
-    control::{Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Reached, Release, ServerId, Service},
+    control::{
+        Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Reached, Release, Seat, ServerId, Service,
+    },
     machine::{Effect, Event, Machine},
     mark,
     token::ClusterKey,
@@ -15,7 +17,7 @@ use rankfs_proto::{
 use rankfs_store::SharedStore;
 use rankfs_witness::{Streams, Witness};
 
-use super::{Done, Out, ServerDone, backlog::Seat, monitors::DIALS_PER_TERM};
+use super::{Done, Out, ServerDone, monitors::DIALS_PER_TERM};
 use crate::{
     Ledger, Limits, Rank, RankDone, Setup,
     quarantine::{Activity, Quarantine},
@@ -53,6 +55,7 @@ pub struct Post {
     witnesses_wanted: usize,
     witnesses_offered: Vec<String>,
     pub activity: Activity,
+    pub former_evictions: Option<(Seat, u64, Vec<u64>)>,
     map: Arc<RankMap>,
     key: ClusterKey,
     state: State,
@@ -79,6 +82,7 @@ impl Post {
             witnesses_wanted,
             witnesses_offered: Vec::new(),
             activity: Activity::default(),
+            former_evictions: None,
             map: Arc::default(),
             key: ClusterKey::default(),
             state: State::Idle,
@@ -160,6 +164,8 @@ impl Post {
             State::Adopting { mut adoption, .. } => adoption.stop(out),
             State::Holding { seat: (number, epoch), rank, .. } => {
                 tracing::info!(rank = number, epoch, "no longer the holder");
+                let (count, evicted) = rank.evictions();
+                self.former_evictions = Some(((number, epoch), count, evicted.collect()));
                 rank.close_all(&mut self.effects);
                 self.pass_on(out);
             }
@@ -211,7 +217,13 @@ impl Post {
         }
     }
 
-    pub fn poll(&mut self, now: Now, hears_monitors: bool, witness: &mut Witness, out: &mut Out) -> Instant {
+    pub fn poll(
+        &mut self,
+        now: Now,
+        may_be_out_of_reach: bool,
+        witness: &mut Witness,
+        out: &mut Out,
+    ) -> Instant {
         let wake = match &mut self.state {
             State::Idle | State::Released { .. } => Instant::NEVER,
             State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
@@ -223,7 +235,7 @@ impl Post {
             }
             State::Adopting { adoption, .. } => adoption.poll(now.instant, &mut self.effects),
             State::Holding { rank, .. } => {
-                rank.set_hears_monitors(hears_monitors);
+                rank.set_may_be_out_of_reach(may_be_out_of_reach);
                 rank.poll(now, &mut self.effects)
             }
         };

@@ -4,16 +4,19 @@
 //! better. So servers ask after the same objects, and the monitors compare the reports. One object is always the
 //! rank map. The others are those on which some server's own work has made no progress.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{MAP_OBJECT, MAX_PROBED, Reach},
+    control::{MAP_OBJECT, MAX_PROBED, Pool, Probed, Reach},
     machine::{Effect, Job},
 };
-use rankfs_store::{SharedStore, StoreError};
+use rankfs_store::{Pending, SharedStore, StoreError};
 
-use super::{Done, Out, ServerDone, answers::{Answers, Clocks, Patience}};
+use super::{
+    Done, Out, ServerDone,
+    answers::{Answers, Clocks, Patience},
+};
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED: u32 = 16;
@@ -24,13 +27,14 @@ const PATIENCE: Patience = Patience {
 };
 /// An object is probed for this long after it was last named.
 const KEEP_FOR: Duration = Duration::from_secs(2);
-/// Of the objects that hold up this server's own work.
+/// Of the objects that hold up this server's own work, in each pool.
 const MAX_SUSPECTS: usize = 4;
 
 pub struct Probes {
-    store: SharedStore,
+    metadata: SharedStore,
+    data: SharedStore,
     map: Probe,
-    others: BTreeMap<String, Target>,
+    others: BTreeMap<Probed, Target>,
 }
 
 struct Target {
@@ -42,23 +46,25 @@ struct Target {
 }
 
 impl Probes {
-    pub fn new(store: SharedStore) -> Probes {
-        Probes { store, map: Probe::new(Clocks::default()), others: BTreeMap::new() }
+    pub fn new(metadata: SharedStore, data: SharedStore) -> Probes {
+        Probes { metadata, data, map: Probe::new(Clocks::default()), others: BTreeMap::new() }
     }
 
     /// This server's own work waits for the object.
-    pub fn suspect(&mut self, now: Clocks, object: String) {
-        if self.others.values().filter(|target| target.suspect).count() < MAX_SUSPECTS {
+    pub fn suspect(&mut self, now: Clocks, object: Probed) {
+        let suspects =
+            self.others.iter().filter(|(other, target)| target.suspect && other.pool == object.pool);
+        if suspects.count() < MAX_SUSPECTS {
             self.target(now, object).suspect = true;
         }
     }
 
     /// Some server cannot reach these objects.
-    pub fn compare(&mut self, now: Clocks, objects: &[String]) {
+    pub fn compare(&mut self, now: Clocks, objects: &[Probed]) {
         objects.iter().take(MAX_PROBED).for_each(|object| _ = self.target(now, object.clone()));
     }
 
-    fn target(&mut self, now: Clocks, object: String) -> &mut Target {
+    fn target(&mut self, now: Clocks, object: Probed) -> &mut Target {
         let new = || Target { probe: Probe::new(now), wanted_until: now.awake, suspect: false };
         let target = self.others.entry(object).or_insert_with(new);
         target.wanted_until = now.awake + KEEP_FOR;
@@ -70,20 +76,20 @@ impl Probes {
         let others = self.others.iter_mut().map(|(object, target)| (Some(object), &mut target.probe));
         for (object, probe) in [(None, &mut self.map)].into_iter().chain(others) {
             if probe.start(now) {
-                let asked = self.store.guard(object.map_or(MAP_OBJECT, String::as_str));
+                let asked = match object {
+                    None => is_answered(self.metadata.guard(MAP_OBJECT)),
+                    // The store may answer reads and no writes. A seal with the lowest epoch is a write that changes nothing.
+                    Some(Probed { pool: Pool::Metadata, name }) => is_answered(self.metadata.seal(name, 0)),
+                    Some(Probed { pool: Pool::Data, name }) => is_answered(self.data.guard(name)),
+                };
                 let object = object.cloned();
-                out.push(Effect::Run(Job::light(asked).map(|result| {
-                    ServerDone(Done::Probe {
-                        object,
-                        answered: !matches!(result, Err(StoreError::Unknown(_))),
-                    })
-                })));
+                out.push(Effect::Run(asked.map(|answered| ServerDone(Done::Probe { object, answered }))));
             }
         }
     }
 
     /// No object means the rank map.
-    pub fn finish(&mut self, now: Clocks, object: Option<String>, answered: bool) {
+    pub fn finish(&mut self, now: Clocks, object: Option<Probed>, answered: bool) {
         let Some(object) = object else { return self.map.finish(now, answered) };
         if let Some(target) = self.others.get_mut(&object) {
             target.probe.finish(now, answered);
@@ -95,15 +101,17 @@ impl Probes {
         self.map.answers.reach(now)
     }
 
-    pub fn cannot_reach(&self, now: Clocks) -> Option<String> {
-        self.at(now, Reach::Lost).find(|(_, target)| target.suspect).map(|(object, _)| object.clone())
+    /// One of the metadata pool's, if there is any.
+    pub fn cannot_reach(&self, now: Clocks) -> Option<Probed> {
+        let lost = self.at(now, Reach::Lost).filter(|(_, target)| target.suspect);
+        lost.map(|(object, _)| object).min_by_key(|object| Reverse(object.pool)).cloned()
     }
 
-    pub fn reaches(&self, now: Clocks) -> Vec<String> {
+    pub fn reaches(&self, now: Clocks) -> Vec<Probed> {
         self.at(now, Reach::Steady).map(|(object, _)| object.clone()).collect()
     }
 
-    fn at(&self, now: Clocks, reach: Reach) -> impl Iterator<Item = (&String, &Target)> {
+    fn at(&self, now: Clocks, reach: Reach) -> impl Iterator<Item = (&Probed, &Target)> {
         self.others.iter().filter(move |(_, target)| target.probe.answers.reach(now) == reach)
     }
 
@@ -112,8 +120,12 @@ impl Probes {
         if silence >= PATIENCE.faltering {
             return Some(format!("the object store has not answered for {} s", silence.as_secs()));
         }
-        self.cannot_reach(now).map(|object| format!("it cannot reach {object} in the object store"))
+        self.cannot_reach(now).map(|Probed { pool, name }| format!("it cannot reach {name} in {pool}"))
     }
+}
+
+fn is_answered<T: 'static>(asked: Pending<T>) -> Job<bool> {
+    Job::light(asked).map(|result| !matches!(result, Err(StoreError::Unknown(_))))
 }
 
 /// The questions about one object.

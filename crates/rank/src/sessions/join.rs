@@ -16,7 +16,6 @@ use rankfs_proto::{
     ops::Outcome,
     probe::Breach,
     session::{Hello, Request, ToClient, WINDOW},
-    time::CACHE_LEASE,
     token::Receipt,
 };
 
@@ -112,8 +111,6 @@ impl Sessions {
             mark!("rank: a new connection replaces a session's old one");
             self.close(cx, coherence, old);
         }
-        // The welcome will grant a lease that counts from before now.
-        coherence.extend_lease(cx.now.instant, no, CACHE_LEASE);
         self.end_absence(cx, no);
         cx.outbox.set_link(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Instant, mark,
+    Instant,
+    access::Node,
+    mark,
     probe::Breach,
     time::{EVICT_AFTER, RENEW_EVERY},
 };
@@ -81,16 +83,21 @@ impl Sessions {
         }
     }
 
-    /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves
-    /// nobody anyway, and without the monitors, a client that has not found it yet never could.
-    pub fn excuse_isolation(&mut self, cx: &mut Context, time: Duration, hears_monitors: bool) {
-        let (now, has_store) = (cx.now.instant, !cx.outbox.lease().is_stalled(cx.now.instant));
-        if has_store && hears_monitors {
+    /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves nobody anyway.
+    pub fn excuse_isolation(&mut self, cx: &mut Context, time: Duration, may_be_out_of_reach: bool) {
+        let now = cx.now.instant;
+        if !may_be_out_of_reach && !cx.outbox.lease().is_stalled(now) {
             return;
         }
-        for session in self.sessions.values_mut().filter(|it| !has_store || it.inherited_silence.is_some()) {
+        for session in self.sessions.values_mut() {
             session.heard = (session.heard + time).min(now);
         }
+    }
+
+    pub fn nodes_heard_since(&self, time: Instant) -> impl Iterator<Item = Node> {
+        let heard =
+            self.sessions.values().filter(move |it| it.inherited_silence.is_none() && it.heard >= time);
+        heard.map(|session| session.identity.node())
     }
 
     /// Only those whose connection stands. One that was closed was most likely closed by its process's death.

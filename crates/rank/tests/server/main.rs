@@ -177,7 +177,8 @@ fn it_reports_a_silent_store_but_not_its_own_pause() {
     };
     assert_eq!(reports(&mut rig, 4000), [Reach::Recovering, Reach::Steady]);
     rig.now.instant = rig.now.instant + Duration::from_secs(60);
-    assert_eq!(reports(&mut rig, 1000), [Reach::Steady]);
+    // It has no complaint, but cannot vouch for the time that it missed.
+    assert_eq!(reports(&mut rig, 4000), [Reach::Recovering, Reach::Steady]);
     rig.stalled = true;
     assert_eq!(reports(&mut rig, 30_000), [Reach::Steady, Reach::Faltering, Reach::Lost]);
     rig.stalled = false;
@@ -206,7 +207,11 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
             |told: &ToClient| matches!(told, ToClient::Reply { outcome: Outcome::Blocks { .. }, .. });
         assert!(rig.told[&conn].iter().any(is_reserved));
         rig.handle(Event::Closed { conn });
-        rig.run(60_000);
+        for _ in 0..60 {
+            // A holder that hears no monitor evicts nobody.
+            rig.order("old", 1, |_| {});
+            rig.run(1000);
+        }
         let counters = rig.beacons.last().unwrap().status.as_ref().unwrap().counters;
         assert_eq!(counters.evictions_total, 1);
         counters.journal_bytes

@@ -79,6 +79,7 @@ impl Rig {
     fn perform(&mut self, out: Vec<Effect<ServerDone>>) {
         for effect in out {
             match effect {
+                Effect::Dial { role: Role::Server, .. } => {}
                 Effect::Dial { conn, .. } => self.dialed.push(conn),
                 Effect::Close { conn } => self.closed.push(conn),
                 Effect::Run(job) => self.jobs.push(job),
@@ -88,6 +89,7 @@ impl Rig {
                 Effect::Send { message: Message::Control(control), .. } => match *control {
                     Control::Beacon(beacon) => self.beacons.push(*beacon),
                     Control::Orders(newer) => assert!(newer.version > 1, "they were not newer"),
+                    Control::Call => {}
                     other => panic!("a server sent {other:?}"),
                 },
                 Effect::Send { message, .. } => panic!("a server sent {message:?}"),
@@ -124,6 +126,7 @@ impl Rig {
             hand_over: false,
             witnesses: vec![],
             probe: vec![],
+            missed_by: 0,
         };
         adjust(&mut orders);
         self.say(*self.dialed.last().unwrap(), Control::Orders(orders));

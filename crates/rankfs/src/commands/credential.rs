@@ -75,7 +75,7 @@ fn issue(dir: &Path, args: Issue) -> Result<()> {
     let limited = path.is_some() || read_only || root_squash || data_user.is_some();
     ensure!(role == Role::Client || !limited, "only a client's credential can be limited");
     let out = out.unwrap_or_else(|| name.clone().into());
-    let identity = Identity { role, name, path, read_only, root_squash };
+    let identity = Identity { role, name, path, read_only, root_squash, host: None };
     kit::issue(dir, &identity, &out, data_user.zip(data_keyring))?;
     say(format_args!("copy {} to the machine, and name it there with --cluster", out.display()))
 }

@@ -1,8 +1,15 @@
 //! What the processes of a monitor, a server and a mount have in common.
 
-use std::{io, net::TcpListener, path::Path, thread};
+use std::{
+    backtrace::Backtrace,
+    io::{self, Write},
+    net::TcpListener,
+    path::Path,
+    thread,
+};
 
 use anyhow::{Context, Result, ensure};
+use rankfs_admin::log::{self, Log};
 use rankfs_net::Credential;
 use rankfs_proto::{Identity, Role};
 use rankfs_store::{SetupError, SharedStore};
@@ -19,10 +26,14 @@ pub struct DaemonArgs {
 
 impl DaemonArgs {
     pub fn prepare_process(&self) {
-        // A daemon that has lost a thread would look alive and do nothing.
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
+        if let Err(error) = log::start_queueing() {
+            tracing::warn!("cannot start a thread for the log: {error}");
+        }
+        // A daemon that has lost a thread would look alive and do nothing. So would one that waits to say why.
+        std::panic::set_hook(Box::new(|panic| {
+            let name = thread::current().name().unwrap_or("unnamed").to_owned();
+            _ = Log.write_all(format!("thread '{name}' {panic}\n{}\n", Backtrace::capture()).as_bytes());
+            log::flush();
             std::process::abort()
         }));
         if self.exit_with_stdin {
@@ -32,6 +43,7 @@ impl DaemonArgs {
             });
         }
         rankfs_net::raise_descriptor_limit();
+        rankfs_net::start_threads_for_jobs();
         // Buffers of every size come and go on many threads, and each that is left would keep a huge page.
         _ = rustix::thread::disable_transparent_huge_pages(true);
     }

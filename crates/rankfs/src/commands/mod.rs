@@ -167,7 +167,11 @@ fn start_logging(level: &str) {
     let usual = format!("{level},fuser=error");
     let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| usual.into());
     let colors = io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(colors).with_writer(io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(colors)
+        .with_writer(|| rankfs_admin::log::Log)
+        .init();
 }
 
 /// The option of each command that can report to a script.

@@ -42,6 +42,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         index,
         monitors,
         initial_ranks,
+        credential: credential.identity().name.clone(),
         pid: std::process::id(),
         incarnation: rand::random(),
     };

@@ -84,9 +84,6 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
     let path = std::path::absolute(&args.path)?;
     if args.detached {
-        // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
-        // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
-        rustix::process::setpgid(None, None)?;
         // Once mounted, nobody is listening.
         return serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"));
     }
@@ -190,6 +187,10 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
         let mount = mount?;
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
         if args.detached {
+            // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
+            // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
+            // Until it has mounted it must stay in its caller's, since an automounter holds up every other at the mount point.
+            _ = rustix::process::setpgid(None, None);
             _ = writeln!(io::stdout(), "{MOUNTED}");
         }
         Ok(mount.serve().await?)

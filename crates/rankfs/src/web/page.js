@@ -6,6 +6,7 @@ const CAUSES = {
   vacant: "had no holder", exited: "holder exited", silent: "holder fell silent",
   store_unreachable: "holder lost the store", deaf: "holder never heard", fenced: "holder was fenced",
   handed_over: "handed over", failed: "failed by an administrator",
+  unreachable: "clients lost the holder", cut_from_peers: "other holders lost the holder",
 };
 const REFRESH_MS = 1000, SAMPLES = 60, ROWS = 8;
 

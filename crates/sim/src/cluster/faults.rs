@@ -12,13 +12,15 @@ use super::Cluster;
 use crate::{
     check::history::CallId,
     dice::seconds,
-    world::{NodeId, Objects, STORE},
+    world::{Barrier, NodeId, Objects, STORE},
 };
 
 /// A client that has been out of touch for no longer than this, since the last calm, must keep its sessions.
 const CLIENT_GRACE: Duration = seconds(40);
 /// After this long a fault excuses nothing. With no other anywhere, that is a calm.
 const FORGIVEN_AFTER: Duration = seconds(10);
+/// Servers give no verdict on a path that was down for less.
+const LONG_CUT: Duration = seconds(8);
 
 pub type FaultId = usize;
 
@@ -42,6 +44,12 @@ pub enum Fault {
         node: NodeId,
         from: Vec<NodeId>,
         ways: Ways,
+    },
+    /// These cannot connect to the node, though it can to them. It too excuses nothing of theirs.
+    Shut {
+        node: NodeId,
+        from: Vec<NodeId>,
+        barrier: Barrier,
     },
     /// Harms both sides.
     Partition(Vec<NodeId>, Vec<NodeId>, Ways),
@@ -82,6 +90,8 @@ pub struct Faults {
     last_lifted: Instant,
     /// An administrator asked for these clients' evictions, by these calls, or a script excused them.
     pub(super) expelled: Vec<(NodeId, RankId, Option<CallId>)>,
+    /// The faults that have cut a server from others.
+    estrangements: BTreeMap<FaultId, Estrangement>,
     /// What each rotten object holds, and should hold.
     rotten: BTreeMap<FaultId, (Vec<u8>, Vec<u8>)>,
     /// What each object was before it went back.
@@ -96,14 +106,23 @@ struct ActiveFault {
     ended: Instant,
 }
 
+struct Estrangement {
+    node: NodeId,
+    from: Vec<NodeId>,
+    began: Instant,
+    ended: Instant,
+}
+
 impl Fault {
     pub fn victims(&self) -> Vec<NodeId> {
         match self {
             Fault::Kill(node) | Fault::PowerCut(node) | Fault::Pause(node) | Fault::Death(node) => {
                 vec![*node]
             }
-            Fault::Isolate { node, .. } | Fault::Reset { node, .. } => vec![*node],
-            Fault::StoreStall(Objects::JournalsFrom(node)) => vec![*node],
+            Fault::Isolate { node, .. } | Fault::Shut { node, .. } | Fault::Reset { node, .. } => vec![*node],
+            Fault::StoreStall(
+                Objects::JournalsFrom(node) | Objects::PacksFrom(node) | Objects::WritesFrom(node),
+            ) => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
             Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFills(_) | Fault::StoreFull => {
                 vec![STORE]
@@ -165,6 +184,12 @@ impl Cluster {
         if self.faults.is_calm(now) {
             self.faults.harm.clear();
         }
+        if let Fault::Isolate { node, from, .. } | Fault::Shut { node, from, .. } = &fault
+            && self.servers.contains(node)
+        {
+            let cut = Estrangement { node: *node, from: from.clone(), began: now, ended: Instant::NEVER };
+            self.faults.estrangements.insert(id, cut);
+        }
         for node in fault.victims() {
             let harm = self.faults.harm.entry(node).or_default();
             harm.since = if harm.faults == 0 { now } else { harm.since };
@@ -185,6 +210,9 @@ impl Cluster {
                 self.world.break_connections(*node, |_| true);
             }
             Fault::Reset { node, with } => self.world.break_connections(*node, |peer| with.contains(&peer)),
+            Fault::Shut { node, from, barrier } => {
+                from.iter().for_each(|&it| self.world.shut_port(it, *node, *barrier))
+            }
             Fault::StoreStall(objects) => self.world.stick(*objects),
             Fault::StoreSlow(by) => self.world.slow_down_store(*by),
             Fault::StoreFills(room) => self.metadata.set_capacity(self.metadata.used_bytes() + room),
@@ -212,7 +240,9 @@ impl Cluster {
     pub fn lift(&mut self, id: FaultId) {
         let Some(fault) = self.faults.active.remove(&id) else { return };
         self.describe_fault("HEALED", id, &fault);
-        self.faults.last_lifted = self.now();
+        let now = self.now();
+        self.faults.last_lifted = now;
+        self.faults.estrangements.entry(id).and_modify(|cut| cut.ended = now);
         fault.victims().into_iter().for_each(|node| self.end_harm(node));
         fault.cuts().into_iter().for_each(|(from, to)| self.world.mend(from, to));
         match fault {
@@ -220,6 +250,9 @@ impl Cluster {
             Fault::Pause(node) | Fault::Death(node) => {
                 self.world.resume(node);
                 self.inspect(node);
+            }
+            Fault::Shut { node, from, barrier } => {
+                from.into_iter().for_each(|it| self.world.open_port(it, node, barrier))
             }
             Fault::StoreStall(objects) => self.world.unstick(objects),
             Fault::StoreSlow(by) => self.world.speed_up_store(by),
@@ -309,6 +342,17 @@ impl Cluster {
         self.faults.harm.contains_key(&server) && self.monitors.iter().chain(&[server, STORE]).any(lately)
     }
 
+    /// A cut between two servers looks the same from both ends. So the other end may be moved in the victim's place, if the
+    /// cut was long, and some server still reached the victim.
+    pub(super) fn shares_a_cut(&self, server: NodeId) -> bool {
+        self.faults.estrangements.values().any(|cut| {
+            cut.from.contains(&server)
+                && self.servers.iter().any(|other| *other != cut.node && !cut.from.contains(other))
+                && cut.ended.min(self.now()) - cut.began >= LONG_CUT
+                && self.now() - cut.ended < FORGIVEN_AFTER
+        })
+    }
+
     fn describe_fault(&self, what: &str, id: FaultId, fault: &Fault) {
         let names = |nodes: &[NodeId]| {
             let real = nodes.iter().filter(|&node| *node == STORE || self.world.nodes().contains(node));
@@ -319,6 +363,7 @@ impl Cluster {
             Fault::Partition(one, other, ways) => {
                 format!("Partition {} | {} {ways:?}", names(one), names(other))
             }
+            Fault::Shut { from, barrier, .. } => format!("Shut to {} {barrier:?}", names(from)),
             Fault::Reset { with, .. } => format!("Reset with {}", names(with)),
             _ => format!("{fault:?}"),
         };

@@ -89,6 +89,7 @@ impl Cluster {
     }
 
     pub(super) fn inspect_server(&mut self, node: NodeId) {
+        self.notice_evictions(node);
         let server = self.world.machine::<Server>(node);
         let prepared = server.and_then(Server::rank).map(|rank| rank.prepared_transactions() as u32);
         let Some((rank, epoch, phase)) = server.and_then(Server::holding) else {
@@ -103,7 +104,6 @@ impl Cluster {
         if let Some(count) = prepared {
             self.count_prepared(rank, epoch, count);
         }
-        self.notice_evictions(node, rank, epoch);
         self.check_limits(node, rank);
     }
 
@@ -120,13 +120,22 @@ impl Cluster {
         );
     }
 
-    fn notice_evictions(&mut self, node: NodeId, rank: RankId, epoch: Epoch) {
-        let Some(holder) = self.world.machine(node).and_then(Server::rank) else { return };
-        let (count, evicted) = holder.evictions();
-        if count == 0 || self.holders.evictions.insert((rank, epoch), count) == Some(count) {
-            return;
+    fn notice_evictions(&mut self, node: NodeId) {
+        let Some(server) = self.world.machine::<Server>(node) else { return };
+        let mut is_news =
+            |seat, count| count > 0 && self.holders.evictions.insert(seat, count) != Some(count);
+        let former = server.former_evictions().filter(|(seat, count, _)| is_news(*seat, *count));
+        let former = former.map(|((rank, _), _, evicted)| (*rank, evicted.clone()));
+        let present = server.holding().zip(server.rank()).and_then(|((rank, epoch, _), holder)| {
+            let (count, evicted) = holder.evictions();
+            is_news((rank, epoch), count).then(|| (rank, evicted.collect()))
+        });
+        for (rank, evicted) in former.into_iter().chain(present) {
+            self.judge_evictions(node, rank, evicted);
         }
-        let evicted: Vec<_> = evicted.collect();
+    }
+
+    fn judge_evictions(&mut self, node: NodeId, rank: RankId, evicted: Vec<u64>) {
         for (client, &node) in self.clients.iter().enumerate() {
             let id = self.client_id(node);
             if id.is_some_and(|id| evicted.contains(&id)) && self.may_evict(node, rank) {
@@ -175,7 +184,7 @@ impl Cluster {
                 || self.holders.stopping.contains(holder);
             let troubled = self.server_named(&holder.name).is_some_and(|node| {
                 let lives = self.world.machine(node).is_some_and(|it: &Server| it.status().server == *holder);
-                !lives || self.may_depose(node)
+                !lives || self.may_depose(node) || self.shares_a_cut(node)
             });
             promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
         }

@@ -189,6 +189,7 @@ impl Cluster {
             let config = MonitorConfig {
                 index,
                 monitors,
+                credential: self.world.name(node).to_owned(),
                 initial_ranks: self.shape.ranks,
                 initial_key: KEY,
                 pid,

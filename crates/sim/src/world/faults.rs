@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Due, MAX_NODES, NodeId, Objects, STORE, Watcher, World};
+use super::{Barrier, Due, MAX_NODES, NodeId, Objects, STORE, Watcher, World};
 
 impl<W: Watcher> World<W> {
     /// Ends the process. `silently`, as in a power cut, it closes no connection.
@@ -46,6 +46,21 @@ impl<W: Watcher> World<W> {
         if !self.is_cut(from, to) {
             self.free(from, to);
         }
+    }
+
+    /// Stops the connections that `dialer` makes to `listener`, until `open_port`.
+    pub fn shut_port(&mut self, dialer: NodeId, listener: NodeId, barrier: Barrier) {
+        self.barriers.push((dialer, listener, barrier));
+        if barrier == Barrier::Refuses {
+            self.break_connections(listener, |peer| peer == dialer);
+        }
+    }
+
+    pub fn open_port(&mut self, dialer: NodeId, listener: NodeId, barrier: Barrier) {
+        let at = self.barriers.iter().position(|it| *it == (dialer, listener, barrier));
+        self.barriers.remove(at.expect("it was shut"));
+        self.free(dialer, listener);
+        self.free(listener, dialer);
     }
 
     /// Holds up every operation on these objects, until `unstick`.

@@ -13,6 +13,7 @@ use std::{any::Any, fmt, time::Duration};
 
 pub use agenda::Agenda;
 use clock::Clock;
+pub use network::Barrier;
 use network::{End, Socket};
 use process::{Host, Input, Output, Process};
 use rankfs_proto::{
@@ -93,6 +94,8 @@ pub struct World<W> {
     links: Vec<[Socket; 2]>,
     /// For each sender and receiver, how many partitions lie between them.
     cuts: Vec<u8>,
+    /// Dialer and listener. Connections that the listener dials get through.
+    barriers: Vec<(NodeId, NodeId, Barrier)>,
     /// The store does nothing with these for now.
     stuck: Vec<Objects>,
     /// The store takes the longest of these, beyond its usual time, over every operation.
@@ -121,6 +124,7 @@ impl<W: Watcher> World<W> {
             nodes,
             links,
             cuts,
+            barriers: Vec::new(),
             stuck,
             slow: Vec::new(),
             stalled,

@@ -20,6 +20,15 @@ impl End {
     }
 }
 
+/// What a firewall does with the packets for a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Barrier {
+    Drops,
+    Refuses,
+    /// It resets each connection after its first message.
+    Truncates,
+}
+
 pub struct Socket {
     owner: Sender,
     /// None until accepted, and once closed.
@@ -76,7 +85,12 @@ impl<W: Watcher> World<W> {
     /// Whether what is sent would be acknowledged.
     fn has_path(&mut self, end: End) -> bool {
         let (near, far) = (self.socket(end).owner.node, self.socket(end.other()).owner.node);
-        !self.is_cut(near, far) && !self.is_cut(far, near)
+        !self.is_cut(near, far) && !self.is_cut(far, near) && !self.meets(end, Barrier::Drops)
+    }
+
+    fn meets(&self, end: End, barrier: Barrier) -> bool {
+        let [dialer, listener] = &self.links[end.link];
+        self.barriers.contains(&(dialer.owner.node, listener.owner.node, barrier))
     }
 
     /// A client's kernel gives the connection up. The far end finds out when it next sends.
@@ -118,7 +132,7 @@ impl<W: Watcher> World<W> {
     pub(super) fn receive(&mut self, end: End) {
         let (from, owner) = (self.socket(end.other()).owner.node, self.socket(end).owner);
         let opening = matches!(self.socket(end).incoming.front(), Some(Packet::Open(_)));
-        if self.is_cut(from, owner.node) {
+        if self.is_cut(from, owner.node) || self.meets(end, Barrier::Drops) {
             return self.stall(from, owner.node, Due::Packet(end));
         } else if opening && self.is_cut(owner.node, from) {
             return self.stall(owner.node, from, Due::Packet(end));
@@ -128,6 +142,10 @@ impl<W: Watcher> World<W> {
             (Some(Packet::Message(message)), Some(conn)) => {
                 self.watcher.arrived(self.now, (from, owner.node, end.link), &message);
                 self.deliver(owner, Input::Message(conn, message));
+                if self.meets(end, Barrier::Truncates) {
+                    self.socket(end).incoming.clear();
+                    [end, end.other()].into_iter().for_each(|end| self.reset(end));
+                }
             }
             (Some(Packet::Message(_)), None) => {
                 self.socket(end).incoming.clear();
@@ -140,8 +158,9 @@ impl<W: Watcher> World<W> {
 
     fn accept(&mut self, end: End, from: NodeId, role: Role) {
         let to = self.socket(end).owner.node;
+        let is_refused = self.meets(end, Barrier::Refuses);
         let node = &mut self.nodes[to];
-        if node.process.is_none() || node.identity.role != role {
+        if is_refused || node.process.is_none() || node.identity.role != role {
             return self.transmit(end.other(), Packet::Close);
         }
         let (conn, owner) = (Conn::Accepted(end.link as u64), Sender { node: to, life: node.life });

@@ -49,6 +49,10 @@ pub enum Objects {
     OnDisk(u64),
     /// The journals, but only as this node reaches them.
     JournalsFrom(NodeId),
+    /// The same for the packs.
+    PacksFrom(NodeId),
+    /// All of them, but only as this node writes them.
+    WritesFrom(NodeId),
     /// The one whose name has this hash, while all the others answer. See [`Objects::only`].
     One(u64),
     /// Journal segments, but only their creation. No journal can roll over, and each can be appended to.
@@ -68,6 +72,8 @@ impl Objects {
             Objects::Named(part) => name.contains(part),
             Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
+            Objects::PacksFrom(node) => node == from && name.contains("pack"),
+            Objects::WritesFrom(node) => node == from && verb.writes(),
         }
     }
 }

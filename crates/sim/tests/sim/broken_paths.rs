@@ -1,9 +1,10 @@
 //! Part of the store that one server cannot reach, or that none can.
 
-use rankfs_proto::control::Cause;
+use rankfs_proto::control::{Cause, Reach};
+use rankfs_rank::server::Server;
 use rankfs_sim::{
-    cluster::Fault,
-    dice::seconds,
+    cluster::{Fault, Ways},
+    dice::{millis, seconds},
     world::{NodeId, Objects},
 };
 
@@ -66,4 +67,40 @@ fn a_standby_that_is_cut_off_is_not_chosen() {
     scene.kill(1);
     scene.promptly(A, create(dir, "f"), seconds(2));
     scene.end();
+}
+
+#[test]
+fn a_standby_that_slept_through_an_outage_is_no_proof_that_the_store_answered() {
+    for wakes_before_the_end in [0, 100, 400, 800] {
+        let mut scene = Scene::new(1, 1);
+        scene.run_for(seconds(6));
+        let standby = follower(&scene, 0);
+        let (pause, outage) =
+            (scene.inflict(Fault::Pause(standby)), scene.inflict(Fault::StorePause(Ways::Both)));
+        scene.run_for(seconds(8));
+        scene.lift(pause);
+        scene.run_for(millis(wakes_before_the_end));
+        let standing = scene.world.machine::<Server>(standby).unwrap().status().standing;
+        assert!(wakes_before_the_end == 0 || standing.store != Reach::Steady);
+        scene.lift(outage);
+        scene.run_for(seconds(5));
+        assert_eq!(scene.epoch(0), 1);
+        scene.end();
+    }
+}
+
+#[test]
+fn a_holder_whose_reads_work_and_whose_writes_hang_is_replaced_unless_all_fare_alike() {
+    for sick in [1, 2] {
+        let mut scene = Scene::new(1, 1);
+        scene.run_for(seconds(5));
+        let (dir, servers) = (scene.dirs[0], [scene.server(0), follower(&scene, 0)]);
+        servers[..sick].iter().for_each(|&it| _ = scene.inflict(Fault::StoreStall(Objects::WritesFrom(it))));
+        let made = scene.begin(A, create(dir, "f"));
+        scene.run_for(seconds(15));
+        assert_eq!(scene.is_answered(made), sick == 1);
+        scene.run_for(seconds(60));
+        assert_eq!(scene.epoch(0), if sick == 1 { 2 } else { 1 });
+        scene.end();
+    }
 }

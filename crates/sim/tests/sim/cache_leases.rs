@@ -8,6 +8,7 @@ use rankfs_sim::{
     check::history::CallId,
     cluster::{Fault, Shape},
     dice::{millis, seconds},
+    world::Barrier,
 };
 
 use crate::{absent_clients::cache_absence, scene::*};
@@ -266,4 +267,20 @@ fn a_client_whose_capabilities_a_successor_has_no_room_for_is_waited_for_until_i
         scene.end();
     }
     assert!(was_refused);
+}
+
+#[test]
+fn a_reader_whose_hellos_alone_arrive_holds_a_change_up_no_longer_than_a_dead_one() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let read = cache_absence(&mut scene, A, dir, "f");
+    for node in scene.servers.clone() {
+        let from = vec![scene.clients[A]];
+        scene.inflict(Fault::Shut { node, from, barrier: Barrier::Truncates });
+    }
+    scene.fail_over(0);
+    let change = scene.begin(B, create(dir, "f"));
+    let took = read_throughout(&mut scene, &read, change);
+    assert!(took < seconds(2), "{took:?}");
+    scene.end();
 }

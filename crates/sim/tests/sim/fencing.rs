@@ -107,7 +107,20 @@ fn a_journal_that_hangs_stops_only_what_needs_it() {
     scene.end();
 }
 
-/// It learns nothing from its appends, and goes on reading the fences.
+/// A disk that has been cut off from the others may answer reads, from a copy that no successor's seal will reach.
+#[test]
+fn a_holder_that_can_only_read_the_store_has_no_lease() {
+    let mut scene = Scene::new(1, 0);
+    let (dir, holder) = (scene.dirs[0], scene.server(0));
+    scene.exists(C, dir, "absent");
+    scene.inflict(Fault::StoreStall(Objects::WritesFrom(holder)));
+    scene.run_for(seconds(1));
+    let lookup = scene.begin_lookup(C, dir, "absent");
+    scene.stays_blocked(lookup, seconds(10));
+    scene.end();
+}
+
+/// It learns nothing from its appends, and goes on trying the fences.
 pub fn read_from_a_deposed_holder_whose_journal_hangs() {
     for is_slow_to_seal in [false, true] {
         let mut scene = Scene::new(1, 1);

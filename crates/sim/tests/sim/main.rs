@@ -34,5 +34,6 @@ mod store;
 mod store_limits;
 mod takeover;
 mod undone;
+mod unreachable;
 mod whole_directories;
 mod witnesses;

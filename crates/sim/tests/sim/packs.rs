@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
+use rankfs_client::machine::Read;
 use rankfs_proto::{
     Handle, Kind,
     content::{Data, Extent},
@@ -115,4 +116,23 @@ fn names_change_and_small_files_are_deleted_while_the_data_pool_hangs() {
     });
     scene.churn(A, dir);
     scene.end();
+}
+
+#[test]
+fn a_holder_that_cannot_reach_its_packs_is_replaced_only_by_a_standby_that_can() {
+    for is_alone in [true, false] {
+        let (mut scene, _, files) = with_packed_files();
+        scene.add_server();
+        scene.run_for(seconds(5));
+        scene.fail_over(1);
+        let (holder, epoch) = (scene.server(1), scene.epoch(1));
+        let packs = if is_alone { Objects::PacksFrom(holder) } else { Objects::Named("pack") };
+        scene.inflict(Fault::StoreStall(packs));
+        let read = scene.begin_read(C, Read::Extents { file: files[0], first_chunk: 0 });
+        scene.run_for(seconds(20));
+        assert_eq!(scene.is_answered(read), is_alone);
+        scene.run_for(seconds(60));
+        assert_eq!(scene.epoch(1), epoch + u64::from(is_alone));
+        scene.end();
+    }
 }

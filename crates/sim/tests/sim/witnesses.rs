@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::{history::CallId, wire::CueKind},
-    cluster::{Fault, FaultId, Shape, Ways},
+    cluster::{Cluster, Fault, FaultId, Shape, Ways},
     dice::{millis, seconds},
     promise,
     world::{NodeId, Objects, STORE},
@@ -195,8 +195,9 @@ pub fn lose_a_holder_that_has_given_up_its_witness() {
     let (holder, old) = (scene.server(0), witnesses_of_rank_0(&scene)[0]);
     scene.stall_journal(0);
     scene.inflict(Fault::Reset { node: old, with: vec![holder] });
-    scene.run_for(millis(50));
-    assert!(witnesses_of_rank_0(&scene).iter().any(|&new| new != old));
+    // Each end of a broken connection finds out within 200 ms.
+    let has_another = |cluster: &Cluster| cluster.witnesses_of(holder).iter().any(|&new| new != old);
+    scene.expect("another witness", millis(250), has_another);
     try_to_create(&mut scene, own);
     silence(&mut scene, A);
     cut_power(&mut scene);

@@ -38,8 +38,7 @@ static WORKERS: PerProcess<Runtime> = PerProcess::new(|| pool("store-local", 64)
 static DELETERS: PerProcess<Runtime> = PerProcess::new(|| pool("store-delete", 32));
 
 fn pool(name: &str, threads: usize) -> Runtime {
-    let built = Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build();
-    built.expect("a runtime can be started")
+    crate::pool(Builder::new_current_thread().thread_name(name).max_blocking_threads(threads))
 }
 
 #[derive(Clone)]
@@ -58,6 +57,8 @@ impl LocalStore {
         let folder = Folder::open(dir).map_err(|error| {
             SetupError::Wrong(format!("cannot keep the object store in {}: {error}", dir.display()))
         })?;
+        // By their first use, the process may be at its limit on threads.
+        _ = (WORKERS.get(), DELETERS.get());
         Ok(Self(Arc::new(Shared { folder, tails: Mutex::default() })))
     }
 

@@ -223,7 +223,10 @@ impl Drop for Pool {
         let (cluster, slots) = (unsafe { ManuallyDrop::take(&mut self.cluster) }, self.slots.clone());
         // The small I/O context is never destroyed: reads in flight use it, and afterwards librados forbids that.
         // Shutting down waits for librados's threads, and the last user may be on a thread that must not wait.
-        thread::spawn(move || {
+        // If no thread can be started, the connection is left as it is.
+        let cluster = ManuallyDrop::new(cluster);
+        _ = thread::Builder::new().spawn(move || {
+            let cluster = ManuallyDrop::into_inner(cluster);
             let Ok(_staying) = exit::stay() else { return };
             drop(cluster);
             IN_FLIGHT.lock().retain(|_, operation| !Arc::ptr_eq(&operation.slots, &slots));

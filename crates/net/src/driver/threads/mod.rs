@@ -109,6 +109,12 @@ pub fn for_handshake() -> &'static Handle {
     RUNTIME.get().handle()
 }
 
+/// For a daemon, which may be at its limit on threads by the time that it needs them.
+pub fn start_threads_for_jobs() {
+    heavy();
+    rankfs_store::start_threads();
+}
+
 pub fn heavy() -> &'static Handle {
     static RUNTIME: PerProcess<Runtime> = PerProcess::new(|| {
         let threads = available_parallelism().map_or(2, usize::from).clamp(2, 8);

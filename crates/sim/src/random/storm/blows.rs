@@ -12,7 +12,7 @@ use super::{Due, Storm, witnesses::ToWitnesses};
 use crate::{
     cluster::{Cluster, Fault, Ways},
     dice::{millis, seconds},
-    world::{NodeId, Objects, STORE},
+    world::{Barrier, NodeId, Objects, STORE},
 };
 
 /// Enough to make every cache lease end, and every session.
@@ -55,6 +55,8 @@ pub enum ToNetwork {
     StrandAlone,
     /// A holder loses some of the others, which leaves transactions in doubt.
     Estrange,
+    /// A server keeps the monitors and the store, and loses its clients, its peers or both. It often lasts long.
+    Shun,
     Partition,
     Flap,
     Reset,
@@ -157,6 +159,7 @@ impl Blow {
     /// Besides those.
     pub const IN_OUTAGES: &[(Blow, u32)] = &[
         (Blow::Server(ToServer::JamAndKill), 20),
+        (Blow::Network(ToNetwork::Shun), 30),
         (Blow::Store(ToStore::Stall), 40),
         (Blow::Monitor(ToMonitor::KillAll), 10),
         (Blow::Client(ToClient::Dies), 30),
@@ -297,18 +300,12 @@ impl Storm {
 
     fn strike_network(&mut self, cluster: &mut Cluster, blow: ToNetwork, target: Target) {
         let Target { server, client, monitor, ways, mut lasts } = target;
-        // A holder that keeps the store may rightly evict the clients that it has lost for long.
-        let long = lasts >= PAST_CACHE_LEASE;
-        let (anyone, with_store) =
-            (self.dice.one_of(&[server, server, client]), self.dice.chance(0.5) || long);
+        let (anyone, with_store) = (self.dice.one_of(&[server, server, client]), self.dice.chance(0.5));
         let fault = match blow {
             ToNetwork::Isolate => target.cut(anyone, cluster.others(anyone, with_store)),
             ToNetwork::Depose => {
                 let more = self.some_of(cluster.clients.iter().copied().chain([STORE]));
-                target.cut(
-                    server,
-                    [cluster.monitors.clone(), more, Vec::from_iter(long.then_some(STORE))].concat(),
-                )
+                target.cut(server, [cluster.monitors.clone(), more].concat())
             }
             ToNetwork::Strand | ToNetwork::StrandAlone => {
                 let target = Target { ways: Ways::Both, ..target };
@@ -319,7 +316,7 @@ impl Storm {
                     lasts = PAST_CACHE_LEASE;
                 }
                 self.inflict(cluster, target.cut(client, informants), lasts);
-                // It may keep all of the store but its journal, and so be able to read the fences.
+                // It may keep all of the store but its journal, and so be able to write to the fences.
                 let keeps_fences = blow == ToNetwork::StrandAlone && self.dice.chance(0.3);
                 if keeps_fences {
                     self.inflict(cluster, Fault::StoreStall(Objects::JournalsFrom(server)), lasts);
@@ -334,6 +331,17 @@ impl Storm {
                 )
             }
             ToNetwork::Estrange => target.cut(server, self.some_of(cluster.servers.clone())),
+            ToNetwork::Shun => {
+                let mut all = cluster.others(server, false);
+                all.retain(|node| !cluster.monitors.contains(node));
+                let (peers, clients) = all.iter().partition(|node| cluster.servers.contains(node));
+                let from = self.dice.one_of(&[all, peers, clients]);
+                lasts = self.dice.one_of(&[lasts, PAST_EVICTION]);
+                match self.dice.one_of(&[None, Some(Barrier::Drops), Some(Barrier::Refuses)]) {
+                    Some(barrier) => Fault::Shut { node: server, from, barrier },
+                    None => target.cut(server, from),
+                }
+            }
             ToNetwork::Partition => {
                 let nodes = cluster.world.nodes().filter(|node| !self.spared.contains(node));
                 let (one, other): (Vec<_>, Vec<_>) = nodes.partition(|_| self.dice.chance(0.4));

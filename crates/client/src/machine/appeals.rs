@@ -1,0 +1,85 @@
+//! Saying that a holder cannot be reached. The monitors hear its beacons, and could not know otherwise.
+//!
+//! The appeal goes to the standbys, and so also shows which of them would do better. It goes to the monitors too, so that
+//! a holder with no standby learns that its clients' silence is not their fault.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_proto::{
+    Instant, RankId,
+    control::{APPEAL_EVERY, Control, MAX_APPEALED, RankMap, Seat},
+    machine::Conn,
+    mark,
+};
+
+use super::{
+    env::{Env, Peer},
+    link::Link,
+    monitors::Monitors,
+};
+
+const MAX_STANDBYS: usize = 32;
+/// The takeover from a holder that has died is over by then.
+pub(super) const APPEAL_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Appeals {
+    /// By the standby's address.
+    conns: BTreeMap<String, Conn>,
+    next_at: Instant,
+}
+
+impl Appeals {
+    pub fn tick<'a>(
+        &mut self,
+        links: impl Iterator<Item = (RankId, &'a Link)>,
+        map: &RankMap,
+        monitors: &Monitors,
+        env: &mut Env,
+    ) {
+        // A holder that is merely silent may be swamped, and more handshakes would help nobody.
+        let (mut unreachable, mut silent) = (Vec::new(), Vec::new());
+        for (rank, link) in links {
+            if link.is_unreachable(env) {
+                unreachable.push((rank, link.epoch()));
+            } else if link.is_unanswered(env) {
+                silent.push((rank, link.epoch()));
+            }
+        }
+        if unreachable.is_empty() {
+            self.close(env);
+        }
+        if (unreachable.is_empty() && silent.is_empty()) || !env.is_due(self.next_at) {
+            return;
+        }
+        self.next_at = env.now + APPEAL_EVERY;
+        env.wake_by(self.next_at);
+        monitors.tell(&appeal(unreachable.iter().chain(&silent)), env);
+        if !unreachable.is_empty() {
+            self.tell_standbys(&appeal(unreachable.iter()), map, env);
+        }
+    }
+
+    fn tell_standbys(&mut self, appeal: &Control, map: &RankMap, env: &mut Env) {
+        mark!("client: appealed against a holder that it cannot reach");
+        let mut former = std::mem::take(&mut self.conns);
+        for address in map.standbys.iter().take(MAX_STANDBYS) {
+            let dial = || former.remove(address).unwrap_or_else(|| env.dial(Peer::Relay, address.clone()));
+            let conn = *self.conns.entry(address.clone()).or_insert_with(dial);
+            env.send(conn, appeal.clone());
+        }
+        former.into_values().for_each(|conn| env.close(conn));
+    }
+
+    pub fn on_closed(&mut self, conn: Conn) {
+        self.conns.retain(|_, its| *its != conn);
+    }
+
+    pub fn close(&mut self, env: &mut Env) {
+        std::mem::take(&mut self.conns).into_values().for_each(|conn| env.close(conn));
+    }
+}
+
+fn appeal<'a>(seats: impl Iterator<Item = &'a Seat>) -> Control {
+    Control::Appeal(seats.take(MAX_APPEALED).copied().collect())
+}

@@ -1,0 +1,201 @@
+//! Who can connect to a server. Its beacons show only that its own connections work.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::RankMap;
+use crate::{Epoch, Identity, Instant, RankId, access::Node, machine::Conn};
+
+/// A client repeats its appeal this often, for as long as it cannot connect.
+pub const APPEAL_EVERY: Duration = Duration::from_secs(2);
+/// How many ranks one appeal may name.
+pub const MAX_APPEALED: usize = 16;
+/// An appeal counts once it has stood this long. After an outage, a client may find a standby a little before the holder.
+const COUNTS_AFTER: Duration = Duration::from_secs(5);
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+const COUNT_EVERY: Duration = Duration::from_secs(1);
+const MAX_APPELLANTS: usize = 64 << 10;
+/// How many ranks a beacon may report appeals for.
+const MAX_COUNTED: usize = 64;
+
+/// A rank, at one epoch.
+pub type Seat = (RankId, Epoch);
+
+/// How one server's calls on another have gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Path {
+    Steady,
+    /// It is new, or has had a gap lately.
+    Unproven,
+    Lost,
+}
+
+/// The part of a beacon that says who reaches whom.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paths {
+    /// Those that are not steady, by the checksum of their address, so that a beacon has room for them all.
+    doubtful: BTreeMap<u32, Path>,
+    /// From a holder: how many of the clients' nodes it has heard from lately.
+    pub audience: u32,
+    /// From a standby: the clients that reach it, and cannot reach a holder.
+    pub appeals: Vec<AppealCount>,
+}
+
+impl Paths {
+    pub fn set(&mut self, address: &str, path: Path) {
+        let key = crc32c::crc32c(address.as_bytes());
+        _ = if path == Path::Steady { self.doubtful.remove(&key) } else { self.doubtful.insert(key, path) };
+    }
+
+    pub fn to(&self, address: &str) -> Path {
+        self.doubtful.get(&crc32c::crc32c(address.as_bytes())).copied().unwrap_or(Path::Steady)
+    }
+
+    pub fn has_trouble(&self) -> bool {
+        !self.appeals.is_empty() || self.doubtful.values().any(|path| *path == Path::Lost)
+    }
+
+    pub fn appeals_against(&self, seat: Seat) -> Option<&AppealCount> {
+        self.appeals.iter().find(|count| count.seat == seat)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppealCount {
+    pub seat: Seat,
+    /// A node counts once, however many connections it makes.
+    pub nodes: u32,
+    /// They may all come from one client. Only a credential without limits is trusted to be several on one node.
+    pub is_lone: bool,
+}
+
+/// The appeals that one standby or monitor has had.
+#[derive(Default)]
+pub struct Appeals {
+    appellants: BTreeMap<Conn, Appellant>,
+    counts: Vec<AppealCount>,
+    next_count: Instant,
+}
+
+struct Appellant {
+    node: Node,
+    is_limited: bool,
+    heard: Instant,
+    /// With when each was first named.
+    seats: Vec<(Seat, Instant)>,
+}
+
+impl Appeals {
+    pub fn has(&self, conn: Conn) -> bool {
+        self.appellants.contains_key(&conn)
+    }
+
+    /// Says whether there was room for it.
+    pub fn admit(&mut self, now: Instant, conn: Conn, peer: &Identity) -> bool {
+        if self.appellants.len() < MAX_APPELLANTS {
+            let (node, is_limited) = (peer.node(), peer.is_limited());
+            self.appellants.entry(conn).or_insert(Appellant {
+                node,
+                is_limited,
+                heard: now,
+                seats: Vec::new(),
+            });
+        }
+        self.has(conn)
+    }
+
+    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat]) {
+        let Some(appellant) = self.appellants.get_mut(&conn) else { return };
+        if now - std::mem::replace(&mut appellant.heard, now) >= FORGET_AFTER {
+            appellant.seats.clear();
+        }
+        let since =
+            |seat| appellant.seats.iter().find(|(its, _)| *its == seat).map_or(now, |(_, since)| *since);
+        let seats: BTreeSet<_> = seats.iter().take(MAX_APPEALED).copied().collect();
+        appellant.seats = seats.into_iter().map(|seat| (seat, since(seat))).collect();
+    }
+
+    pub fn forget(&mut self, conn: Conn) {
+        self.appellants.remove(&conn);
+    }
+
+    /// Counts afresh, if it is time to. Returns the connections that have stopped appealing.
+    pub fn review(&mut self, now: Instant, map: &RankMap) -> Vec<Conn> {
+        if now < self.next_count {
+            return Vec::new();
+        }
+        self.next_count = now + COUNT_EVERY;
+        let quiet = self.appellants.iter().filter(|(_, it)| now - it.heard >= FORGET_AFTER);
+        let quiet: Vec<_> = quiet.map(|(conn, _)| *conn).collect();
+        quiet.iter().for_each(|conn| self.forget(*conn));
+
+        let mut tallies = BTreeMap::<Seat, (BTreeSet<Node>, usize)>::new();
+        for appellant in self.appellants.values() {
+            for &(seat @ (rank, epoch), since) in &appellant.seats {
+                let is_current = map.ranks.get(usize::from(rank)).is_some_and(|slot| slot.epoch == epoch);
+                if is_current && appellant.heard - since >= COUNTS_AFTER {
+                    let (nodes, trusted) = tallies.entry(seat).or_default();
+                    nodes.insert(appellant.node);
+                    *trusted += usize::from(!appellant.is_limited);
+                }
+            }
+        }
+        let count = |(seat, (nodes, trusted)): (Seat, (BTreeSet<Node>, usize))| AppealCount {
+            seat,
+            nodes: nodes.len() as u32,
+            is_lone: nodes.len().max(trusted) < 2,
+        };
+        self.counts = tallies.into_iter().map(count).collect();
+        self.counts.sort_by_key(|count| std::cmp::Reverse(count.nodes));
+        self.counts.truncate(MAX_COUNTED);
+        quiet
+    }
+
+    /// As of the last review.
+    pub fn counts(&self) -> &[AppealCount] {
+        &self.counts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Role,
+        control::{RankSlot, Service},
+    };
+
+    fn count(peers: &[Identity], epoch: Epoch, seconds: u64) -> Option<(u32, bool)> {
+        let slot = RankSlot { epoch: 7, holder: None, service: Service::Serving };
+        let (map, mut appeals) = (RankMap { ranks: vec![slot], ..RankMap::default() }, Appeals::default());
+        for now in (0..=seconds).map(|second| Instant(0) + Duration::from_secs(second)) {
+            for (conn, peer) in (0..).map(Conn::Accepted).zip(peers) {
+                appeals.admit(now, conn, peer);
+                appeals.hear(now, conn, &[(0, epoch); 3]);
+            }
+            appeals.review(now, &map);
+        }
+        appeals.counts().first().map(|count| (count.nodes, count.is_lone))
+    }
+
+    #[test]
+    fn a_node_has_one_voice_however_many_connections_it_makes() {
+        let trusted = Identity::unrestricted(Role::Client, "site");
+        let limited =
+            |host| Identity { read_only: true, host: Some([10, 0, 0, host].into()), ..trusted.clone() };
+        assert_eq!(count(&vec![limited(1); 100], 7, 9), Some((1, true)));
+        assert_eq!(count(&[limited(1), limited(2)], 7, 9), Some((2, false)));
+        assert_eq!(count(&vec![trusted.clone(); 100], 7, 9), Some((1, false)));
+        assert_eq!(count(&[trusted], 7, 9), Some((1, true)));
+    }
+
+    #[test]
+    fn an_appeal_counts_only_once_it_has_stood_and_against_the_present_holder() {
+        let peers = [Identity::unrestricted(Role::Client, "site")];
+        assert_eq!([count(&peers, 7, 4), count(&peers, 6, 9)], [None, None]);
+    }
+}

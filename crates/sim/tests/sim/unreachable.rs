@@ -1,0 +1,198 @@
+//! A server whose beacons arrive, and that others cannot connect to.
+
+use rankfs_proto::{
+    Identity, Role,
+    control::{Cause, Phase},
+};
+use rankfs_sim::{
+    check::history::ClientId,
+    cluster::{Fault, Ways},
+    dice::seconds,
+    world::{Barrier, NodeId},
+};
+
+use crate::scene::*;
+
+/// Every way in which `from` can lose its path to `node`.
+fn cuts(node: NodeId, from: &[NodeId]) -> impl Iterator<Item = Fault> {
+    let isolate = |ways| Fault::Isolate { node, from: from.to_vec(), ways };
+    let shut = |barrier| Fault::Shut { node, from: from.to_vec(), barrier };
+    [Ways::Both, Ways::In, Ways::Out]
+        .map(isolate)
+        .into_iter()
+        .chain([Barrier::Drops, Barrier::Refuses].map(shut))
+}
+
+/// Each client has a session with each rank, and the servers know each other well.
+fn settled(ranks: u16, standbys: usize) -> Scene {
+    let mut scene = Scene::new(ranks, standbys);
+    scene.world.weather.paths_time_out = true;
+    for (client, dir) in
+        [A, B, C].into_iter().flat_map(|it| scene.dirs.iter().map(move |dir| (it, *dir))).collect::<Vec<_>>()
+    {
+        scene.exists(client, dir, "absent");
+    }
+    scene.run_for(seconds(15));
+    scene
+}
+
+fn nodes(scene: &Scene, clients: &[ClientId]) -> Vec<NodeId> {
+    clients.iter().map(|&client| scene.clients[client]).collect()
+}
+
+fn standbys(scene: &Scene) -> Vec<NodeId> {
+    scene.status().standbys.iter().map(|standby| standby.pid as NodeId).collect()
+}
+
+fn in_every_way(stage: impl Fn() -> (Scene, NodeId, Vec<NodeId>), then: impl Fn(&mut Scene)) {
+    for way in 0..cuts(0, &[]).count() {
+        let (mut scene, node, from) = stage();
+        scene.inflict(cuts(node, &from).nth(way).unwrap());
+        then(&mut scene);
+        scene.end();
+    }
+}
+
+#[test]
+fn a_holder_that_most_clients_cannot_reach_is_replaced_once() {
+    for cut_off in [&[A, B, C][..], &[A, B]] {
+        let stage = || {
+            let scene = settled(1, 2);
+            let (holder, from) = (scene.server(0), nodes(&scene, cut_off));
+            (scene, holder, from)
+        };
+        in_every_way(stage, |scene| {
+            let dir = scene.dirs[0];
+            scene.promptly(A, create(dir, "f"), seconds(30));
+            assert_eq!(scene.status().takeovers.pop().unwrap().cause, Cause::Unreachable);
+            scene.run_for(seconds(100));
+            assert_eq!(scene.epoch(0), 2);
+        });
+    }
+}
+
+#[test]
+fn a_holder_that_no_client_reaches_and_that_has_no_standby_evicts_nobody() {
+    for paths_time_out in [true, false] {
+        let stage = || {
+            let mut scene = settled(1, 0);
+            scene.world.weather.paths_time_out = paths_time_out;
+            let (holder, from) = (scene.server(0), scene.clients.clone());
+            (scene, holder, from)
+        };
+        in_every_way(stage, |scene| {
+            scene.run_for(seconds(100));
+            assert_eq!(evictions(scene), 0);
+        });
+    }
+}
+
+#[test]
+fn a_holder_that_keeps_only_the_store_evicts_nobody() {
+    let mut scene = settled(1, 0);
+    let node = scene.server(0);
+    let from = scene.others(node, false);
+    scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    scene.run_for(seconds(100));
+    scene.heal();
+    scene.run_for(seconds(10));
+    assert_eq!(evictions(&scene), 0);
+    scene.end();
+}
+
+fn evictions(scene: &Scene) -> u64 {
+    scene.status().ranks[0].status.as_ref().unwrap().counters.evictions_total
+}
+
+#[test]
+fn a_client_with_a_broken_link_deposes_nobody_however_many_it_poses_as() {
+    let mut scene = settled(2, 2);
+    let (dir, holder) = (scene.dirs[0], scene.server(0));
+    for _ in 0..10 {
+        let client = scene.add_client_as(Identity::unrestricted(Role::Client, "one-node"), 0);
+        scene.exists(client, dir, "absent");
+        let node = scene.clients[client];
+        scene.inflict(Fault::Isolate { node, from: vec![holder], ways: Ways::Both });
+    }
+    scene.run_for(seconds(100));
+    assert_eq!((scene.epoch(0), evictions(&scene)), (1, 10));
+    scene.end();
+}
+
+#[test]
+fn a_ranks_only_client_gets_it_moved_only_if_the_servers_bear_it_out() {
+    let mut scene = Scene::new(1, 1);
+    let (node, mut from) = (scene.server(0), nodes(&scene, &[A]));
+    scene.inflict(Fault::Shut { node, from: from.clone(), barrier: Barrier::Drops });
+    let dir = scene.dirs[0];
+    let made = scene.begin(A, create(dir, "f"));
+    scene.stays_blocked(made, seconds(60));
+    from.extend(standbys(&scene));
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+    scene.expect("a reply", seconds(25), |cluster| cluster.history.records[made].is_finished());
+    scene.end();
+}
+
+#[test]
+fn nothing_moves_if_the_clients_reach_no_standby_either() {
+    let mut scene = settled(1, 2);
+    for node in scene.servers.clone() {
+        let from = scene.clients.clone();
+        scene.inflict(Fault::Shut { node, from, barrier: Barrier::Refuses });
+    }
+    scene.run_for(seconds(100));
+    assert_eq!((scene.epoch(0), evictions(&scene)), (1, 0));
+    scene.end();
+}
+
+#[test]
+fn a_holder_that_its_peers_cannot_reach_is_replaced_and_they_are_not() {
+    for (sick, spared_standbys) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        let stage = || {
+            let scene = settled(2, 2);
+            let mut from = standbys(&scene).split_off(spared_standbys);
+            from.push(scene.server(1 - sick));
+            let holder = scene.server(sick);
+            (scene, holder, from)
+        };
+        in_every_way(stage, |scene| {
+            scene.run_for(seconds(20));
+            let (dir, other) = (scene.dirs[0], scene.dirs[1]);
+            let file = scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
+            scene.promptly(A, link(file, other, "g"), seconds(5));
+            scene.run_for(seconds(100));
+            assert_eq!([scene.epoch(sick), scene.epoch(1 - sick)], [2, 1]);
+        });
+    }
+}
+
+#[test]
+fn a_rank_stays_with_its_clients_if_no_server_suits_both_them_and_its_peers() {
+    let mut scene = settled(2, 1);
+    let (first, peer, standby) = (scene.server(0), scene.server(1), standbys(&scene)[0]);
+    let from = scene.clients.clone();
+    scene.inflict(Fault::Shut { node: first, from, barrier: Barrier::Drops });
+    scene.inflict(Fault::Partition(vec![standby], vec![peer], Ways::Both));
+    scene.run_for(seconds(300));
+    assert_eq!([scene.epoch(0), scene.epoch(1)], [2, 1]);
+    scene.end();
+}
+
+#[test]
+fn a_standby_that_nobody_reaches_is_reported_and_passed_over() {
+    let mut scene = settled(1, 2);
+    for _ in 0..2 {
+        let mut all = standbys(&scene);
+        let (node, from) = (all.remove(0), [scene.clients.clone(), scene.servers.clone()].concat());
+        let shut = scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+        scene.run_for(seconds(15));
+        assert!(scene.status().standbys[0].trouble.as_ref().unwrap().contains("cannot connect"));
+        let killed = scene.kill(0);
+        let dir = scene.dirs[0];
+        scene.promptly(A, create(dir, &format!("f{shut}")), seconds(3));
+        assert_eq!((scene.server(0), scene.phase(0)), (all[0], Some(Phase::Active)));
+        [shut, killed].into_iter().for_each(|fault| scene.lift(fault));
+        scene.run_for(seconds(15));
+    }
+    scene.end();
+}

@@ -1,0 +1,20 @@
+# G1. A holder that its clients or peers cannot reach keeps its rank, and evicts them
+
+State: mended
+
+**How it showed.** A firewall shut a holder's port, to everybody or only to the clients. It kept its rank beside idle standbys, and after 45 s evicted every client.
+
+**Cause.** The monitors judged a server by its beacons, which show only that its own connections work. The holder took all silence for the clients' fault.
+
+**Mend.** A client that has failed to connect for 3 s *appeals* to the standbys and its monitor. A standby that hears the appeal is thereby shown to be reachable. It takes the rank once more
+*nodes* have appealed to it for 5 s than the holder has heard in the last 8. A node is a credential at an address, so one client cannot outvote others by opening connections.
+A lone client is believed only if the standby cannot reach the holder either. While most nodes appeal, or the holder hears no monitor, silence does not count towards an eviction.
+
+Servers also *call* on each other every second. If two holders have had no path for 12 s, one is replaced by a standby that reaches more of the others: the one with more bad paths, if they differ.
+Each move leaves fewer nodes or fewer pairs cut off, so the moves end. Where the two aims conflict the clients win, and a server that they could not reach is not brought back for its peers' sake for ten minutes.
+
+**Test.** The simulator's `unreachable.rs` makes each cut both ways, each one way, and at the port with packets dropped or refused. Its random faults and `rankfs chaos --faults shun-holder` do the same. The three cases pass.
+
+**Cost.** Three new messages, and new fields in beacons and orders. Each server keeps a connection to each holder, and renews it every 10 s. While no monitor is up, a dead client keeps its locks, so one test of an eviction had to be given a monitor that keeps speaking.
+A cut between exactly two holders looks the same from both ends, so either may be moved. Half of the nodes or fewer count as having broken links of their own, and are evicted as before.
+Clients that share a credential and an address, as on loopback or behind NAT, are one node. The processor time was not measured.

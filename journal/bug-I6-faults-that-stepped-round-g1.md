@@ -1,0 +1,16 @@
+# I6. The simulator's faults step round an unreachable holder
+
+State: partly mended
+
+**How it showed.** Every long cut of a holder took the store from it too, so that it could not evict the clients that it had lost.
+
+**Cause.** That was on purpose, while [G1](bug-G1-a-holder-that-nobody-reaches.md) was open.
+
+**Mend.** Long cuts now leave it the store as often as short ones do. A new blow, `Shun`, cuts a server from its clients, its peers or both: one way, both ways, or at its port with packets dropped or refused. It excuses no eviction.
+The judge has one new excuse for a takeover. After a cut of 8 s or more between two servers, of which some third still reached the victim, either end may be moved, since nothing can tell them apart.
+
+This entry does not cover the rest of I6: the judge's excuse for A12, and the seeds that turn off the write with no condition.
+
+**Test.** The seeds themselves.
+
+**Cost.** Not measured.
