@@ -287,7 +287,6 @@ def job_never_hears_that_its_lock_was_lost(cluster, a, b):
 
 
 @case("A20")
-@expected_to_fail
 def disconnect_gives_up_on_a_stalled_store(cluster, a, b):
     """A program writes a file through the library while the journal stalls for 40 s, which is less than a takeover may take. The header says that
     rankfs_disconnect waits until nothing can be lost, and gives -EIO only if something has been."""
@@ -408,3 +407,17 @@ def fallocate_under_o_sync_waits(cluster, a, b):
     said = outcome(os.posix_fallocate, file, 0, MIB, within=2)
     mend()
     return said == "waits", f"fallocate: {said}"
+
+
+@case("A33")
+def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
+    """A job's writes wait for the data pool when it is killed, and its node is unmounted. The outage lasts for over a minute. The bytes must still arrive."""
+    (a / "log").write_bytes(bytes(MIB)), sync(a / "log")
+    pool = cluster.folder / "cluster/store/data"
+    pool.rename(cluster.folder / "away")
+    job = subprocess.Popen(["dd", "if=/dev/urandom", f"of={a}/log", "bs=512k", "count=1", "oflag=append", "conv=notrunc"], stderr=subprocess.DEVNULL)
+    time.sleep(3), job.kill(), job.wait(10)
+    unmount = subprocess.Popen(["umount", a])
+    time.sleep(65), (cluster.folder / "away").rename(pool)
+    unmount.wait(60), cluster.mounts[a].wait(60)
+    return len(left := read(b / "log")) == MIB * 3 // 2, f"the file has {len(left)} of {MIB * 3 // 2} bytes"

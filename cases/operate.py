@@ -324,7 +324,6 @@ def ceph_by_name(cluster):
 
 
 @case("A19")
-@expected_to_fail
 @on(ceph_by_name)
 def name_outage_loses_a_mounts_first_write(cluster, a, b):
     """ceph.conf names Ceph's monitor by a host name, which a node that has just booted cannot look up for five seconds. It mounts, and

@@ -391,7 +391,6 @@ def one_small_table_takes_the_whole_file_system(cluster, a, b):
 
 
 @case("A18")
-@expected_to_fail
 @on(own_ceph())
 def block_resent_by_librados_fails_the_write(cluster, a, b):
     """A block is stored, but the mount's path to the OSDs breaks before the answer. Meanwhile others make 12,000 writes in that placement group, so Ceph

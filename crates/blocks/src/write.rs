@@ -53,6 +53,12 @@ impl Upload {
         match store.create(&self.block.name.object(), 0, self.object.clone()).await {
             Ok(()) => Ok(self.block),
             Err(StoreError::Exists) if self.block.resent => Ok(self.block),
+            // The store's own library sends a write again when its answer is lost, and does not say so.
+            Err(StoreError::Exists) => {
+                let stored = store.read(&self.block.name.object(), 0, self.object.len() + 1).await?;
+                self.block.resent = stored == self.object;
+                if self.block.resent { Ok(self.block) } else { Err(StoreError::Exists) }
+            }
             Err(error) => {
                 self.block.resent |= matches!(error, StoreError::Unknown(_));
                 Err(error)

@@ -117,3 +117,12 @@ fn an_object_that_was_there_before_the_first_try_is_not_taken_for_the_block() {
     block_on(store.create(&NAME.object(), 0, Bytes::new())).unwrap();
     assert_eq!(block_on(encrypt(NAME, FILE, KEY, &[b"new"]).put(&store)), Err(StoreError::Exists));
 }
+
+#[test]
+fn a_block_that_the_stores_own_library_has_sent_twice_is_stored() {
+    let (store, upload) = (MemoryStore::default(), || encrypt(NAME, FILE, KEY, &[b"new"]));
+    let first = block_on(upload().put(&store)).unwrap();
+    let second = block_on(upload().put(&store)).unwrap();
+    assert_eq!((second.digest, second.resent), (first.digest, true));
+    assert_eq!(block_on(encrypt(NAME, FILE, KEY, &[b"old"]).put(&store)), Err(StoreError::Exists));
+}

@@ -86,8 +86,10 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
             return Err(failure);
         }
         let flushed = fs.descriptors.close_all().await;
+        // Closing the client waits only for a while.
+        let synced = fs.files.sync().await;
         fs.client.close().await?;
-        flushed
+        flushed.and(Ok(synced?))
     })
 }
 

@@ -37,7 +37,6 @@ const BULK_BYTES: u32 = 128 << 10;
 const BULK_THREADS: usize = 4;
 /// Far sooner than the number of a process group can come round again.
 const FORGET_JOBS_EVERY: Duration = Duration::from_secs(2);
-const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What becomes of a waiting operation if its caller is killed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,7 +124,7 @@ impl Shared {
     }
 
     pub async fn close(&self) -> Result<()> {
-        let synced = tokio::time::timeout(COMMIT_PATIENCE, self.files.sync()).await.unwrap_or(Err(Errno::Io));
+        let synced = self.files.sync().await;
         synced.and(self.client.close().await.map_err(Errno::from))
     }
 

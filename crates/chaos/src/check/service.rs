@@ -76,7 +76,7 @@ pub fn is_full(timeline: &Timeline<'_>, from: Time, to: Time) -> bool {
     timeline.felt(from, to).any(|span| span.fault.kind == Kind::FillStore)
 }
 
-/// A loss needs an eviction, and any other error a full store.
+/// A loss needs an eviction, as does any error but a full store's lack of room.
 fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'static str)> {
     let evicted = |until| timeline.may_be_evicted(call.log, call.sent, until);
     let full = || is_full(timeline, call.sent, call.answered);
@@ -94,7 +94,7 @@ fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'sta
             Some((Promise::EarlyReplies, "a change was lost, though its client had not been silent for long"))
         }
         Answer::NoSpace if !full() => Some((Promise::NoErrors, "the store was not full")),
-        Answer::Failed(_) if !evicted(call.answered) && !full() => {
+        Answer::Failed(_) if !evicted(call.answered) => {
             Some((Promise::NoErrors, "a call failed, and no fault explains that"))
         }
         _ => None,

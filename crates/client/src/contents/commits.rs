@@ -77,7 +77,7 @@ impl Contents {
             extents,
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(time)),
-            seen: commit.late.or((file.overtaken < settings.max_overtaken).then(|| file.seen())),
+            seen: Some(commit.late.unwrap_or(file.seen())),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             is_bulky: commit.is_bulky,
@@ -114,7 +114,7 @@ impl Contents {
                 mark!("contents: a commit was overtaken");
 
                 file.backlog.cancel_commit();
-                (file.committer, file.overtaken) = (Committer::Asking, file.overtaken.saturating_add(1));
+                file.committer = Committer::Asking;
                 let (caller, node) = (file.writer.clone(), file.handle);
                 return self.outbox.read(Purpose::Overtaken(ino), &caller, Read::Core { node });
             }
@@ -144,7 +144,7 @@ impl Contents {
         };
         let pieces = file.backlog.end_commit();
         file.on_changed(now, attr);
-        (file.overtaken, file.has_compacted) = (0, false);
+        file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };

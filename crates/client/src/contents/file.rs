@@ -35,8 +35,6 @@ pub struct File {
     pub in_line: bool,
     pub committer: Committer,
     pub rider: Option<Rider>,
-    /// How often in a row a commit has been overtaken.
-    pub overtaken: u32,
     /// The next commit has had to wait for a compaction.
     pub has_compacted: bool,
     /// How many pieces the next commit may take, since more were too much work for the rank.
@@ -88,7 +86,6 @@ impl File {
             in_line: false,
             committer: Committer::Idle,
             rider: None,
-            overtaken: 0,
             has_compacted: false,
             most_pieces: usize::MAX,
             compactor: Compactor::default(),

@@ -408,8 +408,7 @@ impl Contents {
         change: impl Fn(Option<u64>) -> Change,
     ) -> Step<Attr> {
         loop {
-            let is_conditional = alters_contents && run.overtaken < self.settings.max_overtaken;
-            let version = if is_conditional { Some(self.core(client, run)?.version) } else { None };
+            let version = if alters_contents { Some(self.core(client, run)?.version) } else { None };
             if run.progress != Progress::Sent {
                 run.check_locks(client)?;
             }

@@ -50,9 +50,6 @@ pub struct Settings {
     pub fetch_step_bytes: usize,
     /// How many of a directory's files are asked for at once, ahead of a program that reads them in turn.
     pub files_ahead: usize,
-    /// A change that others keep overtaking is sent with no condition after this many tries, so that it cannot
-    /// starve. Its rank is answering by then, so it is unlikely to outlive its job.
-    pub max_overtaken: u32,
 }
 
 impl Default for Settings {
@@ -77,7 +74,6 @@ impl Default for Settings {
             read_ahead_bytes: 32 << 20,
             fetch_step_bytes: 1 << 20,
             files_ahead: MAX_LAYOUTS,
-            max_overtaken: 16,
         }
     }
 }
@@ -105,7 +101,6 @@ impl Settings {
             read_ahead_bytes: 256,
             fetch_step_bytes: 32,
             files_ahead: 2,
-            max_overtaken: u32::MAX,
         }
     }
 

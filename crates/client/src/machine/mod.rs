@@ -335,8 +335,9 @@ impl ClientMachine {
         self.routes.map = map;
         self.goodbyes.tick(&self.routes.map, &mut self.env);
         for rank in self.ranks() {
-            let undecided = self.sessions.get(&rank).is_some_and(|session| !session.window.is_empty());
-            if self.routes.map.resolve(rank) != rank && !undecided {
+            // A rank retires only once its sessions have left or been evicted, and its heir can say which.
+            let was_joined = self.sessions.get(&rank).is_some_and(|session| !session.new);
+            if self.routes.map.resolve(rank) != rank && !was_joined {
                 self.end_session(rank, Ending::Retired, None);
             } else if let Some(session) = self.sessions.get_mut(&rank) {
                 session.follow(&self.routes.map, &mut self.env);

@@ -6,9 +6,9 @@ use rankfs_client::{
     machine::{Call, Notice},
 };
 use rankfs_proto::{
-    BlockId, Caller, Now,
+    BlockId, Caller, Errno, Now,
     block::Place,
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, SetAttr},
     session::WINDOW,
 };
 
@@ -71,6 +71,43 @@ impl Writers {
         self.stage.reply(0, request.id, Outcome::Blocks { first, count, place: Place::of("client") });
         self.stage.result(ticket).unwrap().unwrap()
     }
+}
+
+/// If it did not, and its job were killed just then, it could land on what a rerun has written.
+#[test]
+fn a_change_names_its_version_however_often_it_is_overtaken() {
+    let (mut stage, attr, now, caller) = (Stage::new(1), file(5, 0), Now::default(), Caller::root());
+    let mut contents = Contents::new(Settings::default(), [0; 32]);
+    let opening = contents.open(&mut stage.machine, caller.clone(), attr.handle);
+    let set = SetAttr { size: Some(0), ..SetAttr::default() };
+    let ops = [
+        Op::SetAttr { caller: caller.clone(), file: attr.handle, set },
+        Op::Write { opening, caller, offset: Some(0), data: "x".into() },
+        Op::Flush { opening },
+    ];
+    let mut tries = [0; 2];
+    for (id, op) in (0..).zip(ops) {
+        contents.submit(now, &mut stage.machine, op, id);
+        for _ in 0..200 {
+            contents.poll(now, &mut stage.machine);
+            let Some(Output::Call { ticket, call }) = contents.next_output() else { continue };
+            let result = match call {
+                Call::Change { change: Change::SetAttr { set, .. }, .. } => {
+                    tries[0] += 1;
+                    assert!(set.if_version.is_some(), "truncation {}", tries[0]);
+                    Err(Errno::Again.into())
+                }
+                Call::Change { change: Change::Write { write, .. }, .. } => {
+                    tries[1] += 1;
+                    assert!(write.seen.is_some(), "commit {}", tries[1]);
+                    Err(Errno::Again.into())
+                }
+                _ => Ok(Value::Core(attr.core)),
+            };
+            contents.on_notice(&mut stage.machine, &Notice::Done { ticket, result });
+        }
+    }
+    assert!(tries.iter().all(|&tries| tries > 40), "{tries:?}");
 }
 
 #[test]

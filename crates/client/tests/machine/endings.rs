@@ -127,6 +127,15 @@ fn work_that_never_reached_a_retired_rank_goes_to_its_heir() {
 }
 
 #[test]
+fn an_idle_client_learns_from_the_heir_that_a_retired_rank_had_evicted_it() {
+    let mut stage = Stage::new(2).joined(&[1]);
+    stage.map.ranks[1].service = Service::Retired { heir: 0 };
+    stage.publish();
+    stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
+    assert_eq!((last_end(&stage).session.rank, &last_end(&stage).why), (1, &Ending::Evicted));
+}
+
+#[test]
 fn leaving_waits_for_open_changes_and_for_the_heir_to_know_what_is_held() {
     let mut stage = Stage::new(2).joined(&[1]);
     stage.machine.hold(Ino(5));

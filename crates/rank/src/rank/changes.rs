@@ -69,6 +69,7 @@ impl Rank {
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit_change()?;
+            self.overtaken.give_way(&mut self.cx, no, &request.change)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
         }

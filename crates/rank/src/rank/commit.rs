@@ -101,6 +101,7 @@ impl Rank {
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
+        self.overtaken.note(&mut self.cx, (no, &request), outcome, seq);
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }

@@ -4,6 +4,7 @@ mod changes;
 mod commit;
 mod manage;
 mod messages;
+mod overtaken;
 mod queries;
 mod status;
 mod tasks;
@@ -87,6 +88,7 @@ pub struct Rank {
     takeover: Takeover,
     background: Background,
     ready_pages: ReadyPages,
+    overtaken: overtaken::Overtaken,
 
     may_be_out_of_reach: bool,
     map_changed: bool,
@@ -143,6 +145,7 @@ impl Rank {
             snapshots: Snapshots::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
+            overtaken: <_>::default(),
             map_changed: true,
             durable: cx.db.durable(),
             next_tick: now.instant + TICK,

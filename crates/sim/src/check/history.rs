@@ -186,10 +186,8 @@ impl History {
         self.untold.insert((client, rank));
     }
 
-    /// A client with nothing undecided is never told of an eviction by a rank that has retired since.
-    pub fn was_evicted(&self, client: ClientId, session: SessionId, has_retired: bool) -> bool {
+    pub fn was_evicted(&self, client: ClientId, session: SessionId) -> bool {
         self.evictions.iter().any(|&(who, ended, _)| (who, ended) == (client, session))
-            || (has_retired && self.untold.contains(&(client, session.rank)))
     }
 
     pub fn was_evicted_since(&self, client: ClientId, tick: u64) -> bool {

@@ -159,8 +159,7 @@ impl Cluster {
 
     /// Until now, only an eviction may have ended the session.
     pub fn end_stay(&mut self, client: ClientId, session: SessionId) {
-        let has_retired = self.map().resolve(session.rank) != session.rank;
-        let evicted = self.history.was_evicted(client, session, has_retired);
+        let evicted = self.history.was_evicted(client, session);
         if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
             promise!(
                 machine.is_live(session) || evicted,

@@ -394,10 +394,6 @@ impl Clients {
     fn observe(&mut self, cluster: &Cluster, client: ClientId, notice: &Notice) {
         match *notice {
             Notice::SessionEnded(ref end) if end.why == Ending::Evicted => self.note_trouble(client),
-            // A rank that retires after it has evicted a client never says so.
-            Notice::SessionEnded(ref end) if cluster.history.was_evicted(client, end.session, true) => {
-                self.note_trouble(client)
-            }
             Notice::Done {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..

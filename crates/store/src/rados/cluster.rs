@@ -6,6 +6,8 @@ use std::{
     os::unix::ffi::OsStrExt,
     path::PathBuf,
     ptr::{null, null_mut},
+    thread,
+    time::Duration,
 };
 
 use serde_json::Value;
@@ -16,6 +18,7 @@ use super::{
 };
 use crate::SetupError;
 
+const LOOK_UP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// These override the configuration file.
 const SETTINGS: &[(&CStr, &CStr)] = &[
     // Seconds that connecting, or a command to the monitors, may take.
@@ -73,12 +76,35 @@ impl Cluster {
                 io::ErrorKind::TimedOut => SetupError::Silent(format!(
                     "{failure}; check that its monitors are running and can be reached"
                 )),
+                kind if cluster.may_lack_an_address(kind) => {
+                    // It fails at once, and those who wait for the store try again at once.
+                    thread::sleep(LOOK_UP_AGAIN_AFTER);
+                    SetupError::Silent(format!(
+                        "{failure}; check mon_host, and that its monitors' names can be looked up"
+                    ))
+                }
                 _ => SetupError::Wrong(format!(
                     "{failure}; check mon_host, and that the keyring is readable and has this user's key"
                 )),
             }
         })?;
         Ok(cluster)
+    }
+
+    /// Whether this error from connecting may only mean that no name server answers. librados reports a host that it
+    /// cannot look up as an invalid argument. With no `mon_host` it asks for a service record, and finds nothing.
+    fn may_lack_an_address(&self, kind: io::ErrorKind) -> bool {
+        let mut hosts = [0u8; 4096];
+        // SAFETY: the handle is live, and librados writes no more than the buffer's length.
+        let code = unsafe {
+            (self.api.conf_get)(self.handle, c"mon_host".as_ptr(), hosts.as_mut_ptr().cast(), hosts.len())
+        };
+        let hosts = CStr::from_bytes_until_nul(&hosts).ok().filter(|_| code == 0);
+        hosts.is_some_and(|hosts| match kind {
+            io::ErrorKind::InvalidInput => !hosts.is_empty(),
+            io::ErrorKind::NotFound => hosts.is_empty(),
+            _ => false,
+        })
     }
 
     fn configure(api: &'static Api, login: &Login) -> io::Result<Self> {

@@ -43,6 +43,7 @@ api! {
     fn create(*mut Handle, Text) -> c_int;
     fn conf_read_file(Handle, Text) -> c_int;
     fn conf_set(Handle, Text, Text) -> c_int;
+    fn conf_get(Handle, Text, *mut c_char, usize) -> c_int;
     fn connect(Handle) -> c_int;
     fn shutdown(Handle);
     fn mon_command(Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;

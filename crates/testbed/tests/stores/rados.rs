@@ -48,6 +48,20 @@ fn an_unreachable_cluster_is_an_error_not_a_hang() {
 }
 
 #[test]
+fn a_name_that_cannot_be_looked_up_is_an_outage() {
+    let dir = tempdir().unwrap();
+    let conf = dir.path().join("ceph.conf");
+    // A label of this length fails with no question to a name server.
+    fs::write(
+        &conf,
+        format!("[global]\nmon_host = {}.invalid\nauth_client_required = none\n", "x".repeat(64)),
+    )
+    .unwrap();
+    let error = StoreConfig::rados(&conf, "any").open_metadata().err();
+    assert!(matches!(error, Some(rankfs_store::SetupError::Silent(_))), "{error:?}");
+}
+
+#[test]
 fn a_folder_that_ceph_would_misread_is_refused() {
     let dir = tempdir().unwrap();
     let error = LocalCeph::new(dir.path().join("my cluster")).start(&Options::default()).unwrap_err();

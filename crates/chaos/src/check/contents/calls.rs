@@ -41,6 +41,11 @@ impl<'a> Call<'a> {
         self.reply?.as_ref().err()
     }
 
+    pub fn had_no_room(&self) -> bool {
+        self.error()
+            .is_some_and(|error| *error == std::io::Error::from_raw_os_error(libc::ENOSPC).to_string())
+    }
+
     pub fn show(&self, clock: Clock) -> String {
         let (sent, returned) = (clock.show(self.sent), clock.show(self.returned));
         let error = self.error().map(|error| format!(" failed: {error}")).unwrap_or_default();

@@ -9,7 +9,7 @@ mod reads;
 mod tests;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ptr};
 
 use rankfs_proto::time::EVICT_AFTER;
 use serde::Serialize;
@@ -68,7 +68,7 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
             }
         }
         for opening in openings {
-            for (promise, call, what) in wrong_errors(evidence, opening) {
+            for (promise, call, what) in wrong_errors(evidence, opening, openings) {
                 report(promise, call.sent, format!("{what}\n{}", call.show(evidence.clock)));
             }
         }
@@ -114,16 +114,21 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
     totals
 }
 
-/// An error needs an eviction or a full store. Once it has said that bytes are lost, an opening must go on saying so.
+/// An error needs an eviction, or else says that a full store had no room. Once it has said that bytes are lost, an
+/// opening must go on saying so.
 fn wrong_errors<'a>(
     evidence: &Evidence<'_>,
     opening: &'a Opening<'a>,
+    of_file: &[Opening<'_>],
 ) -> Vec<(Promise, &'a Call<'a>, &'static str)> {
     let (mut wrong, mut written, mut lost_at) = (Vec::new(), false, NEVER);
     for call in &opening.calls {
         let writes = matches!(call.what, FileCall::Write { .. });
         let flushes = matches!(call.what, FileCall::Sync | FileCall::Close);
-        if call.error().is_some() && !opening.may_fail(evidence, call.returned) {
+        let had_no_room = call.had_no_room() && is_full(&evidence.timeline, opening.opened, call.returned);
+        let may_be_evicted =
+            || evidence.timeline.may_be_evicted(opening.client.log, opening.opened, call.returned);
+        if call.error().is_some() && !had_no_room && !may_be_evicted() {
             wrong.push((Promise::NoErrors, call, "a call failed, and no fault explains that"));
         }
         if call.succeeded() && call.sent > lost_at && (writes || flushes) && !opening.is_mapped() {
@@ -133,13 +138,26 @@ fn wrong_errors<'a>(
         if flushes
             && written
             && call.error().is_some()
-            && !is_full(&evidence.timeline, opening.opened, call.returned)
+            && !(had_no_room && may_be_of_another(opening, call, of_file))
         {
             lost_at = lost_at.min(call.returned);
         }
         written &= !(*call.what == FileCall::Sync && call.succeeded());
     }
     wrong
+}
+
+/// Whether the call may have failed for something other than its opening's own bytes. An `fsync` also reports what the
+/// file's other openings on its client have lost, and a `close` must have an unlock journaled.
+fn may_be_of_another(opening: &Opening<'_>, call: &Call<'_>, of_file: &[Opening<'_>]) -> bool {
+    if *call.what == FileCall::Close {
+        return opening.tenures().any(|(_, end)| ptr::eq(end, call));
+    }
+    let others =
+        of_file.iter().filter(|other| !ptr::eq(*other, opening) && ptr::eq(other.client, opening.client));
+    others
+        .flat_map(|other| &other.calls)
+        .any(|it| matches!(it.what, FileCall::Write { .. }) && it.sent < call.returned)
 }
 
 /// The calls of a bystander that began while its rank, its mount and the store were well.

@@ -133,6 +133,20 @@ fn a_loss_to_an_eviction_must_be_reported_and_stay_so() {
 }
 
 #[test]
+fn a_full_store_excuses_only_a_lack_of_room_and_its_losses_stay_reported() {
+    let fault =
+        || Fault { kind: Kind::FillStore, what: String::new(), servers: Vec::new(), silenced: Vec::new() };
+    let full = || Story::new().event(CONDUCTOR, Event::Began(0, fault())).write(0, 1, 0);
+    let failed = |story: Story, errno| {
+        story.answered(0, Sync, Err(std::io::Error::from_raw_os_error(errno).to_string()))
+    };
+    failed(full(), libc::ENOSPC).breaks(&[]);
+    failed(full(), libc::EIO).breaks(&[NoErrors]);
+    failed(full(), libc::ENOSPC).call(0, Close).breaks(&[LossReported]);
+    failed(full().open(0).write(0, 2, 16), libc::ENOSPC).call(0, Close).breaks(&[]);
+}
+
+#[test]
 fn a_killed_jobs_writes_are_kept_beneath_its_reruns() {
     let killed = || Story::new().write(0, 1, 0).kill_job();
     killed().read(1, &[]).breaks(&[]);

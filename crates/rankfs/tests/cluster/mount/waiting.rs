@@ -94,23 +94,27 @@ fn an_exec_that_closes_a_written_file_waits_for_its_rank_and_no_longer() {
     assert_eq!(mounts.sh("cat b/one/f"), "x");
 }
 
+/// The writer is a process of its own. Any child of this one would close its copies of the descriptors, and so commit them.
 #[test]
-#[ignore = "waits for an eviction; run it alone, since another test's child process flushes its files"]
 fn writes_that_an_eviction_loses_are_reported() {
     let mounts = Mounts::start();
-    let [mut uploaded, mut locked] =
-        ["uploaded", "locked"].map(|name| File::create(mounts.a.join(name)).unwrap());
-    flock(&locked, FlockOperation::LockExclusive).unwrap();
-    uploaded.write_all(&vec![1; 9 << 20]).unwrap();
-    locked.write_all(b"under the lock").unwrap();
+    let source = "#include <assert.h>\n#include <errno.h>\n#include <fcntl.h>\n#include <sys/file.h>\n#include <unistd.h>
+        static char bytes[9 << 20];
+        int main(void) { int uploaded = creat(\"a/uploaded\", 0644), locked = creat(\"a/locked\", 0644);
+        assert(flock(locked, LOCK_EX) == 0);
+        assert(write(uploaded, bytes, sizeof bytes) == sizeof bytes && write(locked, \"under the lock\", 14) == 14);
+        write(1, bytes, 1); read(0, bytes, 1);
+        assert(fsync(uploaded) == -1 && errno == EIO); assert(fsync(locked) == -1 && errno == EIO); }";
+    mounts.compile("writer", source);
+    let mut writer =
+        mounts.shell("exec ./writer").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(writer.stdout.as_mut().unwrap(), &mut [0]).unwrap();
     mounts.cluster.pause("mount0");
     let other = File::open(mounts.b.join("locked")).unwrap();
     flock(&other, FlockOperation::LockExclusive).unwrap();
     mounts.cluster.resume("mount0");
 
-    for file in [uploaded, locked] {
-        assert_eq!(file.sync_all().unwrap_err().raw_os_error(), Some(Errno::IO.raw_os_error()));
-    }
+    assert!(writer.wait().unwrap().success(), "an fsync did not give EIO");
     assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
 }
 
