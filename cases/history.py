@@ -48,7 +48,6 @@ def unreadable(directory, files):
 
 
 @case("F1")
-@expected_to_fail
 def restoring_one_backup_destroys_the_one_before(cluster, a, b):
     """Monday's and Tuesday's backups are in folders of their own, and nobody removes a snapshot. A directory was deleted between them.
     The administrator restores Tuesday's, finds the directory missing, and restores Monday's. Its files should be whole."""
@@ -70,7 +69,6 @@ def restoring_one_backup_destroys_the_one_before(cluster, a, b):
 
 
 @case("F2")
-@expected_to_fail
 def restore_without_contents_is_not_refused(cluster, a, b):
     """A backup's folder is copied aside, as a rotation or a tape would do, and the next backup goes to the same folder, which removes the
     first one's snapshot. The copy is then restored over the healthy cluster. Its files should be whole, or the restore or `check` should fail."""
@@ -90,7 +88,6 @@ def restore_without_contents_is_not_refused(cluster, a, b):
 
 
 @case("F10")
-@expected_to_fail
 def revoked_credential_returns_with_a_restore(cluster, a, b):
     """A stolen credential is revoked "for good". Later a backup from before that is restored, into a pool that still has the list of revocations.
     The credential should stay cut off."""
@@ -110,7 +107,6 @@ def revoked_credential_returns_with_a_restore(cluster, a, b):
 
 
 @case("F3")
-@expected_to_fail
 def two_backups_at_once_leave_none(cluster, a, b):
     """A folder has a good backup. The next is slow (here it is stopped while it copies), and a third overtakes it, as one from cron would.
     Either of those may fail or wait, but the folder should still hold a backup that can be restored."""
@@ -137,7 +133,6 @@ def two_backups_at_once_leave_none(cluster, a, b):
 
 
 @case("F5")
-@expected_to_fail
 @on(lambda cluster: ["--ranks", 16])
 def restore_hangs_after_erasing_the_pool(cluster, a, b):
     """A new cluster of 16 ranks on the local store is backed up, stopped and restored. That should end within seconds."""
@@ -231,7 +226,6 @@ def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
 
 
 @case("F4")
-@expected_to_fail
 def backup_copies_a_damaged_ledger(cluster, a, b):
     """One bit of a ledger object goes bad in the metadata pool before a backup has copied it. The backup should fail and leave the last one,
     as it does for a table, or at the latest the restore should refuse before it erases anything."""
@@ -285,7 +279,6 @@ def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
 
 
 @case("F11")
-@expected_to_fail
 def snapshot_keeps_what_was_written_after_it(cluster, a, b):
     """A mount that has been writing goes on after a snapshot: it writes 400 MiB and deletes them. docs/snapshots.md says that no snapshot keeps those."""
     stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20

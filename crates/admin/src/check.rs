@@ -3,7 +3,7 @@
 //! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{BufWriter, Read, Seek},
     path::Path,
@@ -20,12 +20,13 @@ use parking_lot::Mutex;
 use rankfs_client::Client;
 use rankfs_database::inspect::{Inspector, LostTail};
 use rankfs_namespace::{
-    audit::{Audit, Damage, Fact, Passes, facts_of},
-    rows::Key,
+    audit::{Audit, BlocksInUse, Damage, Fact, Passes, facts_of},
+    rows::{Key, Table},
 };
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     Caller, Errno, Ino, RankId,
+    block::Block,
     control::RankMap,
     ops::{Answer, Query},
     time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
@@ -34,7 +35,10 @@ use rankfs_rank::Edit;
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::output::progress;
+use crate::{
+    contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    output::progress,
+};
 
 /// About 400 MB of memory to judge.
 const INODES_PER_FILE: u64 = 1 << 20;
@@ -82,11 +86,87 @@ pub async fn check_packs(dir: &Path, map: &RankMap) -> Result<Vec<String>> {
     });
     let describe = |LostTail { key, pack }| {
         let ino = Key::decode(&key).and_then(|key| key.bulk_owner()).unwrap_or(Ino(0));
-        format!(
-            "inode {ino} has lost contents, since {pack} is missing or damaged: restore that, or delete the file"
-        )
+        lost_contents(ino, &pack)
     };
     Ok(try_join_all(ranks).await?.into_iter().flatten().map(describe).collect())
+}
+
+/// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
+pub async fn check_blocks(dir: &Path, client: &Client) -> Result<Vec<String>> {
+    let pools = ClusterConfig::load(dir)?.pools();
+    let (data, map) = (&spawn_blocking(move || pools.open_data()).await??, client.map());
+    let ranks = map.living().map(|rank| async move {
+        let mut lost = BTreeMap::new();
+        walk_blocks(client, rank, None, async |blocks| {
+            let needed = blocks.iter().map(|(_, block)| Needed::block(block));
+            for missing in find_lost(data, needed).await? {
+                let owners = blocks.iter().filter(|(_, block)| Needed::block(block) == missing);
+                owners.for_each(|(ino, _)| {
+                    _ = lost.entry(*ino).or_insert_with(BTreeSet::new).insert(missing.object.clone())
+                });
+            }
+            Ok(())
+        })
+        .await?;
+        // A block that a file has let go of may be deleted at any time, and no file ever has it again.
+        let mut report = Vec::new();
+        for (ino, missing) in lost {
+            let mut still_needed = None;
+            walk_blocks(client, rank, Some(ino), async |blocks| {
+                let mut names = blocks.iter().map(|(_, block)| block.name.object());
+                still_needed = still_needed.take().or_else(|| names.find(|name| missing.contains(name)));
+                Ok(())
+            })
+            .await?;
+            report.extend(still_needed.map(|block| lost_contents(ino, &block)));
+        }
+        anyhow::Ok(report)
+    });
+    Ok(try_join_all(ranks).await?.concat())
+}
+
+/// Visits, in batches, the blocks that all of a rank's files need, or `only` one of them.
+async fn walk_blocks(
+    client: &Client,
+    rank: RankId,
+    only: Option<Ino>,
+    mut visit: impl AsyncFnMut(&[(Ino, Block)]) -> Result<()>,
+) -> Result<()> {
+    let (start, end) = match only {
+        Some(ino) => (Key::Inode(ino).encode(), Table::Inodes.end_of(ino.0)),
+        None => (Table::Inodes.start(), Table::Inodes.end()),
+    };
+    let (mut cursor, mut in_use) = (Some(Bytes::copy_from_slice(&start)), BlocksInUse::default());
+    while let Some(from) = cursor.filter(|from| from[..] < end[..]) {
+        let rows;
+        (rows, cursor) = read_page(client, rank, from).await?;
+        let rows = rows.iter().filter(|(key, _)| key[..] < end[..]);
+        let blocks: Vec<_> = rows.flat_map(|(key, value)| in_use.see(key, value)).collect();
+        for batch in blocks.chunks(LOOKS_AT_ONCE) {
+            visit(batch).await?;
+        }
+    }
+    Ok(())
+}
+
+fn lost_contents(ino: Ino, object: &str) -> String {
+    format!(
+        "inode {ino} has lost contents, since {object} is missing or damaged: restore that, or delete the file"
+    )
+}
+
+/// Some rows, and the key from which more follow.
+async fn read_page(
+    client: &Client,
+    rank: RankId,
+    from: Bytes,
+) -> Result<(Vec<(Bytes, Bytes)>, Option<Bytes>)> {
+    match client.query(rank, Query::Rows { from }).await? {
+        Answer::Rows { rows, next } => Ok((rows, next)),
+        Answer::Error(Errno::Io) => bail!("a table of rank {rank} is damaged: `rankfs status` names it"),
+        Answer::Error(errno) => bail!("rank {rank} does not show its rows: {errno}"),
+        other => bail!("rank {rank} answered {other:?}"),
+    }
 }
 
 /// What is being moved cannot be verified.
@@ -115,12 +195,7 @@ async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(u64, Vec<
 async fn read_rank(client: &Client, rank: RankId, spill: &Arc<Spill>, progress: &ProgressBar) -> Result<()> {
     let (mut cursor, mut spilling) = (Some(Bytes::new()), spawn_blocking(|| Ok(0)));
     while let Some(from) = cursor {
-        let (rows, next) = match client.query(rank, Query::Rows { from }).await? {
-            Answer::Rows { rows, next } => (rows, next),
-            Answer::Error(Errno::Io) => bail!("a table of rank {rank} is damaged: `rankfs status` names it"),
-            Answer::Error(errno) => bail!("rank {rank} does not show its rows: {errno}"),
-            other => bail!("rank {rank} answered {other:?}"),
-        };
+        let (rows, next) = read_page(client, rank, from).await?;
         progress.inc(spilling.await??);
         let spill = spill.clone();
         (cursor, spilling) = (next, spawn_blocking(move || spill.add_page(rank, &rows)));

@@ -3,11 +3,13 @@
 pub mod backup;
 pub mod ceph_key;
 pub mod check;
+mod contents;
 pub mod import;
 pub mod kit;
 pub mod log;
 mod monitors;
 pub mod output;
+pub mod revocations;
 pub mod runtime;
 pub mod snapshots;
 pub mod status;

@@ -7,8 +7,8 @@ use rankfs_client::Client;
 use rankfs_proto::{
     ops::{Answer, Query},
     snapshot::{
-        MAX_NAME_BYTES, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Snapshot, SnapshotList, SnapshotRequest,
-        is_valid_name,
+        BACKUP_PREFIX, MAX_NAME_BYTES, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Snapshot, SnapshotList,
+        SnapshotRequest, count_like, is_valid_name,
     },
 };
 
@@ -49,7 +49,7 @@ pub async fn create(client: &Client, name: &str) -> Result<Snapshot> {
             return Ok(snapshot.clone());
         }
         ensure!(
-            list.snapshots.len() < MAX_SNAPSHOTS,
+            count_like(name, &list.snapshots) < MAX_SNAPSHOTS,
             "there are {MAX_SNAPSHOTS} snapshots already: remove one first"
         );
         if let Some(why) = list.hindrance.filter(|_| began.elapsed() >= EXPLAIN_AFTER) {
@@ -60,6 +60,16 @@ pub async fn create(client: &Client, name: &str) -> Result<Snapshot> {
         }
         tokio::time::sleep(POLL_PAUSE).await;
     }
+}
+
+/// A backup's successor takes its snapshot before the last one's is removed, so one place must stay free.
+pub async fn ensure_room_for_another_backup(client: &Client) -> Result<()> {
+    let backups = count_like(BACKUP_PREFIX, &ask(client, SnapshotRequest::List).await?.snapshots);
+    ensure!(
+        backups + 1 < MAX_SNAPSHOTS,
+        "there are {backups} backups already: reuse the folder of one, or remove its snapshot to give it up"
+    );
+    Ok(())
 }
 
 /// The ranks free its space afterwards.

@@ -7,7 +7,7 @@ use rankfs_proto::{
     ids::Generation,
     token::ClusterKey,
 };
-use rankfs_store::SharedStore;
+use rankfs_store::{SharedStore, create_exactly};
 
 use crate::{
     map_store::{FIRST_EPOCH, load},
@@ -31,6 +31,7 @@ pub async fn restore_map(
     (map.version, map.standbys) = (generation.first_version(), Vec::new());
     let notes = vec![RankDetails::default(); map.ranks.len()];
     let record = Record { version: map.version, map: Arc::new(map), key, notes, ..Record::default() };
-    let created = store.create(MAP_OBJECT, FIRST_EPOCH + generation.first_version(), record.encode()).await;
+    let created =
+        create_exactly(store, MAP_OBJECT, FIRST_EPOCH + generation.first_version(), record.encode()).await;
     created.map_err(|error| format!("cannot create the rank map: {error}"))
 }

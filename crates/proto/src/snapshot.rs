@@ -7,11 +7,16 @@ use crate::Timestamp;
 /// They rise, and none is used twice.
 pub type SnapshotId = u64;
 
-/// Each rank's manifest lists the tables of every snapshot, and is written at each checkpoint.
+/// Each rank's manifest lists the tables of every snapshot, and is written at each checkpoint. Backups may have
+/// as many again, so that no schedule can crowd them out.
 pub const MAX_SNAPSHOTS: usize = 64;
 pub const MAX_NAME_BYTES: usize = 64;
 /// The names of those that the schedule takes begin with this, and no others do.
 pub const SCHEDULED_PREFIX: &str = "auto-";
+/// Those of backups begin with this.
+pub const BACKUP_PREFIX: &str = "backup-";
+/// The name of the one that a restore leaves. It keeps the contents of every backup that was made before the restore.
+pub const RESTORED: &str = "restored";
 
 /// Each may be repeated, and is answered with the [`SnapshotList`]. Only an administrator may do more than list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +60,10 @@ impl Snapshot {
     pub fn is_scheduled(&self) -> bool {
         self.name.starts_with(SCHEDULED_PREFIX)
     }
+
+    pub fn is_needed_by_backups(&self) -> bool {
+        is_for_backups(&self.name)
+    }
 }
 
 impl SnapshotList {
@@ -68,4 +77,13 @@ pub fn is_valid_name(name: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:".contains(&byte))
         && !name.starts_with(SCHEDULED_PREFIX)
+}
+
+/// How many of these count against the same [`MAX_SNAPSHOTS`] as one of this name does.
+pub fn count_like<'a>(name: &str, snapshots: impl IntoIterator<Item = &'a Snapshot>) -> usize {
+    snapshots.into_iter().filter(|it| it.is_needed_by_backups() == is_for_backups(name)).count()
+}
+
+fn is_for_backups(name: &str) -> bool {
+    name.starts_with(BACKUP_PREFIX) || name == RESTORED
 }

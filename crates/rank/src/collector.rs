@@ -9,15 +9,16 @@
 //! and again, ever more seldom. Its schedule is in the seconds for which the rank has had a holder, which neither a
 //! takeover nor a jump of the wall clock upsets.
 //!
-//! A freed block stays for as long as a snapshot may have it: one that was taken after the block's id was issued, and
-//! before the block was freed. Its row stays too, and is looked at again whenever a snapshot has been removed.
+//! A freed block stays for as long as a snapshot may have it: one that was taken after a file was given the block, and
+//! before the block was freed. Only the rank that issued the id knows the former, and the others go by its issue.
+//! Its row stays too, and is looked at again whenever a snapshot has been removed.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use rankfs_database::{Database, Key as RawKey, Seq};
 use rankfs_namespace::rows::{self, BlockIds, Garbage, Key, LateUpload, Purge, Table};
-use rankfs_proto::{Instant, machine::Job, mark, probe::Breach};
+use rankfs_proto::{Instant, machine::Job, mark, probe::Breach, snapshot::SnapshotId};
 use rankfs_store::{SharedStore, Store, StoreError};
 
 use crate::ledger::{Catalog, Edit, Ledger};
@@ -63,8 +64,10 @@ pub struct Collector {
 #[derive(Default)]
 struct Holds {
     catalog: Arc<Catalog>,
-    /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger.
+    /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger, and for
+    /// the one that a restore has left, which also keeps what older backups need.
     cuts: Vec<Seq>,
+    unused: BTreeMap<SnapshotId, Arc<BlockIds>>,
     /// The record by which the catalog is durable.
     journaled: Seq,
     has_shrunk: bool,
@@ -73,11 +76,15 @@ struct Holds {
 impl Holds {
     /// False while it is not sure which snapshots there are, or what they have.
     fn follow(&mut self, db: &Database<Ledger>) -> bool {
-        let Ledger { snapshots: catalog, newest_snapshots, .. } = db.ledger();
+        let Ledger { snapshots: catalog, newest_snapshots, generation, unused_blocks, .. } = db.ledger();
         if catalog.version != self.catalog.version {
-            let cut = |id| db.snapshots().find(|(stored, _)| *stored == id).map_or(0, |(_, seq)| seq);
+            let cut = |id| {
+                let stored = db.snapshots().find(|(stored, _)| *stored == id);
+                stored.filter(|_| id != generation.first_version()).map_or(0, |(_, seq)| seq)
+            };
             self.has_shrunk |= self.catalog.taken.iter().any(|taken| catalog.has_dropped(taken.snapshot.id));
             self.cuts = catalog.taken.iter().map(|taken| cut(taken.snapshot.id)).collect();
+            self.unused = unused_blocks.clone();
             (self.catalog, self.journaled) = (catalog.clone(), db.submitted());
         }
         self.journaled <= db.durable() && catalog.attempt.is_none() && catalog.version >= *newest_snapshots
@@ -92,7 +99,8 @@ impl Holds {
         // Of those that it was freed after, the newest has the most ids.
         let newest = self.catalog.taken.iter().zip(&self.cuts).rfind(|(_, cut)| **cut < freed);
         let Some((taken, _)) = newest else { return BlockIds::default() };
-        let held: BlockIds = garbage.ids.iter().filter(|&id| taken.may_have(id)).collect();
+        let was_unused = |id| self.unused.get(&taken.snapshot.id).is_some_and(|ids| ids.contains(id));
+        let held: BlockIds = garbage.ids.iter().filter(|&id| taken.may_have(id) && !was_unused(id)).collect();
         held.iter().for_each(|id| garbage.ids.remove(id));
         held
     }

@@ -25,7 +25,7 @@ pub use config::StoreConfig;
 pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;
-pub use pools::Pools;
+pub use pools::{Places, Pools, create_exactly};
 pub use rados::{Cluster, DataUser, Login, RadosStore, Service};
 pub use settings::replace_file;
 pub use watch::{OpenOperation, Unanswered, Watch};
@@ -63,6 +63,9 @@ pub enum StoreError {
 pub enum SetupError {
     #[error("{0}")]
     Wrong(String),
+    /// Ceph has no pool of that name.
+    #[error("{0}")]
+    NoPool(String),
     /// Nothing answered, as during an outage. Trying again may work.
     #[error("{0}")]
     Silent(String),

@@ -3,13 +3,15 @@
 //! Two clusters in one pool would give their objects the same names, and each would delete the other's as garbage.
 //! So a new cluster labels its pools before it uses them, and every process reads the label before anything else.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use async_lock::OnceCell;
+use bytes::Bytes;
 use futures::executor::block_on;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Pending, SetupError, SharedStore, StoreConfig, StoreError,
+    LocalStore, Login, Pending, RadosStore, SetupError, SharedStore, Store, StoreConfig, StoreError,
     layer::{Layer, Layered},
 };
 
@@ -23,6 +25,13 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 pub struct Pools {
     pub cluster: String,
     pub store: StoreConfig,
+}
+
+/// Where two pools lie: their names in Ceph, or their folders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Places {
+    pub metadata: String,
+    pub data: String,
 }
 
 /// What the label of one pool should say.
@@ -80,6 +89,36 @@ impl Pools {
         block_on(self.labels()[0].write(metadata)).map_err(wrong)
     }
 
+    pub fn places(&self) -> Places {
+        let [metadata, data] = match &self.store {
+            StoreConfig::Local { dir } => ["metadata", "data"].map(|name| {
+                let folder = dir.join(name);
+                folder.canonicalize().unwrap_or(folder).display().to_string()
+            }),
+            StoreConfig::Rados { metadata_pool, data_pool, .. } => [metadata_pool.clone(), data_pool.clone()],
+        };
+        Places { metadata, data }
+    }
+
+    /// Whether `other` has the same data pool, and another metadata pool that this cluster may still be living in.
+    pub fn shares_data_with(&self, other: &Places) -> bool {
+        let ours = self.places();
+        if ours.data != other.data || ours.metadata == other.metadata {
+            return false;
+        }
+        let label = match self.store.clone() {
+            StoreConfig::Local { .. } if !Path::new(&other.metadata).exists() => return false,
+            StoreConfig::Local { .. } => LocalStore::open(&other.metadata).map(|store| store.guard(LABEL)),
+            StoreConfig::Rados { ceph_conf, user, keyring, .. } => {
+                match RadosStore::connect(&Login { ceph_conf, user, keyring }, &other.metadata) {
+                    Err(SetupError::NoPool(_)) => return false,
+                    opened => opened.map(|store| store.guard(LABEL)),
+                }
+            }
+        };
+        !matches!(label.map(block_on), Ok(Err(StoreError::Missing)))
+    }
+
     fn labels(&self) -> [Label; 2] {
         let pools = match &self.store {
             StoreConfig::Local { dir } => {
@@ -133,6 +172,23 @@ impl Label {
     }
 }
 
+/// Like [`Store::create`], but it tries again, and takes an object that is just as it would have made it for its own.
+/// A create that was sent twice finds the first one's.
+pub async fn create_exactly(
+    store: &SharedStore,
+    name: &str,
+    epoch: u64,
+    data: Bytes,
+) -> Result<(), StoreError> {
+    match persist(store, || store.create(name, epoch, data.clone())).await {
+        Err(StoreError::Exists) => {
+            let (found, guard) = persist(store, || store.load(name)).await?;
+            if found == data && guard.epoch == epoch { Ok(()) } else { Err(StoreError::Exists) }
+        }
+        other => other,
+    }
+}
+
 async fn persist<T>(store: &SharedStore, operation: impl Fn() -> Pending<T>) -> Result<T, StoreError> {
     for _ in 1..TRIES {
         match operation().await {
@@ -174,6 +230,18 @@ mod tests {
 
     fn pools(cluster: &str, dir: &Path) -> Pools {
         Pools { cluster: cluster.into(), store: StoreConfig::Local { dir: dir.into() } }
+    }
+
+    #[test]
+    fn a_create_that_is_sent_again_succeeds_and_anothers_does_not() {
+        let store: SharedStore = Arc::new(crate::MemoryStore::new());
+        let create =
+            |epoch, data: &'static str| block_on(create_exactly(&store, "object", epoch, data.into()));
+        assert_eq!([create(1, "ours"), create(1, "ours")], [Ok(()), Ok(())]);
+        assert_eq!(
+            [create(1, "theirs"), create(2, "ours")],
+            [Err(StoreError::Exists), Err(StoreError::Exists)]
+        );
     }
 
     #[test]

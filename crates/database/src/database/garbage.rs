@@ -1,7 +1,8 @@
 //! Deletes what the manifest has dropped, and now and then what a crash or a failed job has leaked.
 //!
 //! This is safe for a deposed holder too. An object from its epoch or an earlier one that it does not need
-//! can never be needed again, and it leaves those of later epochs alone.
+//! can never be needed again, and it leaves those of later epochs alone. Only a restore brings old objects back,
+//! so a listing counts only if the manifest is still this holder's afterwards.
 
 use rankfs_proto::{Instant, machine::Job, mark};
 
@@ -64,8 +65,13 @@ impl<L: Ledger> Database<L> {
         }
         if now >= garbage.list_at {
             garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
-            let objects = self.objects.clone();
-            jobs.run(Job::light(async move { objects.list().await }), Finished::Listing);
+            let (objects, epoch) = (self.objects.clone(), self.last_id.epoch);
+            let list = async move {
+                let listed = objects.list().await?;
+                let is_ours = objects.find(Object::Manifest).await?.is_some_and(|it| it.epoch == epoch);
+                Ok(if is_ours { listed } else { Vec::new() })
+            };
+            jobs.run(Job::light(list), Finished::Listing);
         }
     }
 

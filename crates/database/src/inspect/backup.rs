@@ -3,14 +3,14 @@
 //! A backup is a copy of a snapshot's tables and ledger. Its packs stay in the data pool, where the snapshot keeps them.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use rankfs_proto::{Epoch, RankId, snapshot::SnapshotId};
-use rankfs_store::SharedStore;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use rankfs_proto::{RankId, ids::Generation, snapshot::SnapshotId, time::HOLDER_LEASE};
+use rankfs_store::{SharedStore, create_exactly};
 use serde::{Deserialize, Serialize};
 
 use super::Inspector;
 use crate::{
-    Failure,
+    Failure, Ledger,
     journal::Position,
     manifest::Manifest,
     objects::{Id, Object, Objects, PREFIX},
@@ -26,19 +26,14 @@ pub struct RankImage {
 }
 
 impl Inspector {
-    /// Reads and verifies all of the snapshot's tables. None if the rank has no part in it.
-    pub async fn image(mut self, id: SnapshotId) -> Result<Option<RankImage>, Failure> {
-        let manifest = &mut self.manifest;
-        let Some(snapshot) = manifest.snapshots.all.remove(&id) else { return Ok(None) };
+    /// None if the rank has no part in the snapshot. The image must be [verified](RankImage::verify) before it is kept.
+    pub fn image(self, id: SnapshotId) -> Option<RankImage> {
+        let mut manifest = self.manifest;
+        let snapshot = manifest.snapshots.all.remove(&id)?;
         (manifest.checkpoint, manifest.tables) = (snapshot.checkpoint, snapshot.tables.clone());
         (manifest.snapshots, manifest.hot) = Default::default();
         manifest.snapshots.all.insert(id, snapshot);
-        let pointed = self.count_pointers(|_, _| {}).await?;
-        self.manifest
-            .packs
-            .recount(&pointed)
-            .map_err(|pack| Failure::Missing(self.objects.name(Object::Pack(pack))))?;
-        Ok(Some(RankImage { rank: self.objects.rank, manifest: self.manifest }))
+        Some(RankImage { rank: self.objects.rank, manifest })
     }
 }
 
@@ -48,16 +43,62 @@ impl RankImage {
         self.manifest.snapshots.objects().into_iter().map(|object| object.name(self.rank))
     }
 
-    /// Gives the rank this manifest and an empty journal. `epoch` must be above any that the rank has had, and below
-    /// that of its next holder.
-    pub async fn install(mut self, store: SharedStore, epoch: Epoch) -> Result<(), Failure> {
+    /// The names of those that it needs in the data pool, each with a length that it must reach.
+    pub fn packs(&self) -> impl Iterator<Item = (String, u32)> {
+        self.manifest.packs.all().map(|(pack, live)| (Object::Pack(pack).name(self.rank), live))
+    }
+
+    /// Reads and verifies the ledger and all the tables in `store`, and visits the rows in order. The image then knows
+    /// only of the packs that those point into.
+    pub async fn verify<L: Ledger>(
+        self,
+        store: SharedStore,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<RankImage, Failure> {
+        let RankImage { rank, manifest } = self;
+        let inspector = Inspector { objects: Objects { store, rank }, manifest, epoch: 0 };
+        inspector.ledger::<L>().await?;
+        let pointed = inspector.count_pointers(visit).await?;
+        let mut manifest = inspector.manifest;
+        manifest.packs.recount(&pointed).map_err(|pack| Failure::Missing(Object::Pack(pack).name(rank)))?;
+        Ok(RankImage { rank, manifest })
+    }
+
+    /// Gives the rank this manifest and an empty journal. The snapshot gets a new id, so that it does not go when the
+    /// backup is replaced: it now stands for all the others too.
+    pub async fn install(mut self, store: SharedStore, generation: Generation) -> Result<(), Failure> {
+        let epoch = generation.first_epoch();
         let (objects, segment) = (Objects { store, rank: self.rank }, Id { epoch, number: 0 });
-        objects.create_segment(segment).await?;
+        let snapshots = &mut self.manifest.snapshots.all;
+        *snapshots =
+            snapshots.pop_first().map(|(_, it)| (generation.first_version(), it)).into_iter().collect();
         let start = Position { segment, offset: 0, ..self.manifest.checkpoint.position };
         (self.manifest.checkpoint.position, self.manifest.reached) = (start, start);
-        objects.ensure(Object::Manifest, epoch, self.manifest.encode(&objects)).await?;
-        objects.ensure(Object::Formatted, epoch, Bytes::new()).await
+        let manifest = self.manifest.encode(&objects);
+        for (object, bytes) in [
+            (Object::Segment(segment), Bytes::new()),
+            (Object::Manifest, manifest),
+            (Object::Formatted, Bytes::new()),
+        ] {
+            create_exactly(&objects.store, &objects.name(object), epoch, bytes)
+                .await
+                .map_err(Failure::Store)?;
+        }
+        Ok(())
     }
+}
+
+/// The name of a journal's segment that is growing, if any is. Even an idle holder appends, to keep its lease.
+pub async fn find_a_holder(store: &SharedStore) -> Result<Option<String>, Failure> {
+    let mut segments = store.list(PREFIX).await.map_err(Failure::Store)?;
+    segments.retain(|name| name.contains(".journal."));
+    let ends = || join_all(segments.iter().map(|name| store.guard(name)));
+    let before = ends().await;
+    if !segments.is_empty() {
+        store.pause(2 * HOLDER_LEASE).await;
+    }
+    let has_grown = |ends| matches!(ends, (Ok(before), Ok(after)) if before != after);
+    Ok(before.into_iter().zip(ends().await).position(has_grown).map(|at| segments[at].clone()))
 }
 
 /// Deletes all that any rank has in the metadata pool. That may be the data pool too, so packs are spared.

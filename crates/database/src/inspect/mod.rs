@@ -7,7 +7,7 @@ mod packs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use backup::{RankImage, erase_ranks};
+pub use backup::{RankImage, erase_ranks, find_a_holder};
 pub use packs::{LostTail, PackReport};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;

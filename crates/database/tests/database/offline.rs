@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use proptest::prelude::*;
-use rankfs_database::{Loader, Tuning, fuzz, inspect::Inspector};
+use rankfs_database::{Loader, SnapshotState, Tuning, fuzz, inspect::Inspector};
 use rankfs_proto::Instant;
+use rankfs_store::Store;
 
 use crate::world::{History, Model, World};
 
@@ -105,4 +106,35 @@ proptest! {
         fuzz::table(&input);
         fuzz::manifest::<History>(&input);
     }
+}
+
+#[test]
+fn a_snapshot_whose_ledger_is_damaged_makes_no_backup() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.write(holder, 50);
+    world.database(holder).take_snapshot(1);
+    world.run_until(|world| world.database(holder).snapshot_state(1) == SnapshotState::Stored);
+    let store = Arc::new(world.store.clone());
+    let image = Inspector::open(store.clone(), 3).now_or_never().unwrap().unwrap().unwrap().image(1).unwrap();
+    let verify =
+        || image.clone().verify::<History>(store.clone(), |_, _| {}).now_or_never().unwrap().map(drop);
+    assert_eq!(verify(), Ok(()));
+    let ledger = image.objects().find(|name| name.contains(".ledger.")).unwrap();
+    world.store.tamper(&ledger, |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
+    assert!(verify().unwrap_err().to_string().contains(&ledger));
+}
+
+#[test]
+fn a_holder_that_wakes_during_a_restore_takes_nothing_that_it_finds_for_garbage() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.hanging = Some(("list", String::new()));
+    world.run_until(|world| world.queue.lock().iter().any(|operation| operation.verb == "list"));
+    world.hanging = Some(("append", String::new()));
+    let restored = "rank.3.table.00000000.00000001.0";
+    world.store.delete("rank.3.manifest").now_or_never().unwrap().unwrap();
+    world.store.create(restored, 1 << 26, "rows".into()).now_or_never().unwrap().unwrap();
+    world.run(200);
+    assert!(world.is_holder(holder) && world.objects("table") == [restored]);
 }

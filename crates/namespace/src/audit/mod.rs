@@ -4,6 +4,7 @@
 //! judged alone, so a caller may spread them over files and hold only one file in memory at a time.
 //! If every inode has the names that it counts and no directory is its own ancestor, all are reachable.
 
+mod blocks;
 mod facts;
 mod judge;
 mod passes;
@@ -13,6 +14,7 @@ use std::{collections::BTreeMap, fmt};
 use rankfs_proto::{Ino, RankId, control::RankMap};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::blocks::BlocksInUse;
 pub use facts::{Fact, facts_of};
 pub use passes::Passes;
 

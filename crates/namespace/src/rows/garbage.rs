@@ -30,8 +30,19 @@ impl BlockIds {
         self.0.get(self.0.partition_point(|range| range.end <= id)).is_some_and(|range| range.start <= id)
     }
 
+    pub fn union<'a>(sets: impl Iterator<Item = &'a BlockIds>) -> BlockIds {
+        let mut ranges: Vec<_> = sets.flat_map(|set| set.0.iter().cloned()).collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut union = BlockIds::default();
+        ranges.into_iter().for_each(|range| union.insert_range(range));
+        union
+    }
+
     pub fn insert(&mut self, BlockId(first): BlockId, count: u32) {
-        let mut joined = first..first.saturating_add(count.into());
+        self.insert_range(first..first.saturating_add(count.into()));
+    }
+
+    fn insert_range(&mut self, mut joined: Range<u64>) {
         let from = self.0.partition_point(|range| range.end < joined.start);
         let to = self.0.partition_point(|range| range.start <= joined.end);
         for touching in &self.0[from..to] {

@@ -10,6 +10,7 @@ use rankfs_proto::{
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
+    snapshot::SnapshotId,
 };
 use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
@@ -134,6 +135,8 @@ pub enum Edit {
     Lost {
         bytes: u64,
     },
+    /// The rank has made its cut for this snapshot, which therefore has no block that is still reserved.
+    Cut(SnapshotId),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -179,7 +182,12 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Uptime { seconds } => self.uptime_seconds = seconds,
             Edit::Snapshots(catalog) => {
                 self.newest_snapshots = self.newest_snapshots.max(catalog.version);
+                self.unused_blocks.retain(|&id, _| !catalog.has_dropped(id));
                 self.snapshots = catalog;
+            }
+            Edit::Cut(id) => {
+                let reserved = BlockIds::union(self.sessions.values().map(|record| &record.blocks));
+                self.unused_blocks.insert(id, Arc::new(reserved));
             }
             Edit::Generation(generation, time) => self.begin_generation(generation, time),
             Edit::Lost { bytes } => self.step_over_loss(bytes),

@@ -3,14 +3,11 @@
 use rankfs_proto::{
     BlockId, Timestamp,
     ids::{Generation, MAX_RANKS},
-    snapshot::{Schedule, Snapshot, SnapshotId},
+    snapshot::{RESTORED, Schedule, Snapshot, SnapshotId},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{RANK_SHIFT, number_base};
-
-/// After a restore, the name of the snapshot that the backup is a copy of.
-const RESTORED: &str = "restored";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -35,10 +32,13 @@ impl Catalog {
         self.taken.is_empty() && self.attempt.is_none()
     }
 
-    /// For the catalog in a backup, whose attempt is the backup's own snapshot. That one is kept, or deleting a file
-    /// would spoil the backup. The tables of the others are lost.
+    /// For the catalog in a backup, whose attempt is the backup's own snapshot. Only that one's tables are left. Nothing
+    /// here tells which other backups there are, older or newer, so it keeps every block from before the restore.
     pub fn restored(&self, generation: Generation, time: Timestamp) -> Catalog {
-        let Some(id) = self.attempt else { return Catalog::default() };
+        if self.attempt.is_none() {
+            return Catalog::default();
+        }
+        let id = generation.first_version();
         let next_block = |rank| BlockId(number_base(rank) | generation.first_of(RANK_SHIFT));
         let taken = Taken {
             snapshot: Snapshot { id, name: RESTORED.into(), nonce: 0, time },

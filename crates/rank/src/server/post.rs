@@ -10,6 +10,7 @@ use rankfs_proto::{
     control::{
         Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Reached, Release, Seat, ServerId, Service,
     },
+    ids::Generation,
     machine::{Effect, Event, Machine},
     mark,
     token::ClusterKey,
@@ -93,6 +94,12 @@ impl Post {
     }
 
     pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
+        // A restore has replaced all that this server has read, or holds.
+        let generation = |map: &RankMap| map.ranks.first().map(|slot| Generation::of(slot.epoch));
+        if generation(&orders.map) > generation(&self.map) {
+            self.leave(out);
+            self.reached = None;
+        }
         self.key = orders.key;
         self.witnesses_offered.clone_from(&orders.witnesses);
         let new_map = mem::replace(&mut self.map, orders.map.clone()).version != orders.map.version;

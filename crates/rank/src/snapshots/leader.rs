@@ -217,7 +217,9 @@ impl Leader {
         add(&mut afterwards, taken.clone());
         let is_draining = |&rank: &RankId| matches!(map.service(rank), Some(Service::Draining { .. }));
         let silent: Vec<_> = map.living().filter(|&rank| rank != LEADER && !txns.reach(cx, rank)).collect();
-        if afterwards.taken.len() > MAX_SNAPSHOTS {
+        if snapshot::count_like(&taken.snapshot.name, afterwards.taken.iter().map(|it| &it.snapshot))
+            > MAX_SNAPSHOTS
+        {
             self.hinder(cx, format!("there are {MAX_SNAPSHOTS} already, so one must be removed first"));
         } else if let Some(rank) = map.living().find(is_draining) {
             self.hinder(cx, format!("rank {rank} is being drained"));

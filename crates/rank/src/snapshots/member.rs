@@ -7,6 +7,7 @@ use rankfs_proto::{Instant, machine::Conn, mark, probe::Breach, snapshot::Snapsh
 
 use crate::{
     context::Context,
+    ledger::Edit,
     tasks::Wait,
     txn::{Order, PeerMessage, Report, SnapshotMessage, Transactions},
 };
@@ -169,6 +170,7 @@ impl Part {
                 return Err("could not write a checkpoint");
             }
             (Stage::Cutting, SnapshotState::Writing | SnapshotState::Stored) => {
+                cx.db.commit_unhurried([], [Edit::Cut(self.id)]);
                 (Stage::Cut, Some(Report::Cut { next_block, ranks: cx.map.ranks.len() }))
             }
             (Stage::Storing, SnapshotState::Stored) => (Stage::Storing, Some(Report::Stored)),

@@ -22,7 +22,13 @@ pub struct Args {
 
 pub async fn run(dir: &Path, Args { folder }: Args) -> Result<()> {
     session::as_admin(dir, async |paths| {
-        let Copied { snapshot, ranks, bytes } = back_up(dir, paths.client(), &folder).await?;
+        let Copied { snapshot, ranks, bytes, spared } = back_up(dir, paths.client(), &folder).await?;
+        if let Some(name) = spared {
+            eprintln!(
+                "rankfs: the backup that this one replaces was made in another folder. Its snapshot {name} stays: \
+                 remove it if that folder is gone"
+            );
+        }
         say(format_args!(
             "{} has the metadata of {ranks} ranks, in {} MiB. The snapshot {} keeps the files' contents for it.",
             folder.display(),

@@ -1,10 +1,10 @@
-//! `rankfs check`: verifies the namespace and the packs of small files, and prints the damage.
+//! `rankfs check`: verifies the namespace and the packs of small files, looks for the blocks of large ones, and prints the damage.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Verdict, check, check_packs},
+    check::{Verdict, check, check_blocks, check_packs},
     output::say,
 };
 
@@ -15,6 +15,7 @@ pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
         let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         damage.extend(check_packs(dir, &paths.client().map()).await?);
+        damage.extend(check_blocks(dir, paths.client()).await?);
         if json {
             say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
         } else {

@@ -9,11 +9,14 @@ use rankfs_admin::{
     ceph_key::CephKey,
     kit,
     output::{say, table},
+    revocations,
 };
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::Action};
 
 use super::Format;
+
+const DATA_POOL_PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -108,14 +111,23 @@ async fn revoke(dir: &Path, name: String) -> Result<()> {
         ensure!(known, "no credential is called {name}: see `rankfs credential list`");
     }
     Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
-    let key = CephKey::of(&Identity::unrestricted(Role::Client, &name), &ClusterConfig::load(dir)?.store);
-    let Some(key) = key else { return say(format_args!("{name} is revoked")) };
-    match key.remove() {
-        Ok(()) => say(format_args!(
+    let config = ClusterConfig::load(dir)?;
+    match CephKey::of(&Identity::unrestricted(Role::Client, &name), &config.store).map(|key| key.remove()) {
+        None => say(format_args!("{name} is revoked")),
+        Some(Ok(())) => say(format_args!(
             "{name} is revoked, and its Ceph user is removed; Ceph honours the tickets that it already has until they expire"
         )),
-        Err(error) => say(format_args!(
+        Some(Err(error)) => say(format_args!(
             "{name} is revoked, but its Ceph key works until you remove or change that in Ceph ({error:#})"
         )),
-    }
+    }?;
+    let remembered = async { revocations::remember(&config.pools().open_data()?, [name].into_iter()).await };
+    let remembered = tokio::time::timeout(DATA_POOL_PATIENCE, remembered).await;
+    remembered.unwrap_or_else(|_| Err(anyhow::anyhow!("the data pool has not answered"))).map(drop).map_err(
+        |error| {
+            error.context(
+                "but a restore after the loss of the metadata pool would undo that, so revoke it again later",
+            )
+        },
+    )
 }

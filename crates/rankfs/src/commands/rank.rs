@@ -79,6 +79,14 @@ async fn add(admin: &Admin, status: &ClusterStatus, count: u16) -> Result<()> {
 /// The drain would wait for their removal, and no new one could be taken meanwhile.
 async fn ensure_no_snapshots(client: &Client) -> Result<()> {
     let list = snapshots::ask(client, SnapshotRequest::List).await?;
+    if let Some(needed) = list.snapshots.iter().find(|it| it.is_needed_by_backups()) {
+        anyhow::bail!(
+            "a rank cannot retire while there are snapshots, and a backup needs {}. Without it, that backup loses the \
+             contents of each file that is deleted or changed. If you accept that, remove every snapshot, drain, and \
+             back up again at once",
+            needed.name
+        );
+    }
     ensure!(list.snapshots.is_empty(), "a rank cannot retire while there are snapshots: remove them first");
     Ok(())
 }

@@ -7,30 +7,37 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    backup::{Copied, restore},
+    backup::{Contents, Copied, restore},
     output::say,
 };
+use rankfs_proto::snapshot::RESTORED;
 use rankfs_testbed::{Launch, LocalCluster};
+use tokio::task::spawn_blocking;
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Every change since the backup is lost, and so are all other snapshots. Credentials that were revoked since are valid again.\n\
-    The metadata pool must exist, and may be empty. The data pool must be the one that the cluster had."
-)]
+#[command(after_help = "Every change since the backup is lost, and so are all other snapshots.\n\
+    The metadata pool must exist, and may be empty. The data pool must be the one that the cluster had.")]
 pub struct Args {
     /// A folder that `rankfs backup` has filled
     folder: PathBuf,
+    /// Do not look for the files' contents in the data pool. Files whose contents are gone will give EIO
+    #[arg(long)]
+    accept_lost_contents: bool,
 }
 
-pub async fn run(dir: &Path, Args { folder }: Args) -> Result<()> {
+pub async fn run(dir: &Path, Args { folder, accept_lost_contents }: Args) -> Result<()> {
     // `rankfs down` stops the Ceph that `rankfs up` made, too.
     if let Ok(local) = LocalCluster::open(dir, Launch::lasting()?) {
         local.start_store().await?;
     }
-    let Copied { snapshot, ranks, .. } = restore(dir, &folder, confirm)?;
+    let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
+    let dir = dir.to_owned();
+    let Copied { snapshot, ranks, .. } =
+        spawn_blocking(move || restore(&dir, &folder, contents, confirm)).await??;
     let taken = jiff::Timestamp::from_second(snapshot.time.seconds).unwrap_or_default();
     say(format_args!(
-        "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh."
+        "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh.\n\
+         The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."
     ))
 }
 

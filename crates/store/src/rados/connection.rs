@@ -140,7 +140,7 @@ fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
     Pool::open(Cluster::connect(login)?, pool).map_err(|error| {
         let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
         match error.kind() {
-            io::ErrorKind::NotFound => SetupError::Wrong(format!(
+            io::ErrorKind::NotFound => SetupError::NoPool(format!(
                 "the Ceph cluster of {conf} has no pool {pool:?}: make it with `ceph osd pool create {pool}`"
             )),
             io::ErrorKind::TimedOut => SetupError::Silent(failure),

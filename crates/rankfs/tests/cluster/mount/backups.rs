@@ -1,10 +1,11 @@
 //! Backups of the metadata, and restores after its pool is lost.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
 use rankfs_store::StoreConfig;
 
-use super::Mounts;
+use super::{Mounts, eventually};
+use crate::harness::{fails, succeeds};
 
 impl Mounts {
     fn stop(&self) {
@@ -18,9 +19,35 @@ impl Mounts {
         self.runtime.block_on(self.cluster.mount(&self.a)).unwrap();
     }
 
-    fn destroy_the_metadata_pool(&self) {
+    fn store_folder(&self) -> PathBuf {
         let StoreConfig::Local { dir } = self.cluster.config().unwrap().store else { unreachable!() };
-        fs::remove_dir_all(dir.join("metadata")).unwrap();
+        dir
+    }
+
+    fn destroy_the_metadata_pool(&self) {
+        fs::remove_dir_all(self.store_folder().join("metadata")).unwrap();
+    }
+
+    fn refuses_to_restore(&self, folder: &str, complaint: &str) {
+        self.cluster
+            .refuses(&format!("restore {}", self.cluster.scratch().join(folder).display()), complaint);
+    }
+
+    fn restore(&self, folder: &str) {
+        self.stop();
+        self.sh(&format!("timeout 120 $RANKFS restore {folder}"));
+        self.start_again();
+    }
+
+    /// Blocks are deleted in the order of their freeing, so this returns once rank 0 has judged all earlier ones.
+    fn await_collection(&self) {
+        for _ in 0..2 {
+            let before = self.blocks_stored();
+            self.sh("head -c 100000 /dev/urandom > a/passing; sync a/passing");
+            let block = self.blocks_stored().into_iter().find(|it| !before.contains(it)).unwrap();
+            self.sh("rm a/passing");
+            eventually("a new block is deleted", || !self.blocks_stored().contains(&block));
+        }
     }
 }
 
@@ -65,7 +92,7 @@ fn a_restore_gives_back_the_tree_with_its_contents_though_they_were_deleted_and_
     assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
     let blocks = mounts.blocks_stored().len();
     mounts.sh("$RANKFS snapshot remove restored");
-    super::eventually("the backup's blocks are deleted", || mounts.blocks_stored().len() < blocks);
+    eventually("the backup's blocks are deleted", || mounts.blocks_stored().len() < blocks);
 }
 
 #[test]
@@ -76,11 +103,139 @@ fn a_damaged_backup_is_refused_before_anything_is_changed_and_the_next_backup_me
         for table in copy/rank.0.table.*; do echo >> $table; done
     "#);
     mounts.stop();
-    mounts
-        .cluster
-        .refuses(&format!("restore {}", mounts.cluster.scratch().join("copy").display()), "is damaged");
+    mounts.refuses_to_restore("copy", "is damaged");
     mounts.start_again();
     mounts.sh("test -e a/since; $RANKFS backup copy");
     mounts.stop();
     mounts.sh("$RANKFS restore copy");
+}
+
+#[test]
+fn a_restore_erases_a_pool_of_many_objects() {
+    let mounts = Mounts::start();
+    mounts.sh("$RANKFS backup copy");
+    mounts.stop();
+    let store = mounts.cluster.config().unwrap().store.open_metadata().unwrap();
+    for number in 0..400 {
+        mounts.runtime.block_on(store.create(&format!("rank.9.fence.{number}"), 1, "".into())).unwrap();
+    }
+    mounts.sh("timeout 120 $RANKFS restore copy");
+    assert!(mounts.runtime.block_on(store.list("rank.9.")).unwrap().is_empty());
+}
+
+#[test]
+fn older_and_newer_backups_outlast_the_restore_of_another_and_its_replacement() {
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        for file in early late; do head -c 200000 /dev/urandom > $file; done
+        cp early late a/; $RANKFS backup monday; rm a/early
+    "#);
+    mounts.await_collection();
+    mounts.sh("$RANKFS backup tuesday; $RANKFS backup wednesday");
+    mounts.restore("tuesday");
+    mounts.sh("test ! -e a/early; rm a/late");
+    mounts.await_collection();
+    mounts.sh("$RANKFS backup tuesday");
+    mounts.await_collection();
+    mounts.restore("wednesday");
+    mounts.sh("cmp late a/late");
+    mounts.restore("monday");
+    mounts.sh("cmp early a/early");
+}
+
+#[test]
+fn a_backup_whose_contents_are_gone_is_refused_and_check_finds_them_missing() {
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        head -c 200000 /dev/urandom > a/one/large
+        $RANKFS backup aside; rm a/one/large
+        $RANKFS snapshot remove $($RANKFS snapshot list | grep -o 'backup-[0-9]*')
+    "#);
+    eventually("the block is deleted", || mounts.blocks_stored().is_empty());
+    mounts.stop();
+    mounts.refuses_to_restore("aside", "which the data pool has lost");
+    mounts.start_again();
+    mounts.sh("test ! -e a/one/large; $RANKFS check");
+    mounts.restore("aside --accept-lost-contents");
+    assert!(mounts.sh("$RANKFS check || true").contains("has lost contents, since block."));
+}
+
+#[test]
+fn a_backup_whose_pack_is_gone_is_refused() {
+    let mounts = Mounts::start();
+    mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy");
+    mounts.stop();
+    mounts.sh(&format!("rm {}/data/*/rank.0.pack.*", mounts.store_folder().display()));
+    mounts.refuses_to_restore("copy", "needs rank.0.pack.");
+}
+
+#[test]
+fn a_backup_leaves_a_folder_alone_that_another_is_using_and_spares_the_snapshot_of_one_that_it_was_copied_from()
+ {
+    let mounts = Mounts::start();
+    let said =
+        mounts.sh("$RANKFS backup copy; flock copy/rankfs-backup.lock $RANKFS backup copy 2>&1 || true");
+    assert!(said.contains("another backup or restore is using it"), "{said}");
+    mounts.sh(r#"
+        cp -a copy other; $RANKFS backup other; $RANKFS backup other
+        test "$($RANKFS snapshot list | grep -c backup-)" = 2
+    "#);
+    mounts.cluster.refuses("rank drain 1", "a backup needs backup-");
+}
+
+#[test]
+fn a_restore_is_refused_beside_a_holder_and_a_standby_that_was_left_running_forgets_what_it_had_read() {
+    let mounts = Mounts::start();
+    mounts.sh("touch a/kept; $RANKFS backup copy; touch a/undone; sync a/undone");
+    let (cluster, holders) = (&mounts.cluster, [mounts.holder(0), mounts.holder(1)]);
+    mounts.runtime.block_on(cluster.unmount_all()).unwrap();
+    cluster.monitors().iter().for_each(|name| mounts.runtime.block_on(cluster.kill(name)));
+    // On a busy machine a holder can seem to stand still, so this restore is one that would fail later anyway.
+    mounts.sh("cp -a copy spoilt; rm spoilt/rank.0.ledger.*");
+    eventually("a holder is noticed", || {
+        mounts.sh("$RANKFS restore spoilt 2>&1 || true").contains("a server is running")
+    });
+    holders.iter().for_each(|name| mounts.runtime.block_on(cluster.kill(name)));
+    mounts.sh("$RANKFS restore copy");
+    mounts.start_again();
+    (0..2).for_each(|rank| mounts.kill_holder(rank));
+    assert_eq!(mounts.sh("echo a/*; $RANKFS check >/dev/null"), "a/kept a/one\n");
+}
+
+#[test]
+fn a_second_metadata_pool_cannot_be_restored_beside_the_first_one_with_the_same_data_pool() {
+    let mounts = Mounts::start();
+    mounts.sh("$RANKFS backup copy; mkdir trial trial-store");
+    mounts.stop();
+    let [trial, dir, copy] = ["trial", "trial-store", "copy"].map(|name| mounts.cluster.scratch().join(name));
+    symlink(mounts.store_folder().join("data"), dir.join("data")).unwrap();
+    let mut config = mounts.cluster.config().unwrap();
+    config.store = StoreConfig::Local { dir };
+    config.save(&trial).unwrap();
+    let restore = format!("restore {}", copy.display());
+    fails(&trial, &restore, "the data pool belongs to the file system in");
+    mounts.destroy_the_metadata_pool();
+    succeeds(&trial, &restore);
+    mounts.refuses_to_restore("copy", "the data pool belongs to the file system in");
+}
+
+#[test]
+fn a_credential_stays_revoked_through_the_loss_of_the_pool_and_a_restore() {
+    let mounts = Mounts::start();
+    mounts.sh(
+        "$RANKFS credential issue stolen --out kit; $RANKFS backup copy; $RANKFS credential revoke stolen",
+    );
+    mounts.stop();
+    mounts.destroy_the_metadata_pool();
+    mounts.restore("copy");
+    fails(&mounts.cluster.scratch().join("kit"), "fs ls /", "revoked");
+}
+
+#[test]
+fn backups_go_on_when_there_is_room_for_no_other_snapshot() {
+    let mounts = Mounts::start();
+    mounts.sh(
+        "$RANKFS backup copy; for n in $(seq 64); do $RANKFS snapshot create s$n; done; $RANKFS backup copy",
+    );
+    mounts.cluster.refuses("snapshot create another", "there are 64 snapshots already");
 }

@@ -58,3 +58,14 @@ fn a_schedule_replaces_its_oldest_snapshots() {
     mounts.sh("$RANKFS snapshot schedule --off");
     assert_eq!(names().lines().count(), 1);
 }
+
+#[test]
+fn a_snapshot_keeps_no_block_that_was_written_after_it_under_an_id_from_before() {
+    let mounts = Mounts::start();
+    mounts.sh("head -c 200000 /dev/urandom > a/early; sync a/early; $RANKFS snapshot create kept");
+    let early = mounts.blocks_stored();
+    mounts.sh("head -c 200000 /dev/urandom > a/late; sync a/late");
+    mounts.kill_holder(0);
+    mounts.sh("rm a/early a/late");
+    eventually("only the early block is left", || mounts.blocks_stored() == early);
+}

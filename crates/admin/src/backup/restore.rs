@@ -1,0 +1,171 @@
+//! Putting a backup into a stopped cluster. Every reason to refuse is looked for before anything is changed.
+
+use std::{
+    net::{TcpStream, ToSocketAddrs},
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::executor::block_on;
+use itertools::Itertools;
+use rankfs_database::inspect::{RankImage, erase_ranks, find_a_holder};
+use rankfs_monitor::backup::{restore_map, stored_map};
+use rankfs_namespace::audit::BlocksInUse;
+use rankfs_net::ClusterConfig;
+use rankfs_proto::{control::MAP_OBJECT, ids::Generation, token::ClusterKey};
+use rankfs_rank::Ledger;
+use rankfs_store::{Places, Pools, SharedStore, StoreError, create_exactly};
+
+use super::{
+    Copied,
+    folder::{Folder, Index},
+    in_parallel,
+};
+use crate::{
+    contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    revocations,
+};
+
+const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What a restore asks of the files' contents.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Contents {
+    MustBeWhole,
+    MayBeLost,
+}
+
+/// Replaces all that the metadata pool holds, unless the backup is unsound or `may_replace`, which is asked only if the
+/// pool has a file system, says no. If it is interrupted, the cluster does not start until it has been run again.
+///
+/// It blocks the thread, which must not be one that runs async tasks.
+pub fn restore(
+    dir: &Path,
+    path: &Path,
+    contents: Contents,
+    may_replace: impl FnOnce() -> Result<()>,
+) -> Result<Copied> {
+    let config = ClusterConfig::load(dir)?;
+    let (folder, mut index) = Folder::open_to_read(path, &config.id)
+        .with_context(|| format!("cannot restore from {}", path.display()))?;
+    let (folder, pools) = (Arc::new(folder), config.pools());
+    let (store, data) = pools.open_to_restore()?;
+    ensure_stopped(&config, &store)?;
+    let generation = next_generation(&pools, &data, &index)?;
+
+    let objects = index.objects.iter().collect_vec();
+    let sizes =
+        in_parallel("checking", &objects, |(name, hash)| Ok(folder.read_object(name, **hash)?.len() as u64))?;
+    in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, contents))?;
+    if block_on(store.guard(MAP_OBJECT)) != Err(StoreError::Missing) {
+        may_replace()?;
+    }
+    // Verifying and asking may have taken hours.
+    ensure_stopped(&config, &store)?;
+    // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
+    let present = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
+    index.map.revoked = block_on(revocations::remember(&data, present.chain(index.map.revoked.clone())))?;
+    block_on(claim(generation, &pools, &data))?;
+
+    let epoch = generation.first_epoch();
+    pools.close_metadata(&store)?;
+    block_on(store.delete(MAP_OBJECT))?;
+    block_on(erase_ranks(&store))?;
+    in_parallel("copying", &objects, |(name, hash)| {
+        let bytes = folder.read_object(name, **hash)?.into();
+        block_on(create_exactly(&store, name, epoch, bytes)).with_context(|| format!("cannot write {name}"))
+    })?;
+    let ranks = index.ranks.len();
+    index.ranks.into_iter().try_for_each(|image| block_on(image.install(store.clone(), generation)))?;
+    block_on(restore_map(&store, index.map, generation, ClusterKey(rand::random())))
+        .map_err(anyhow::Error::msg)?;
+    ensure!(
+        block_on(data.guard(&claim_object(generation.0 + 1))).is_err(),
+        "another restore has begun meanwhile: let it end, and run one of them again"
+    );
+    pools.reopen_metadata(&store)?;
+    Ok(Copied { snapshot: index.snapshot, ranks, bytes: sizes.into_iter().sum(), spared: None })
+}
+
+/// A holder goes on without monitors, and would go on freeing blocks.
+fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
+    let answers = |address: &&String| {
+        let mut addresses = address.to_socket_addrs().into_iter().flatten();
+        addresses.any(|address| TcpStream::connect_timeout(&address, DIAL_PATIENCE).is_ok())
+    };
+    if let Some(monitor) = config.monitors.iter().find(answers) {
+        bail!("the monitor at {monitor} is running: stop every monitor, server and mount first");
+    }
+    if let Some(segment) = block_on(find_a_holder(store))? {
+        bail!("a server is running, and writes to {segment}: stop every monitor, server and mount first");
+    }
+    Ok(())
+}
+
+/// Reads all of one rank's rows from the folder, while another thread looks for the contents that they name.
+fn verify(image: &RankImage, folder: &Arc<Folder>, data: &SharedStore, contents: Contents) -> Result<()> {
+    let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
+    let (read, lost) = thread::scope(|scope| {
+        let lost = scope.spawn(|| {
+            let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
+            let lost = batches.into_iter().map(|batch| block_on(find_lost(data, batch)));
+            lost.flatten_ok().next().transpose()
+        });
+        // Sending fails once something is known to be lost.
+        let look_for = move |needed| _ = contents == Contents::MustBeWhole && sender.send(needed).is_ok();
+        image.packs().map(Needed::pack).for_each(&look_for);
+        let mut blocks = BlocksInUse::default();
+        let visit = move |key: &[u8], value: &[u8]| {
+            blocks.see(key, value).into_iter().map(|(_, block)| Needed::block(&block)).for_each(&look_for)
+        };
+        let read = block_on(image.clone().verify::<Ledger>(folder.clone(), visit));
+        (read, lost.join().expect("it does not panic"))
+    });
+    read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;
+    if let Some(Needed { object, .. }) = lost? {
+        bail!(
+            "the backup needs {object}, which the data pool has lost, as it does once a backup's snapshot is removed. \
+             Nothing was changed. Use another backup, or --accept-lost-contents"
+        );
+    }
+    Ok(())
+}
+
+/// Only the data pool can remember earlier restores, since one backup may be restored twice. Each leaves an object
+/// there, which says where it put the metadata.
+fn claim_object(generation: u8) -> String {
+    format!("generation.{generation}")
+}
+
+/// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
+/// contents that the other needs.
+fn next_generation(pools: &Pools, data: &SharedStore, index: &Index) -> Result<Generation> {
+    let mut owner = index.pools.clone();
+    for number in 1..=Generation::LAST.0 {
+        match block_on(data.read(&claim_object(number), 0, usize::MAX)) {
+            Ok(claim) => owner = postcard::from_bytes::<(Places, u64)>(&claim).map_or(owner, |(it, _)| it),
+            Err(StoreError::Missing) => {
+                ensure!(
+                    !pools.shares_data_with(&owner),
+                    "the data pool belongs to the file system in {}, and two would delete each other's contents. \
+                     Restore into that, or delete it first. To try a backup out, copy the data pool too",
+                    owner.metadata
+                );
+                return Ok(Generation(number));
+            }
+            Err(error) => return Err(error).context("cannot read the data pool"),
+        }
+    }
+    bail!("the cluster has been restored {} times, and cannot be again", Generation::LAST.0)
+}
+
+async fn claim(generation: Generation, pools: &Pools, data: &SharedStore) -> Result<()> {
+    let claim = postcard::to_extend(&(pools.places(), rand::random::<u64>()), Vec::new())?;
+    match create_exactly(data, &claim_object(generation.0), 0, claim.into()).await {
+        Err(StoreError::Exists) => bail!("another restore has begun meanwhile, so this one changed nothing"),
+        other => other.context("cannot write to the data pool"),
+    }
+}

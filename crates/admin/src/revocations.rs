@@ -1,0 +1,46 @@
+//! A second list of the revoked credentials, in the data pool. The rank map has the one that counts, but a restore
+//! replaces that with an older one, and may find it lost.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, anyhow};
+use rankfs_store::{SharedStore, StoreError};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// No client's Ceph key may write to this name.
+const OBJECT: &str = "revoked-credentials";
+const TRIES: u32 = 32;
+
+/// Adds these to the list, and returns all of it.
+pub async fn remember(data: &SharedStore, names: impl Iterator<Item = String>) -> Result<BTreeSet<String>> {
+    let names: BTreeSet<_> = names.collect();
+    let mut last_error = StoreError::Refused;
+    for _ in 0..TRIES {
+        let (known, guard) = match data.load(OBJECT).await {
+            Ok((bytes, guard)) => (decode(&bytes)?, Some(guard)),
+            Err(StoreError::Missing) => (BTreeSet::new(), None),
+            Err(error) => return Err(error).context(format!("cannot read `{OBJECT}` in the data pool")),
+        };
+        if known.is_superset(&names) {
+            return Ok(known);
+        }
+        let mut bytes = postcard::to_extend(&(&known | &names), Vec::new())?;
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let written = match guard {
+            Some(guard) => data.swap(OBJECT, guard, bytes.into()),
+            None => data.create(OBJECT, 0, bytes.into()),
+        };
+        // Whatever came of it, the next reading shows whether anything is left to do.
+        last_error = written.await.err().unwrap_or(last_error);
+    }
+    Err(last_error).context(format!("cannot write `{OBJECT}` in the data pool"))
+}
+
+fn decode(bytes: &[u8]) -> Result<BTreeSet<String>> {
+    let sound = bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash);
+    sound.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(|| {
+        anyhow!(
+            "the object `{OBJECT}` in the data pool is damaged: delete it, and revoke again whatever has been revoked"
+        )
+    })
+}
