@@ -198,7 +198,6 @@ def small_disk(cluster):
 
 
 @case("F6")
-@expected_to_fail
 @on(small_disk)
 def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
     """Tables take 60% of the store, and a backup is made. A user then deletes one file in five, and nothing is added. The cluster should go on

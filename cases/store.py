@@ -99,7 +99,6 @@ def way_out(cluster, a, b, free):
 
 
 @case("E9")
-@expected_to_fail
 @on(small_disk("300m"))
 def full_disk_cannot_be_emptied(cluster, a, b):
     """A job writes one file until the local store's disk is full, and another goes on making directories. Removing the file should bring the space back."""
@@ -110,7 +109,6 @@ def full_disk_cannot_be_emptied(cluster, a, b):
 
 
 @case("E9")
-@expected_to_fail
 @on(own_ceph())
 def full_ceph_cannot_be_emptied(cluster, a, b):
     """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
@@ -133,7 +131,6 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
 
 
 @case("E10")
-@expected_to_fail
 @on(small_disk("200m", "data"))
 def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
     """Small files fill the data pool, and the first third of them, which have packs to themselves, are deleted. Within a minute or so that room should be back."""

@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A migration, drain or purge is stuck or has been set aside. `rankfs status` names it.
+      - alert: RankfsStoreFull
+        expr: max(rankfs_warnings{code="store_full"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A pool is full or nearly so. Delete files, remove snapshots or add space.
       - alert: RankfsJobsWait
         expr: max(rankfs_warnings{code="client_waiting"}) > 0
         for: 1m

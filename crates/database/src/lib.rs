@@ -31,8 +31,8 @@ mod waits;
 mod work;
 
 pub use database::{
-    ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, SnapshotReader, SnapshotState, UnusableTail,
-    Wanted,
+    ChangesRoom, ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, SnapshotReader, SnapshotState,
+    UnusableTail, Wanted,
 };
 pub use failure::{Failure, Halt};
 pub use follower::Follower;

@@ -83,7 +83,7 @@ impl ClusterConfig {
     }
 
     pub fn pools(&self) -> Pools {
-        Pools { cluster: self.id.clone(), store: self.store.clone() }
+        Pools::new(self.id.clone(), self.store.clone())
     }
 
     /// Takes the pools for a new cluster, unless another has them, and saves. It blocks the thread.

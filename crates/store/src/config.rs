@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalStore, Login, RadosStore, SetupError, SharedStore};
+use crate::{LocalStore, Login, RadosStore, Reserve, SetupError, SharedStore};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
@@ -68,23 +68,30 @@ impl StoreConfig {
 
     /// The metadata pool, whoever it belongs to. Opening it blocks the thread.
     pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
-        Ok(match self {
-            Self::Local { dir } => Arc::new(LocalStore::open(dir.join("metadata"))?),
-            Self::Rados { ceph_conf, user, keyring, metadata_pool, .. } => {
-                let login =
-                    Login { ceph_conf: ceph_conf.clone(), user: user.clone(), keyring: keyring.clone() };
-                Arc::new(RadosStore::connect(&login, metadata_pool)?)
-            }
-        })
+        self.open(Pool::Metadata, Reserve::Spared)
     }
 
     /// The data pool, whoever it belongs to. Opening it blocks the thread.
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
+        self.open(Pool::Data, Reserve::Spared)
+    }
+
+    pub(crate) fn open(&self, pool: Pool, reserve: Reserve) -> Result<SharedStore, SetupError> {
         Ok(match self.clone() {
-            Self::Local { dir } => Arc::new(LocalStore::open(dir.join("data"))?),
-            Self::Rados { ceph_conf, user, keyring, data_pool, .. } => {
-                Arc::new(RadosStore::connect(&Login { ceph_conf, user, keyring }, &data_pool)?)
+            Self::Local { dir } => {
+                let folder = if pool == Pool::Metadata { "metadata" } else { "data" };
+                Arc::new(LocalStore::open_with(dir.join(folder), reserve)?)
+            }
+            Self::Rados { ceph_conf, user, keyring, metadata_pool, data_pool, .. } => {
+                let name = if pool == Pool::Metadata { metadata_pool } else { data_pool };
+                Arc::new(RadosStore::connect(&Login { ceph_conf, user, keyring }, &name)?.with(reserve))
             }
         })
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pool {
+    Metadata,
+    Data,
 }

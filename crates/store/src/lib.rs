@@ -125,6 +125,24 @@ pub trait Store: Send + Sync + 'static {
 pub struct Space {
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// The size of the [`Reserve`], which is in neither of those. It is 0 if there is none.
+    pub reserve_bytes: u64,
+}
+
+impl Space {
+    /// Whether an administrator should be told.
+    pub fn is_low(&self) -> bool {
+        self.reserve_bytes > 0 && self.free_bytes <= (self.total_bytes / 10).min(4 * self.reserve_bytes)
+    }
+}
+
+/// Deleting a file takes room: for a session, the journal and a compaction. So a store calls itself full while it still
+/// has some, and keeps that for the daemons, which then take on nothing that makes the file system larger.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Reserve {
+    #[default]
+    Spared,
+    Used,
 }
 
 /// The threads behind [`off_thread`] and [`sleep`], so that a store's futures need no particular executor.

@@ -16,6 +16,7 @@ struct Objects {
     by_name: BTreeMap<String, Object>,
     used: u64,
     capacity: u64,
+    reserve: u64,
 }
 
 struct Object {
@@ -26,7 +27,7 @@ struct Object {
 
 impl Default for Objects {
     fn default() -> Self {
-        Self { by_name: BTreeMap::new(), used: 0, capacity: 1 << 40 }
+        Self { by_name: BTreeMap::new(), used: 0, capacity: 1 << 40, reserve: 0 }
     }
 }
 
@@ -60,6 +61,11 @@ impl MemoryStore {
     /// Writes that would leave more than this many bytes stored fail with `Full`.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// So much of the capacity is not reported as space. Every writer may use it.
+    pub fn set_reserve(&self, bytes: u64) {
+        self.0.lock().reserve = bytes;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -182,10 +188,9 @@ impl Store for MemoryStore {
 
     fn space(&self) -> Pending<Space> {
         self.run("", |objects, _| {
-            Ok(Space {
-                total_bytes: objects.capacity,
-                free_bytes: objects.capacity.saturating_sub(objects.used),
-            })
+            let total_bytes = objects.capacity.saturating_sub(objects.reserve);
+            let free_bytes = total_bytes.saturating_sub(objects.used);
+            Ok(Space { total_bytes, free_bytes, reserve_bytes: objects.reserve })
         })
     }
 

@@ -11,7 +11,8 @@ use futures::executor::block_on;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LocalStore, Login, Pending, RadosStore, SetupError, SharedStore, Store, StoreConfig, StoreError,
+    LocalStore, Login, Pending, RadosStore, Reserve, SetupError, SharedStore, Store, StoreConfig, StoreError,
+    config::Pool,
     layer::{Layer, Layered},
 };
 
@@ -25,6 +26,7 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 pub struct Pools {
     pub cluster: String,
     pub store: StoreConfig,
+    reserve: Reserve,
 }
 
 /// Where two pools lie: their names in Ceph, or their folders.
@@ -43,18 +45,27 @@ struct Label {
 }
 
 impl Pools {
+    pub fn new(cluster: String, store: StoreConfig) -> Pools {
+        Pools { cluster, store, reserve: Reserve::Spared }
+    }
+
+    /// For those who must work on a full store, and write little there.
+    pub fn with_reserve(self) -> Pools {
+        Pools { reserve: Reserve::Used, ..self }
+    }
+
     /// Labels both pools of a new cluster, or neither.
     pub fn claim(&self) -> Result<(), SetupError> {
         let [metadata_label, data_label] = self.labels();
-        let metadata = self.store.open_metadata()?;
-        let data = self.store.open_data()?;
+        let metadata = self.store.open(Pool::Metadata, self.reserve)?;
+        let data = self.store.open(Pool::Data, self.reserve)?;
         block_on(metadata_label.write(&metadata)).map_err(wrong)?;
         block_on(data_label.write(&data)).inspect_err(|_| _ = block_on(metadata.delete(LABEL))).map_err(wrong)
     }
 
     /// Journals, tables, manifests and the rank map.
     pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
-        let ([label, _], store) = (self.labels(), self.store.open_metadata()?);
+        let ([label, _], store) = (self.labels(), self.store.open(Pool::Metadata, self.reserve)?);
         block_on(label.check(&store)).map_err(wrong)?;
         Ok(store)
     }
@@ -62,18 +73,19 @@ impl Pools {
     /// File contents. The label is checked before the first operation, so that a server can start while this
     /// pool is down. In another cluster's pool, every operation fails with [`StoreError::Foreign`].
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
-        let ([_, label], store) = (self.labels(), self.store.open_data()?);
+        let ([_, label], store) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
         let check = CheckFirst { label, store: store.clone(), passed: OnceCell::new() };
         Ok(Arc::new(Layered(Arc::new(check), store)))
     }
 
     /// The metadata pool, which may have lost its label, and the data pool.
     pub fn open_to_restore(&self) -> Result<(SharedStore, SharedStore), SetupError> {
-        let ([metadata_label, data_label], metadata) = (self.labels(), self.store.open_metadata()?);
+        let ([metadata_label, data_label], metadata) =
+            (self.labels(), self.store.open(Pool::Metadata, self.reserve)?);
         if block_on(metadata.guard(LABEL)) != Err(StoreError::Missing) {
             block_on(metadata_label.check(&metadata)).map_err(wrong)?;
         }
-        let data = self.store.open_data()?;
+        let data = self.store.open(Pool::Data, self.reserve)?;
         if data_label.text != metadata_label.text {
             block_on(data_label.check(&data)).map_err(wrong)?;
         }
@@ -229,7 +241,7 @@ mod tests {
     use super::*;
 
     fn pools(cluster: &str, dir: &Path) -> Pools {
-        Pools { cluster: cluster.into(), store: StoreConfig::Local { dir: dir.into() } }
+        Pools::new(cluster.into(), StoreConfig::Local { dir: dir.into() })
     }
 
     #[test]

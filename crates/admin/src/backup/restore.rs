@@ -51,7 +51,7 @@ pub fn restore(
     let config = ClusterConfig::load(dir)?;
     let (folder, mut index) = Folder::open_to_read(path, &config.id)
         .with_context(|| format!("cannot restore from {}", path.display()))?;
-    let (folder, pools) = (Arc::new(folder), config.pools());
+    let (folder, pools) = (Arc::new(folder), config.pools().with_reserve());
     let (store, data) = pools.open_to_restore()?;
     ensure_stopped(&config, &store)?;
     let generation = next_generation(&pools, &data, &index)?;

@@ -38,6 +38,7 @@ fn warning(code: &'static str, cause: String, remedy: impl Into<String>) -> Warn
 pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     let mut warnings: Vec<_> = status.living_ranks().flat_map(|rank| of_rank(status, rank)).collect();
     warnings.extend(status.waiting.as_ref().map(of_clients));
+    warnings.extend(of_room(status));
     warnings.extend(of_standbys(status));
     warnings.extend(of_monitors(status));
     warnings
@@ -106,6 +107,13 @@ fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {
     )
 }
 
+/// All ranks see the same store, so one of them speaks for all.
+fn of_room(status: &ClusterStatus) -> Option<Warning> {
+    let cause = status.living_ranks().filter_map(|rank| rank.status.as_ref()?.lack_of_room.clone());
+    let remedy = "Delete files, remove snapshots that keep deleted ones, or add space. A full store takes no new files.";
+    Some(warning("store_full", cause.max_by_key(String::len)?, remedy))
+}
+
 fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
     if status.standbys.is_empty() {
         let cause = "there is no standby, so a rank whose server dies stays down".to_owned();
@@ -155,6 +163,7 @@ mod tests {
             waiting_for: vec!["a dead client".into()],
             stuck: vec!["a migration has made no progress".into()],
             set_aside: vec!["a purge".into()],
+            lack_of_room: None,
             witnesses: Vec::new(),
             counters: Default::default(),
             hot_subtrees: Vec::new(),

@@ -11,7 +11,7 @@ use crate::{
     objects::Id,
     pack::PackId,
     table::{
-        Budget, Findings, Layer, MAX_LAYERS, TableBuilder,
+        Budget, FAN_IN, Findings, Layer, MAX_LAYERS, TableBuilder,
         compact::{Repacking, Rules, Step, Stepped},
         pick_span, table_bytes,
     },
@@ -71,13 +71,21 @@ impl<L: Ledger> Database<L> {
         let layers = self.rows.tables.layers();
         let rows: u64 = layers.iter().map(|layer| layer.rows).sum();
         let tombstones: u64 = layers.iter().map(|layer| layer.tombstones).sum();
-        tombstones * 4 > rows
-            || self.rows.sample.is_dead_beyond_one_in(self.space.tolerates_one_dead_byte_in())
-            || self.compactions.awaits_a_merge
+        tombstones * 4 > rows || self.has_too_many_dead_rows() || self.compactions.awaits_a_merge
     }
 
-    fn begin_compaction(&mut self) {
-        let all_are_free = self.compactions.is_idle() && self.rows.fetcher.damage.is_empty();
+    /// Those that are left alone for the sake of room. Writers must not come to wait for that, so if there are very many
+    /// layers, the newest few are merged all the same.
+    fn dear_layers(&self) -> Vec<Id> {
+        let layers = self.rows.tables.layers();
+        let exempt = if layers.len() > MAX_LAYERS - 2 * FAN_IN { FAN_IN } else { 0 };
+        let ids = layers[..layers.len() - exempt].iter().map(|layer| layer.id);
+        ids.filter(|id| self.is_too_dear_to_merge(*id)).collect()
+    }
+
+    fn begin_compaction(&mut self, dear: &[Id]) {
+        let all_are_free =
+            self.compactions.is_idle() && self.rows.fetcher.damage.is_empty() && dear.is_empty();
         let victims = if all_are_free { self.packs_to_empty() } else { Arc::default() };
         let layers = self.rows.tables.layers();
         let chosen = if all_are_free && (!victims.is_empty() || self.should_merge_everything()) {
@@ -85,7 +93,7 @@ impl<L: Ledger> Database<L> {
             self.compactions.must_merge_all = false;
             layers
         } else {
-            let Some(sound) = self.pick_sound_layers() else { return };
+            let Some(sound) = self.pick_sound_layers(dear) else { return };
             sound
         };
         let layers = chosen.iter().map(|layer| layer.id).collect();
@@ -95,18 +103,20 @@ impl<L: Ledger> Database<L> {
     }
 
     /// Nothing is merged across a damaged layer, but each run of sound ones can be by itself. An import adds layers
-    /// anywhere, so it is not only the newest run that grows.
-    fn pick_sound_layers(&self) -> Option<&[Layer]> {
+    /// anywhere, so it is not only the newest run that grows. A `dear` layer counts as a damaged one.
+    fn pick_sound_layers(&self, dear: &[Id]) -> Option<&[Layer]> {
         let tables = &self.rows.tables;
         let damaged = self.rows.fetcher.damage.tables().filter_map(|table| tables.find(table));
-        let damaged: Vec<Id> = damaged.map(|table| table.stored.layer).collect();
+        let damaged: Vec<Id> = damaged.map(|table| table.stored.layer).chain(dear.iter().copied()).collect();
+        let frees_what_it_can = !dear.is_empty() && self.needs_all_room() && self.has_too_many_dead_rows();
         let is_busy = |layer: &Layer| self.compactions.running.iter().any(|it| it.layers.contains(&layer.id));
         let is_crowded = !damaged.is_empty() && tables.layers().len() >= MAX_LAYERS / 2;
         tables.layers().rsplit(|layer| damaged.contains(&layer.id)).find_map(|run| {
             let free = run.rsplit(is_busy).next()?;
             let sizes: Vec<u64> = free.iter().map(|layer| layer.bytes).collect();
             let last_two = sizes.len().checked_sub(2).filter(|_| is_crowded).map(|start| start..sizes.len());
-            pick_span(&sizes).or(last_two).map(|span| &free[span])
+            let all = Some(0..sizes.len()).filter(|all| frees_what_it_can && all.len() > 1);
+            all.or(pick_span(&sizes)).or(last_two).map(|span| &free[span])
         })
     }
 
@@ -115,8 +125,14 @@ impl<L: Ledger> Database<L> {
         if self.publisher.is_behind() || self.garbage.is_behind() {
             return;
         }
+        let dear = self.dear_layers();
+        let goes_on = |it: &Compaction| it.output.is_some() || !it.layers.iter().any(|id| dear.contains(id));
+        self.compactions.running.retain(goes_on);
+        if self.room_for_repacking() == 0 {
+            self.compactions.empty_only(|_| false);
+        }
         if self.compactions.running.len() < MAX_COMPACTIONS {
-            self.begin_compaction();
+            self.begin_compaction(&dear);
         }
         let mut running = std::mem::take(&mut self.compactions.running);
         running.retain_mut(|compaction| compaction.output.is_some() || self.begin_step(compaction, jobs));

@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Space, StoreError};
 
-use super::{Database, Packs, checkpoint::Written, scrub::Purpose, throttle::SLOW_APPEND};
+use super::{Database, Packs, checkpoint::Written, scrub::Purpose, space::Pool, throttle::SLOW_APPEND};
 use crate::{
     Done, Halt, Ledger,
     failure::{Failure, Fallible, SHORT_PAUSE},
@@ -77,7 +77,7 @@ pub enum Finished {
     Manifest(Fallible<()>),
     Deletion(Fallible<()>),
     Listing(Fallible<Vec<Object>>),
-    Space(Result<Space, StoreError>),
+    Space(Pool, Result<Space, StoreError>),
     Pages(FetchedPages),
     PackDeletion(PackId, Fallible<()>),
     Probe(Fallible<()>),
@@ -136,7 +136,7 @@ impl<L: Ledger> Database<L> {
         if upkeep && is_open(Lane::Garbage) {
             self.lapse_reservations(now);
             self.collect_garbage(now, jobs);
-            self.watch_space(jobs);
+            self.watch_space(now, jobs);
             self.scrub(now, jobs);
         }
         if upkeep && is_open(Lane::PackUpkeep) {
@@ -172,7 +172,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Fence(renewal) => return self.fences.finish(renewal),
-            Finished::Space(result) => return self.space_measured(result),
+            Finished::Space(pool, result) => return self.space_measured(pool, result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {
                 self.publisher.cache_changed = true;

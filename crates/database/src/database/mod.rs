@@ -36,6 +36,7 @@ pub use read::Wanted;
 use scrub::Scrub;
 use snapshots::SnapshotKeeper;
 pub use snapshots::{SnapshotReader, SnapshotState};
+pub use space::ChangesRoom;
 use space::SpaceWatch;
 
 use crate::{

@@ -13,14 +13,14 @@ use std::{
 };
 
 use rankfs_proto::{Instant, machine::Job, mark};
-use rankfs_store::StoreError;
+use rankfs_store::{SharedStore, StoreError};
 
-use super::{Database, Finished};
+use super::{Database, Finished, space::CHECKPOINTS_OF_DATA_ROOM};
 use crate::{
     Ledger, Packing, Tuning,
     failure::Fallible,
     objects::{Id, Object, Objects},
-    pack::{Catalog, HeadLength, PackChanges, PackId, PackStore, Packer, PageCache},
+    pack::{Catalog, HeadLength, PackChanges, PackId, PackStore, Packer, PageCache, Terms},
     snapshot::Snapshots,
     work::Jobs,
 };
@@ -28,8 +28,6 @@ use crate::{
 const DELETIONS_AT_ONCE: usize = 8;
 /// The pause before the data pool is trusted again doubles with each failure in a row, up to this many times.
 const MAX_DOUBLINGS: u32 = 10;
-/// The data pool must have room for all that the journal can come to hold.
-const CHECKPOINTS_OF_ROOM: u64 = 4;
 
 /// Whether the journal can take more file contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +95,10 @@ impl Packs {
             has_changed: true,
             is_shedding: false,
         }
+    }
+
+    pub fn data_pool(&self) -> &SharedStore {
+        &self.store.data.store
     }
 
     /// No stored manifest may point into it.
@@ -169,7 +171,7 @@ impl<L: Ledger> Database<L> {
     pub fn room_for_contents(&self, others_wait: bool) -> ContentsRoom {
         let most_unsent =
             if others_wait { self.tuning.unsent_contents_bytes } else { self.tuning.unsent_bytes / 2 };
-        if self.packs.outage.is_some() {
+        if self.packs.outage.is_some() || self.would_fill_the_data_pool() {
             ContentsRoom::None
         } else if self.journal.unsent.bytes() >= most_unsent || self.owes_much() {
             ContentsRoom::Soon
@@ -202,12 +204,17 @@ impl<L: Ledger> Database<L> {
 
     /// The packs that a compaction of all the layers should empty, if it is time for that.
     pub(super) fn packs_to_empty(&mut self) -> Arc<BTreeSet<PackId>> {
+        let (room, is_urgent) = (self.room_for_repacking(), self.data_pool_is_short());
         let packs = &mut self.packs;
-        if !packs.may_write() || !std::mem::take(&mut packs.has_changed) {
+        if !packs.may_write() || room == 0 || !std::mem::take(&mut packs.has_changed) {
             return Arc::default();
         }
         let worthwhile = self.rows.tables.stored_bytes() / self.tuning.table_bytes_per_freed_byte;
-        Arc::new(packs.catalog.victims(worthwhile, &self.tuning, |pack| packs.may_empty(pack)))
+        Arc::new(
+            packs
+                .catalog
+                .victims(Terms { worthwhile, is_urgent, room }, &self.tuning, |pack| packs.may_empty(pack)),
+        )
     }
 
     /// Together with the tables of the same job.
@@ -238,7 +245,7 @@ impl<L: Ledger> Database<L> {
             // Whatever was being emptied when the outage began is still to do.
             packs.has_changed = true;
             let (store, pack) = (packs.store.clone(), outage.pack);
-            let room = CHECKPOINTS_OF_ROOM * self.tuning.checkpoint_bytes as u64;
+            let room = CHECKPOINTS_OF_DATA_ROOM * self.tuning.checkpoint_bytes as u64;
             jobs.run(Job::light(async move { store.probe(pack, room).await }), Finished::Probe);
         }
     }

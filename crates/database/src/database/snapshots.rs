@@ -194,6 +194,10 @@ impl<L: Ledger> Database<L> {
         Some(SnapshotReader { rows, pages: &mut self.packs.cache, scan_rows: self.tuning.scan_rows })
     }
 
+    pub(super) fn has_snapshots(&self) -> bool {
+        !self.snapshots.stored.all.is_empty()
+    }
+
     /// Just after a checkpoint's layer has joined the tables, which then hold exactly its records.
     pub(super) fn keep_as_snapshot(&mut self) {
         let Some(id) = self.snapshots.writing.take() else { return };

@@ -33,6 +33,16 @@ struct Usage {
     live: u32,
 }
 
+/// On which packs are emptied.
+pub struct Terms {
+    /// It must free so many bytes, unless small packs have become too many.
+    pub worthwhile: u64,
+    /// No share of dead bytes is tolerated.
+    pub is_urgent: bool,
+    /// For the copies. The emptiest pack is taken even if it needs more.
+    pub room: u64,
+}
+
 impl Usage {
     fn dead(self) -> u32 {
         self.stored - self.live
@@ -106,10 +116,10 @@ impl Catalog {
         self.stored_bytes -= u64::from(usage.stored);
     }
 
-    /// The packs to empty now, if any. That must free `worthwhile` bytes, unless small packs have become too many.
+    /// The packs to empty now, if any.
     pub fn victims(
         &self,
-        worthwhile: u64,
+        Terms { worthwhile, is_urgent, room }: Terms,
         tuning: &Tuning,
         may_empty: impl Fn(PackId) -> bool,
     ) -> BTreeSet<PackId> {
@@ -119,10 +129,24 @@ impl Catalog {
         let is_wasteful = dead >= worthwhile && dead * 8 >= (dead + self.live_bytes) * TOLERATED_EIGHTHS;
         // Each step of a compaction can leave a small pack, and there is about a step for each table.
         let tolerated_small = (self.packs.len() / 2).max(4 * tuning.tables_per_rank);
-        if !is_wasteful && candidates().filter(|(_, usage)| is_small(usage)).count() <= tolerated_small {
+        let is_due =
+            is_wasteful || candidates().filter(|(_, usage)| is_small(usage)).count() > tolerated_small;
+        if !is_due && !is_urgent {
             return BTreeSet::new();
         }
-        let is_victim = |usage: &Usage| usage.dead() >= usage.stored / VICTIM_ONE_IN || is_small(usage);
-        candidates().filter(|(_, usage)| is_victim(usage)).map(|(pack, _)| *pack).collect()
+        let is_victim =
+            |usage: &Usage| usage.dead() >= usage.stored / VICTIM_ONE_IN || (is_due && is_small(usage));
+        let mut victims: Vec<_> = candidates().filter(|(_, usage)| is_victim(usage)).collect();
+        if !is_due && victims.iter().map(|(_, usage)| u64::from(usage.dead())).sum::<u64>() < worthwhile {
+            return BTreeSet::new();
+        }
+        victims.sort_by_key(|(_, usage)| usage.live);
+        let mut copied = 0;
+        let fits = |(_, usage): &(_, &Usage)| {
+            let is_first = copied == 0;
+            copied += u64::from(usage.live);
+            is_first || copied <= room
+        };
+        victims.into_iter().take_while(fits).map(|(pack, _)| *pack).collect()
     }
 }

@@ -17,7 +17,7 @@ mod stored;
 
 pub use build::{PackChanges, Packer};
 pub use cache::{ColdPages, FetchedPages, PageCache};
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Terms};
 use rankfs_store::SharedStore;
 pub use stored::{PackId, PackStore, Pointer, tail_of};
 

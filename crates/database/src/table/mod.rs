@@ -22,7 +22,7 @@ pub use cache::{HotBlocks, MAX_OVERSHOOT, PROTECTED_TICKS, Tables};
 pub use damage::Findings;
 pub use fetch::{ColdPiece, Fetched, Fetcher};
 pub use layers::Layer;
-pub use policy::{MAX_LAYERS, pick_span, table_bytes};
+pub use policy::{FAN_IN, MAX_LAYERS, pick_span, table_bytes};
 pub use sample::Sample;
 pub use stored::{StoredTable, TableId};
 pub use tree::{Step, Table, Tick};

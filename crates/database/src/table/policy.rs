@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::Tuning;
 
-const FAN_IN: usize = 4;
+pub const FAN_IN: usize = 4;
 /// Beyond this, writers wait for compaction.
 pub const MAX_LAYERS: usize = 32;
 /// Beyond this, layers of unlike sizes are merged too.

@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod damaged_tables;
 mod fencing;
+mod full;
 mod limits;
 mod model;
 mod offline;

@@ -14,14 +14,14 @@ use rankfs_store::{MemoryStore, Store};
 use crate::world::World;
 
 const HEAD: usize = 3;
-const FILE_BYTES: usize = 1000;
+pub const FILE_BYTES: usize = 1000;
 
 pub fn head_length(_: &[u8], value: &[u8]) -> usize {
     value.len().min(HEAD)
 }
 
 /// A pack has 16 files, and a checkpoint two packs.
-fn tuning() -> Tuning {
+pub fn tuning() -> Tuning {
     Tuning {
         cache_bytes: 1 << 20,
         memtable_bytes: 8000,
@@ -44,7 +44,7 @@ fn file(number: u32) -> Key {
     Key::from_slice(&number.to_be_bytes())
 }
 
-fn put(world: &mut World, holder: usize, number: u32, exists: bool) {
+pub fn put(world: &mut World, holder: usize, number: u32, exists: bool) {
     world.run_until(|world| !world.database(holder).throttled());
     let contents = exists.then(|| (0..FILE_BYTES).map(|_| world.rng.random()).collect());
     world.commit(holder, vec![(file(number), contents)]);
@@ -61,7 +61,7 @@ fn settle(world: &mut World, holder: usize) {
     world.run(4000);
 }
 
-fn with_files(seed: u64, files: u32) -> (World, usize) {
+pub fn with_files(seed: u64, files: u32) -> (World, usize) {
     let mut world = World::new(seed, tuning());
     world.head_length = head_length;
     let holder = world.cold_takeover();

@@ -77,6 +77,7 @@ impl Puppet {
         let status = |phase| RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            lack_of_room: None,
             witnesses: Vec::new(),
             hot_subtrees: Vec::new(),
             phase,

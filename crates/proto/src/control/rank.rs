@@ -37,6 +37,8 @@ pub struct RankStatus {
     pub stuck: Vec<String>,
     /// The background tasks that are not run, because holders in turn hung or died in them.
     pub set_aside: Vec<String>,
+    /// In words, if a pool is full or nearly so.
+    pub lack_of_room: Option<String>,
     /// The addresses of the servers that keep a copy of what is not yet durable.
     pub witnesses: Vec<String>,
     pub counters: RankCounters,

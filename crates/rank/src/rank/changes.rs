@@ -1,6 +1,6 @@
 //! From a request for a change to a plan that nothing stands in the way of.
 
-use rankfs_database::ContentsRoom;
+use rankfs_database::{ChangesRoom, ContentsRoom};
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
@@ -14,6 +14,7 @@ use rankfs_proto::{
     mark,
     ops::{Change, Outcome},
     session::{Proviso, Request},
+    seal::SealStep,
 };
 
 use super::Rank;
@@ -72,6 +73,7 @@ impl Rank {
             self.overtaken.give_way(&mut self.cx, no, &request.change)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
+            room = require(fits(&request.change, self.cx.db.room_for_changes()), Errno::NoSpace).and(room);
         }
 
         let mut edits = Edits::new();
@@ -140,6 +142,22 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
         }
         ContentsRoom::None => Ok(require(!write.is_bulky, Errno::Bulky)),
         ContentsRoom::Now | ContentsRoom::Soon => Ok(Ok(())),
+    }
+}
+
+/// A full store has room only for what deletes, replaces or ends with its session.
+fn fits(change: &Change, room: ChangesRoom) -> bool {
+    match change {
+        Change::Lock { .. } | Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => true,
+        Change::Unlink { .. }
+        | Change::Rmdir { .. }
+        | Change::Rename { .. }
+        | Change::SetAttr { .. }
+        | Change::SetXattr { value: None, .. }
+        | Change::Seal { step: SealStep::Remove(_) | SealStep::OpenForWriting, .. } => {
+            room != ChangesRoom::NoneBesideSnapshots
+        }
+        _ => room == ChangesRoom::Any,
     }
 }
 

@@ -38,6 +38,7 @@ impl Rank {
             waiting_for: self.waiting_for(),
             stuck: self.stuck_work(),
             set_aside: self.cx.quarantine.set_aside(),
+            lack_of_room: self.cx.db.lack_of_room(),
             counters,
             witnesses: self.witnesses().map(String::from).collect(),
             hot_subtrees: self.background.hottest().to_vec(),

@@ -389,6 +389,7 @@ impl Post {
         Some(RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            lack_of_room: None,
             witnesses: Vec::new(),
             hot_subtrees: Vec::new(),
             phase: Phase::Replay,

@@ -121,7 +121,9 @@ async fn revoke(dir: &Path, name: String) -> Result<()> {
             "{name} is revoked, but its Ceph key works until you remove or change that in Ceph ({error:#})"
         )),
     }?;
-    let remembered = async { revocations::remember(&config.pools().open_data()?, [name].into_iter()).await };
+    let remembered = async {
+        revocations::remember(&config.pools().with_reserve().open_data()?, [name].into_iter()).await
+    };
     let remembered = tokio::time::timeout(DATA_POOL_PATIENCE, remembered).await;
     remembered.unwrap_or_else(|_| Err(anyhow::anyhow!("the data pool has not answered"))).map(drop).map_err(
         |error| {

@@ -33,6 +33,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let credential = daemon::credential(dir, Role::Monitor)?;
     args.daemon.prepare_process();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
+    let pools = pools.with_reserve();
     let metadata = daemon::open_store(|| pools.open_metadata())?;
     let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);

@@ -48,6 +48,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         incarnation: rand::random(),
         address: args.advertise.unwrap_or(bound.to_string()),
     };
+    let pools = pools.with_reserve();
     let metadata = daemon::open_store(|| pools.open_metadata())?;
     let data = daemon::open_store(|| pools.open_data())?;
     tracing::info!("server {} listens on {bound}", id.name);

@@ -21,6 +21,8 @@ use crate::{Space, StoreError};
 const FORMAT: &str = "1";
 /// Names are spread over this many directories, so that millions of blocks leave each one small.
 const SHARDS: u32 = 256;
+const RESERVE_ONE_IN: u64 = 8;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 /// A draft this old was left by a crash. If its writer is alive after all, its write merely fails.
 const ABANDONED: Duration = Duration::from_secs(3600);
@@ -200,6 +202,12 @@ impl Folder {
 
     pub fn space(&self) -> io::Result<Space> {
         let disk = rustix::fs::statvfs(&self.root)?;
-        Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
+        let [size, available] = [disk.f_blocks, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
+        let reserve_bytes = (size / RESERVE_ONE_IN).min(MAX_RESERVE_BYTES);
+        Ok(Space {
+            total_bytes: size - reserve_bytes,
+            free_bytes: available.saturating_sub(reserve_bytes),
+            reserve_bytes,
+        })
     }
 }

@@ -26,7 +26,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use self::{folder::Folder, object::Tail};
-use crate::{Guard, Pending, PerProcess, SetupError, Space, Store, StoreError, on_threads_of, sleep};
+use crate::{
+    Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, on_threads_of, sleep,
+};
 
 /// How many journals' files stay open between appends.
 const MAX_TAILS: usize = 64;
@@ -46,6 +48,7 @@ pub struct LocalStore(Arc<Shared>);
 
 struct Shared {
     folder: Folder,
+    reserve: Reserve,
     /// An append takes its tail out of here, so two at once never write the same file.
     tails: Mutex<HashMap<String, Tail>>,
 }
@@ -53,13 +56,17 @@ struct Shared {
 impl LocalStore {
     /// Makes the directory if it is missing.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, SetupError> {
+        Self::open_with(dir, Reserve::Spared)
+    }
+
+    pub fn open_with(dir: impl AsRef<Path>, reserve: Reserve) -> Result<Self, SetupError> {
         let dir = dir.as_ref();
         let folder = Folder::open(dir).map_err(|error| {
             SetupError::Wrong(format!("cannot keep the object store in {}: {error}", dir.display()))
         })?;
         // By their first use, the process may be at its limit on threads.
         _ = (WORKERS.get(), DELETERS.get());
-        Ok(Self(Arc::new(Shared { folder, tails: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { folder, reserve, tails: Mutex::default() })))
     }
 
     fn run<T: Send + 'static>(
@@ -86,10 +93,30 @@ impl LocalStore {
 }
 
 impl Shared {
+    fn ensure_room(&self, bytes: usize) -> Result<(), StoreError> {
+        if self.reserve == Reserve::Used {
+            return Ok(());
+        }
+        // Some file systems do not tell their size.
+        let Space { total_bytes, free_bytes, .. } = self.folder.space()?;
+        if total_bytes == 0 || free_bytes > bytes as u64 { Ok(()) } else { Err(StoreError::Full) }
+    }
+
+    fn create(&self, name: &str, epoch: u64, data: &[u8]) -> Result<(), StoreError> {
+        self.ensure_room(data.len())?;
+        self.folder.create(name, epoch, data)?;
+        // Many writers may have counted on the same room.
+        if self.ensure_room(0) == Err(StoreError::Full) {
+            return self.folder.delete(name).and(Err(StoreError::Full));
+        }
+        Ok(())
+    }
+
     fn append(&self, name: &str, expected: Guard, data: &[u8]) -> Result<(), StoreError> {
         if data.is_empty() {
             return self.folder.object(name)?.expect(expected).map(drop);
         }
+        self.ensure_room(data.len())?;
         let kept = self.tails.lock().remove(name).filter(|tail| tail.guard() == expected);
         let tail = match kept {
             Some(tail) => tail.append(data)?,
@@ -119,7 +146,7 @@ impl Store for LocalStore {
     }
 
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
-        self.run(name, move |shared, name| shared.folder.create(name, epoch, &data))
+        self.run(name, move |shared, name| shared.create(name, epoch, &data))
     }
 
     fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
@@ -127,7 +154,10 @@ impl Store for LocalStore {
     }
 
     fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
-        self.run(name, move |shared, name| shared.folder.object(name)?.swap(expected, &data))
+        self.run(name, move |shared, name| {
+            shared.ensure_room(data.len())?;
+            shared.folder.object(name)?.swap(expected, &data)
+        })
     }
 
     fn seal(&self, name: &str, epoch: u64) -> Pending<()> {

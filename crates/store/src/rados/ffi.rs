@@ -20,6 +20,8 @@ pub const COMPARE_EQUAL: u8 = 1;
 pub const COMPARE_AT_LEAST: u8 = 4;
 /// On a full pool, fail if the write needs space, rather than wait.
 pub const FULL_TRY: c_int = 64;
+/// Write to a full pool, as Ceph's own metadata servers do, until an OSD reaches its fail-safe limit.
+pub const FULL_FORCE: c_int = 128;
 
 macro_rules! api {
     ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {

@@ -33,7 +33,7 @@ use self::{
     connection::Connection,
     pool::{Snapshot, Step},
 };
-use crate::{Guard, Pending, SetupError, Space, Store, StoreError, off_thread, sleep};
+use crate::{Guard, Pending, Reserve, SetupError, Space, Store, StoreError, off_thread, sleep};
 
 const EPOCH: &CStr = c"rankfs.epoch";
 const POSITION: &CStr = c"rankfs.position";
@@ -41,9 +41,12 @@ const POSITION: &CStr = c"rankfs.position";
 /// The buffer comes before the object's size is known. A larger object costs a second round trip.
 const FIRST_BUFFER_BYTES: usize = 16 << 20;
 
+/// About what Ceph's defaults leave between the full ratio and the fail-safe limit.
+const RESERVE_ONE_IN: u64 = 40;
+
 /// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
 #[derive(Clone, Copy)]
-pub struct RadosStore(&'static Connection);
+pub struct RadosStore(&'static Connection, Reserve);
 
 impl RadosStore {
     /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
@@ -63,14 +66,21 @@ impl RadosStore {
         if let Some(store) = open.get(&key) {
             return Ok(*store);
         }
-        let store = Self(Connection::open(login, pool)?);
+        let store = Self(Connection::open(login, pool)?, Reserve::Spared);
         open.insert(key, store);
         Ok(store)
     }
 
+    /// The reserve is what lies beyond Ceph's full ratio, or the pool's quota.
+    pub fn with(self, reserve: Reserve) -> Self {
+        Self(self.0, reserve)
+    }
+
     fn write(&self, name: &str, steps: Vec<Step>) -> Pending<()> {
-        let object = name.to_owned();
-        self.0.run(Some(name), |pool| async move { pool.write(&object, &steps).await.map_err(translate) })
+        let (object, reserve) = (name.to_owned(), self.1);
+        self.0.run(Some(name), move |pool| async move {
+            pool.write(&object, &steps, reserve).await.map_err(translate)
+        })
     }
 
     /// Does `change` and moves to `position`, if the guard is `expected`.
@@ -156,7 +166,8 @@ impl Store for RadosStore {
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
-        let removal = self.write(name, vec![Step::Remove]);
+        // Only such a write passes even the fail-safe limit.
+        let removal = self.with(Reserve::Spared).write(name, vec![Step::Remove]);
         Box::pin(async {
             match removal.await {
                 Err(StoreError::Missing) => Ok(()),
@@ -191,7 +202,8 @@ impl Store for RadosStore {
                         "Ceph has yet to measure the pool: is ceph-mgr running?".into(),
                     ));
                 }
-                Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")) })
+                let free_bytes = total_bytes.saturating_sub(figure("stored"));
+                Ok(Space { total_bytes, free_bytes, reserve_bytes: total_bytes.div_ceil(RESERVE_ONE_IN) })
             })
         })
     }

@@ -23,6 +23,7 @@ use super::{
     exit,
     ffi::{self, Api, Handle, check},
 };
+use crate::Reserve;
 
 /// Further operations wait their turn, without holding a thread.
 const MAX_IN_FLIGHT: usize = 2048;
@@ -103,20 +104,15 @@ impl Pool {
         }))
     }
 
-    pub async fn write(&self, object: &str, steps: &[Step]) -> io::Result<()> {
+    pub async fn write(&self, object: &str, steps: &[Step], reserve: Reserve) -> io::Result<()> {
+        let flags = if reserve == Reserve::Used { ffi::FULL_FORCE } else { ffi::FULL_TRY };
         let (api, object) = (self.cluster.api, CString::new(object)?);
         // SAFETY: librados copies what each step is given, and needs the operation only until it is sent.
         let start = move |completion, _| unsafe {
             let op = (api.create_write_op)();
             steps.iter().for_each(|step| step.add_to(api, op));
-            let code = (api.aio_write_op_operate)(
-                op,
-                self.io,
-                completion,
-                object.as_ptr(),
-                null_mut(),
-                ffi::FULL_TRY,
-            );
+            let code =
+                (api.aio_write_op_operate)(op, self.io, completion, object.as_ptr(), null_mut(), flags);
             (api.release_write_op)(op);
             code
         };
