@@ -149,7 +149,6 @@ def restore_hangs_after_erasing_the_pool(cluster, a, b):
 
 
 @case("F7")
-@expected_to_fail
 def expired_snapshot_shows_empty_directories(cluster, a, b):
     """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
     and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""
@@ -253,7 +252,6 @@ def backup_copies_a_damaged_ledger(cluster, a, b):
 
 
 @case("F8")
-@expected_to_fail
 def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
     """A tree is changed and sealed after a backup. One node's mount is forgotten when the backup is restored, and carries on with the restored
     cluster. It should then show the tree as it is, or fail."""

@@ -130,6 +130,31 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
     return way_out(cluster, a, b, lambda: ask(cluster, "df")["pools"][-1]["stats"]["max_avail"] >> 20)
 
 
+@case("E9")
+@on(small_disk("400m"))
+def full_store_beside_a_snapshot_survives_a_takeover(cluster, a, b):
+    """A job fills the store, most of which a snapshot keeps. `status` should warn before that, a create should fail and not wait, and a takeover, `rm`
+    and `snapshot remove` should still work."""
+    write_until_full(a / "old", 250)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    write_until_full(a / "more", 64), time.sleep(6)
+    warned = any("nearly full" in cause for cause in troubles(cluster))
+    write_until_full(a / "big")
+
+    def grow():
+        for n in range(100_000):
+            os.mkdir(b / f"d{n}"), os.setxattr(b / f"d{n}", "user.x", os.urandom(4000))
+
+    refused = took(lambda: (fails(grow) or 1 / 0), 60)[0]
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    removal = took(lambda: ((a / "old").unlink(), sync(a)), 60)
+    code, _ = command(cluster, "snapshot", "remove", "kept", timeout=30)
+    well, seen = way_out(cluster, a, b, lambda: shutil.disk_usage(cluster.disk).free >> 20)
+    return warned and refused and removal[0] and code == 0 and well, (
+        f"status {'warned' if warned else 'did not warn'}; creates {'fail' if refused else 'wait'}; after a takeover rm {removal[1]}, and `snapshot remove` gave {code}; {seen}"
+    )
+
+
 @case("E10")
 @on(small_disk("200m", "data"))
 def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
@@ -229,7 +254,6 @@ def unreadable(directory, count=3000):
 
 
 @case("F9")
-@expected_to_fail
 def snapshot_keeps_damage_that_was_mended(cluster, a, b):
     """A table that the present and a snapshot share is damaged, read through both, and restored. Both should be whole again within a minute."""
     fill_directory(cluster, a, 1)

@@ -29,6 +29,9 @@ pub enum Error {
     /// The rank gives this credential no session. Nothing was done.
     #[error("the rank refused the session: {0}")]
     Refused(String),
+    /// All that the client knows is of a file system that has been replaced. Nothing was done.
+    #[error("the file system has been restored from a backup: mount or connect again")]
+    Restored,
     /// The client has been closed. Nothing was done.
     #[error("the client is closed")]
     Closed,
@@ -43,7 +46,9 @@ impl Error {
         match self {
             Error::Errno(errno) => *errno,
             Error::Refused(_) => Errno::Denied,
-            Error::Lost(_) | Error::SessionEnded | Error::Closed | Error::Store(_) => Errno::Io,
+            Error::Lost(_) | Error::SessionEnded | Error::Restored | Error::Closed | Error::Store(_) => {
+                Errno::Io
+            }
         }
     }
 }

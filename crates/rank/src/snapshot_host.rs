@@ -6,14 +6,15 @@ use rankfs_proto::{BlockId, Errno, Ino, Resource, snapshot::SnapshotId};
 
 use crate::context::Context;
 
-/// Runs an operation that only reads. It is `Stale` once the snapshot has been removed.
+/// Runs an operation that only reads. Once the snapshot has been removed it fails with `Io`, since `Stale` would
+/// say that the file was not there.
 pub fn read_snapshot<T>(
     cx: &mut Context,
     id: SnapshotId,
     remote: &mut RemoteRows,
     operation: impl FnOnce(&mut View) -> Step<T>,
 ) -> Step<T> {
-    let mut host = SnapshotHost(cx.db.read_snapshot(id).ok_or(Errno::Stale)?);
+    let mut host = SnapshotHost(cx.db.read_snapshot(id).ok_or(Errno::Io)?);
     operation(&mut View::new((cx.id, &cx.map), cx.now.wall, &mut host, &mut cx.budget, remote))
 }
 

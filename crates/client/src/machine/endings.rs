@@ -83,14 +83,15 @@ impl ClientMachine {
     }
 
     /// No rank will serve us again and no monitor will say where they are, so all that waits must fail.
-    pub(super) fn on_revoked(&mut self) {
-        self.revoked = true;
-        let refusal = Error::Refused(REVOKED.to_owned());
+    pub(super) fn shut_out(&mut self, refusal: Error) {
+        self.shut_out = Some(refusal.clone());
+        self.sealed.clear();
+        let reason = if let Error::Refused(reason) = &refusal { reason.clone() } else { refusal.to_string() };
         self.monitors.close(&mut self.env);
         self.appeals.close(&mut self.env);
         self.fail_reads(&refusal);
         while let Some(&rank) = self.sessions.keys().next() {
-            self.end_session(rank, Ending::Refused(REVOKED.to_owned()), None);
+            self.end_session(rank, Ending::Refused(reason.clone()), None);
         }
         self.fail_resting(&refusal);
         self.goodbyes.give_up(&mut self.env);

@@ -119,8 +119,8 @@ pub struct ClientMachine {
     sealed: SealedCache,
     goodbyes: Goodbyes,
     life: Life,
-    /// The credential has been revoked, which is for good.
-    revoked: bool,
+    /// Why every call fails, for good: the credential has been revoked, or the file system restored.
+    shut_out: Option<Error>,
     unmapped: Vec<Unmapped>,
 }
 
@@ -147,7 +147,7 @@ impl ClientMachine {
             censuses: Censuses::default(),
             goodbyes: Goodbyes::default(),
             life: Life::Open,
-            revoked: false,
+            shut_out: None,
             unmapped: Vec::new(),
         }
     }
@@ -169,8 +169,8 @@ impl ClientMachine {
         match call {
             Call::Close { patience } => self.start_closing(ticket, patience),
             _ if !matches!(self.life, Life::Open) => self.env.finish(ticket, Err(Error::Closed)),
-            Call::Read { .. } | Call::Change { .. } if self.revoked => {
-                self.env.finish(ticket, Err(Error::Refused(REVOKED.to_owned())));
+            Call::Read { .. } | Call::Change { .. } if self.shut_out.is_some() => {
+                self.env.finish(ticket, Err(self.shut_out.clone().expect("it is shut out")));
             }
             Call::Change { .. } if self.env.config.snapshot.is_some() => {
                 self.env.finish(ticket, Err(Errno::ReadOnly.into()))
@@ -284,7 +284,7 @@ impl ClientMachine {
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.revoked
+        matches!(self.shut_out, Some(Error::Refused(_)))
     }
 
     /// The newest map seen. It has no ranks until a monitor has answered.
@@ -319,7 +319,7 @@ impl ClientMachine {
                     self.on_map(map);
                     self.review_unmapped();
                 }
-                Control::Revoked => self.on_revoked(),
+                Control::Revoked => self.shut_out(Error::Refused(REVOKED.to_owned())),
                 _ => {}
             },
             (Peer::Rank(rank), Message::ToClient(message)) => self.on_rank_message(rank, conn, message),
@@ -331,6 +331,10 @@ impl ClientMachine {
         let known = &self.routes.map;
         if map.version <= known.version && !known.ranks.is_empty() {
             return;
+        }
+        if known.generation().is_some_and(|ours| Some(ours) != map.generation()) {
+            tracing::error!("{}", Error::Restored);
+            return self.shut_out(Error::Restored);
         }
         self.routes.map = map;
         self.goodbyes.tick(&self.routes.map, &mut self.env);
@@ -428,7 +432,7 @@ impl ClientMachine {
             session.tick(&self.routes.map, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
-        if !self.revoked {
+        if self.shut_out.is_none() {
             self.review_waits();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let links = self.sessions.values().map(|session| (session.host, &session.link));

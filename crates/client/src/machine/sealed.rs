@@ -62,6 +62,11 @@ impl SealedCache {
         }
     }
 
+    /// It keeps nothing from now on.
+    pub fn clear(&mut self) {
+        *self = SealedCache::new(0);
+    }
+
     /// Takes note of a top that a read has shown.
     pub fn note(&mut self, value: &Value) {
         let (Value::Step(Step { entry: Entry { handle, .. }, core })

@@ -151,6 +151,7 @@ impl<L: Ledger> Database<L> {
         let awaited = self.rows.fetcher.waits.oldest().into_iter().chain(self.packs.cache.oldest_awaited());
         self.rows.tables.maintain(now, awaited.chain(self.snapshots.oldest_awaited()).min());
         self.snapshots.maintain(self.rows.tables.tick, self.tuning.cache_bytes);
+        self.snapshots.forget_damage(now, self.tuning.tidy_after);
         self.packs.cache.maintain(now, self.rows.tables.tick);
         // A piece can turn out to need no read, and then no job comes back to say so.
         let newly_warmed = (self.has_warmed() && !had_warmed).then_some(now);

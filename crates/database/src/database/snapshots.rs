@@ -1,6 +1,9 @@
 //! Taking, reading and removing the holder's [snapshots](crate::snapshot).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{Instant, mark, snapshot::SnapshotId};
 
@@ -40,6 +43,7 @@ pub struct SnapshotKeeper {
     open: BTreeMap<SnapshotId, Rows>,
     /// What readers of removed ones were waiting for.
     abandoned: Vec<ColdPiece>,
+    forget_damage_at: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +131,14 @@ impl SnapshotKeeper {
         self.open.values_mut().for_each(|rows| rows.tables.maintain_at(now, limit));
     }
 
+    /// The scrub reads only the present. So that readers find a table that has been put back, they try again now and then.
+    pub fn forget_damage(&mut self, now: Instant, every: Duration) {
+        if now >= self.forget_damage_at {
+            self.forget_damage_at = now + every;
+            self.open.values_mut().for_each(|rows| rows.fetcher.damage.retain(|_| false));
+        }
+    }
+
     pub fn fetched(&mut self, id: SnapshotId, fetched: Fetched) -> Fallible<()> {
         self.open.get_mut(&id).map_or(Ok(()), |rows| rows.fetcher.fetched(fetched, &mut rows.tables))
     }
@@ -140,10 +152,9 @@ impl<L: Ledger> Database<L> {
     }
 
     /// The snapshot will have all records up to the moment when it stops being [`SnapshotState::Wanted`], which is
-    /// at the next append unless a checkpoint is in the way. `id` must be above all earlier ones.
+    /// at the next append unless a checkpoint is in the way. A commit brings that about. `id` must be above all earlier ones.
     pub fn take_snapshot(&mut self, id: SnapshotId) {
         self.snapshots.wanted = Some(id);
-        self.commit([], []);
     }
 
     pub fn snapshot_state(&self, id: SnapshotId) -> SnapshotState {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rankfs_database::{Key, Loader, Tuning};
+use rankfs_database::{Key, Loader, SnapshotState, Tuning, Wanted};
 use rankfs_proto::Instant;
 use rankfs_store::Store;
 
@@ -154,4 +154,29 @@ fn a_small_table_that_is_lost_takes_no_rows_from_between_its_own() {
     world.check_scan(holder, &[5, 101], &[9], 7);
     assert_eq!(world.try_read(holder, |database| database.get(&[5, 100, 1]).map(drop)), None);
     assert_eq!(world.try_read(holder, |database| database.scan(&[5, 100, 1], &[6], |_, _| true)), None);
+}
+
+#[test]
+fn a_snapshot_can_be_read_again_once_its_tables_have_been_put_back() {
+    let mut world = abandoned(1);
+    let holder = world.cold_takeover();
+    world.database(holder).take_snapshot(1);
+    world.run_until(|world| world.database(holder).snapshot_state(1) == SnapshotState::Stored);
+    world.run(3000);
+    let failures = |world: &mut World| {
+        let fails = |key: &Key| {
+            let read =
+                world.try_read(holder, |it| it.read_snapshot(1).unwrap().get(key, Wanted::Whole).map(drop));
+            read.is_none()
+        };
+        (0..KEYS).map(key).filter(fails).count()
+    };
+    let names = world.objects("table");
+    let flip =
+        |world: &World| names.iter().for_each(|name| world.store.tamper(name, |it| it[20] ^= 1).unwrap());
+    flip(&world);
+    assert!(failures(&mut world) > 0);
+    flip(&world);
+    world.run(3000);
+    assert_eq!(failures(&mut world), 0);
 }

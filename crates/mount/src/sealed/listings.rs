@@ -26,6 +26,7 @@ pub struct SealedListing {
 
 impl Call {
     pub async fn opendir_sealed(self, node: Arc<SealedNode>) -> Result<MayList> {
+        node.tree.check_not_lost()?;
         self.mount.client.may(&self.caller, READ, &node.attr.core).map(|()| MayList)
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_client::{Client, Held};
+use rankfs_client::{Client, Error as ClientError, Held};
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -139,10 +139,10 @@ impl Shared {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
             let Some(tree) = tree.upgrade() else { break };
-            match self.client.core(&Caller::root(), top).await.map_err(Errno::from) {
+            match self.client.core(&Caller::root(), top).await {
                 Ok(core) if core.seal == Seal::Removed && !is_own_mount => {}
                 Ok(core) if core.seal.is_top() => continue,
-                Ok(_) | Err(Errno::Stale) => tree.note_lost(),
+                Ok(_) | Err(ClientError::Errno(Errno::Stale) | ClientError::Restored) => tree.note_lost(),
                 // A confined credential cannot see a tree that has left its path, but the census has named it.
                 Err(_) if tree.is_removed() && !is_own_mount => {}
                 Err(_) => continue,

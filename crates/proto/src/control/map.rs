@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, RankId};
+use crate::{Epoch, RankId, ids::Generation};
 
 /// One run of a server process. A restarted server is a stranger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +61,11 @@ pub struct RankMap {
 }
 
 impl RankMap {
+    /// None if it has no ranks yet.
+    pub fn generation(&self) -> Option<Generation> {
+        self.ranks.first().map(|slot| Generation::of(slot.epoch))
+    }
+
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
         let RankMap { version, ref ranks, ref standbys, balancer, revoked: _ } = *self;

@@ -10,7 +10,6 @@ use rankfs_proto::{
     control::{
         Duty, Orders, Phase, RankCounters, RankMap, RankStatus, Reached, Release, Seat, ServerId, Service,
     },
-    ids::Generation,
     machine::{Effect, Event, Machine},
     mark,
     token::ClusterKey,
@@ -95,8 +94,7 @@ impl Post {
 
     pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
         // A restore has replaced all that this server has read, or holds.
-        let generation = |map: &RankMap| map.ranks.first().map(|slot| Generation::of(slot.epoch));
-        if generation(&orders.map) > generation(&self.map) {
+        if orders.map.generation() > self.map.generation() {
             self.leave(out);
             self.reached = None;
         }

@@ -164,6 +164,7 @@ impl Part {
             }
             (Stage::EndingTransactions, _) if !has_transactions => {
                 cx.db.take_snapshot(self.id);
+                cx.db.commit([], []);
                 (Stage::Cutting, None)
             }
             (Stage::Cutting | Stage::Storing, SnapshotState::Absent) => {

@@ -92,7 +92,7 @@ impl Transactions {
             None => operate((cx, coherence, &self.locks), Actor::Rank, remote, operation).0?,
             Some(snapshot) => match read_snapshot(cx, snapshot, remote, operation) {
                 // The peer asks again, until it too hears that the snapshot is gone.
-                Err(Stop::Fail(Errno::Stale)) => {
+                Err(Stop::Fail(Errno::Io)) => {
                     (PeerMessage::Rows { id: read.id, values: Vec::new(), ancestors: Vec::new() }, 0)
                 }
                 found => found?,

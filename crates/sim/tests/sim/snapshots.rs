@@ -240,5 +240,5 @@ fn a_confined_credential_sees_its_path_as_it_was_and_its_tokens_do_not_cross_ove
 
     snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshot));
     scene.run_for(seconds(1));
-    assert_eq!(scene.by(past).read(extents(left)), Err(Errno::Stale.into()));
+    assert_eq!(scene.by(past).read(extents(left)), Err(Errno::Io.into()));
 }

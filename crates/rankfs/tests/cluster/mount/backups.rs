@@ -239,3 +239,19 @@ fn backups_go_on_when_there_is_room_for_no_other_snapshot() {
     );
     mounts.cluster.refuses("snapshot create another", "there are 64 snapshots already");
 }
+
+#[test]
+fn a_mount_that_outlives_a_restore_shows_nothing_of_a_seal_that_was_undone() {
+    let mounts = Mounts::start();
+    mounts.sh("mkdir a/env; $RANKFS backup copy; touch a/env/undone; $RANKFS seal /env; ls -l b/env");
+    mounts.runtime.block_on(mounts.cluster.kill_all());
+    mounts.sh("$RANKFS restore copy");
+    mounts.start_missing();
+    eventually("the old mount fails", || {
+        mounts
+            .sh("ls b/env 2>&1 || true; stat b/env/undone 2>&1 || true")
+            .matches("Input/output error")
+            .count()
+            == 2
+    });
+}

@@ -1,0 +1,22 @@
+# E9. One job fills the store, and then nothing can be deleted
+
+State: mended
+
+**How it showed.** A job wrote until the store was full. Then `rm`, and even a new client's `ls`, hung on both stores.
+
+**Cause.** A session and a removal must be journaled, and nothing was kept for that.
+
+**Mend.** The store has a reserve, which only servers, monitors and a restore may write to. On Ceph that is what lies beyond the
+full ratio or the quota, as for Ceph's own metadata servers. The local store calls itself full with an eighth of its disk left, or
+1 GiB. Each rank asks both pools for their room every 2 s and as its journal grows. With none left it answers ENOSPC to whatever
+adds something, and goes on with sessions, locks, removals, renames and truncations. `status` warns with `store_full` at a tenth
+left.
+
+**Test.** `a_full_store_is_reported_takes_nothing_new_and_has_room_again_after_a_few_deletions_and_a_takeover` in
+`crates/database/tests/database/full.rs`, and the cases `full_disk_cannot_be_emptied`, `full_ceph_cannot_be_emptied` and
+`full_store_beside_a_snapshot_survives_a_takeover`.
+
+**Cost.** The local store holds that much less. Servers can pass a Ceph quota by their journals and a step of compaction. On a
+full metadata pool a create now fails where it waited. Each rank sends Ceph's monitors a `df` a second. The rank's status has a
+new field. There is still no way out but more space if something other than rankfs uses the reserve up, or an OSD reaches Ceph's
+fail-safe limit.

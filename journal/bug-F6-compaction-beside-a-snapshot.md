@@ -1,0 +1,20 @@
+# F6. Beside one backup, compaction fills a store that was two thirds full
+
+State: mended
+
+**How it showed.** After a backup, one file in five was deleted. The store went from 60% to full, and then `snapshot remove` hung
+too.
+
+**Cause.** The fuller the store, the more eagerly a rank rewrote its tables, though a snapshot kept the old ones.
+
+**Mend.** When room is scarce, a layer of which snapshots keep much is not merged, and a compaction that has one stops where it
+is. Newer layers still are, and so are the newest four if there come to be over 24. Packs are not copied beside a snapshot in a
+short pool. In a full store, deletions beside a snapshot only add to the tables, so they get ENOSPC once they have used a
+thirty-second of the [reserve](bug-E9-full-store-cannot-be-emptied.md). Removing the snapshot still works.
+
+**Test.** `compaction_does_not_fill_the_store_with_what_a_snapshot_has_already` and
+`deletions_beside_a_snapshot_stop_before_they_have_used_the_reserve_up` in `crates/database/tests/database/full.rs`, and the case
+`compaction_beside_a_snapshot_fills_the_store_for_good`.
+
+**Cost.** On such a store there are more layers and dead rows, so cold reads are slower. Not measured. A takeover starts that
+thirty-second afresh.

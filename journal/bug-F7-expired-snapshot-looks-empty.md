@@ -1,0 +1,16 @@
+# F7. A mounted snapshot that expires lists directories as empty
+
+State: mended
+
+**How it showed.** After the schedule removed a mounted snapshot, its directories were listed as empty with no error, and its
+files gave ENOENT.
+
+**Cause.** The rank answered `Stale`, which means that one file is gone, and which the mount and the C library's `readdir` treat
+so.
+
+**Mend.** The rank answers EIO.
+
+**Test.** The last check of the test of confined credentials in `crates/sim/tests/sim/snapshots.rs`, which demanded `Stale`
+before, and the case `expired_snapshot_shows_empty_directories`.
+
+**Cost.** None.
