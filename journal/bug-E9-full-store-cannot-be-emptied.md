@@ -9,7 +9,7 @@ State: mended
 **Mend.** The store has a reserve, which only servers, monitors and a restore may write to. On Ceph that is what lies beyond the
 full ratio or the quota, as for Ceph's own metadata servers. The local store calls itself full with an eighth of its disk left, or
 1 GiB. Each rank asks both pools for their room every 2 s and as its journal grows. With none left it answers ENOSPC to whatever
-adds something, and goes on with sessions, locks, removals, renames and truncations. `status` warns with `store_full` at a tenth
+adds something, and goes on with sessions, locks, removals, renames and truncations. For a while it also commits blocks that are stored already. `status` warns with `store_full` at a tenth
 left.
 
 **Test.** `a_full_store_is_reported_takes_nothing_new_and_has_room_again_after_a_few_deletions_and_a_takeover` in

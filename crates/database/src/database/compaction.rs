@@ -184,6 +184,10 @@ impl<L: Ledger> Database<L> {
         let compaction = compaction.expect("it was running");
         compaction.output = None;
         let mut stepped = result?;
+        if self.has_snapshots() {
+            // The step may have freed nothing.
+            self.space.ask_again();
+        }
         let packs = std::mem::take(&mut stepped.built.packs);
         compaction.budget = stepped.built.budget;
         self.rows.sample.dropped(stepped.dropped);

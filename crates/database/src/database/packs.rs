@@ -197,7 +197,11 @@ impl<L: Ledger> Database<L> {
     /// For the job with this id.
     pub(super) fn packer(&self, id: Id) -> Option<Packer> {
         let Packs { store, head_length, catalog, .. } = &self.packs;
-        let tuning = Tuning { pack_bytes: catalog.pack_bytes(&self.tuning), ..self.tuning.clone() };
+        // The data pool's reserve is only for copying what is alive out of other packs.
+        let min_packed_bytes =
+            if self.would_fill_the_data_pool() { usize::MAX } else { self.tuning.min_packed_bytes };
+        let tuning =
+            Tuning { pack_bytes: catalog.pack_bytes(&self.tuning), min_packed_bytes, ..self.tuning.clone() };
         let new = || Packer::new(store.clone(), self.objects.clone(), id, *head_length, tuning);
         self.packs.may_write().then(new)
     }

@@ -32,9 +32,11 @@ pub enum Pool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChangesRoom {
     Any,
-    /// It is full, so only those that add nothing.
+    /// It is full. There is room for those that add nothing, and for those that name blocks which are stored already.
+    Little,
+    /// Those have used up this rank's share of the reserve, so only the ones that add nothing.
     NoGrowth,
-    /// Beside a snapshot even deletions add to the tables, and they have used up this rank's share of the reserve.
+    /// The same beside a snapshot, where even deletions add to the tables.
     NoneBesideSnapshots,
 }
 
@@ -83,6 +85,10 @@ impl SpaceWatch {
         self.room == Room::Ample
     }
 
+    pub fn ask_again(&mut self) {
+        (self.metadata.asked, self.data.asked) = (None, None);
+    }
+
     pub fn is_critical(&self) -> bool {
         self.room == Room::Critical
     }
@@ -94,10 +100,10 @@ impl<L: Ledger> Database<L> {
             return ChangesRoom::Any;
         };
         let growth = self.rows.tables.stored_bytes().saturating_sub(before);
-        if self.has_snapshots() && growth > space.reserve_bytes / SHARE_OF_RESERVE_ONE_IN {
-            ChangesRoom::NoneBesideSnapshots
-        } else {
-            ChangesRoom::NoGrowth
+        match self.has_snapshots() {
+            _ if growth <= space.reserve_bytes / SHARE_OF_RESERVE_ONE_IN => ChangesRoom::Little,
+            false => ChangesRoom::NoGrowth,
+            true => ChangesRoom::NoneBesideSnapshots,
         }
     }
 

@@ -37,7 +37,7 @@ fn a_full_store_is_reported_takes_nothing_new_and_has_room_again_after_a_few_del
     world.run_until(|world| world.database(holder).lack_of_room().is_some());
     assert_eq!(world.database(holder).room_for_changes(), ChangesRoom::Any);
     world.store.set_capacity(world.store.used_bytes() + RESERVE - 50_000);
-    world.run_until(|world| world.database(holder).room_for_changes() == ChangesRoom::NoGrowth);
+    world.run_until(|world| world.database(holder).room_for_changes() == ChangesRoom::Little);
     world.kill(holder);
     let holder = world.cold_takeover();
     (0..200).for_each(|number| put(&mut world, holder, number, false));
@@ -68,9 +68,9 @@ fn deletions_beside_a_snapshot_stop_before_they_have_used_the_reserve_up() {
     world.run(2000);
     world.store.set_reserve(RESERVE);
     world.store.set_capacity(world.store.used_bytes() + RESERVE - 70_000);
-    world.run_until(|world| world.database(holder).room_for_changes() == ChangesRoom::NoGrowth);
+    world.run_until(|world| world.database(holder).room_for_changes() == ChangesRoom::Little);
     for number in 0..100_000 {
-        if world.database(holder).room_for_changes() == ChangesRoom::NoGrowth {
+        if world.database(holder).room_for_changes() == ChangesRoom::Little {
             put(&mut world, holder, number, false);
         }
     }
@@ -101,5 +101,17 @@ fn a_few_deleted_small_files_make_room_in_a_full_data_pool_though_no_pack_is_emp
     let before = world.data.used_bytes();
     (0..200).step_by(2).for_each(|number| put(&mut world, holder, number, false));
     world.run_until(|world| world.data.used_bytes() < before - 60 * FILE_BYTES as u64);
+    world.check_everything(holder);
+}
+
+#[test]
+fn new_contents_stay_out_of_the_reserve_of_a_full_data_pool() {
+    let (mut world, holder) = with_files(1, 100);
+    leave_free(&world.data, 0);
+    world.run_until(|world| world.database(holder).room_for_contents(true) == ContentsRoom::None);
+    let before = world.data.used_bytes();
+    (100..400).for_each(|number| put(&mut world, holder, number, true));
+    world.run(4000);
+    assert!(world.data.used_bytes() <= before);
     world.check_everything(holder);
 }

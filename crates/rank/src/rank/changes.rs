@@ -13,8 +13,8 @@ use rankfs_proto::{
     content::inline_bytes,
     mark,
     ops::{Change, Outcome},
-    session::{Proviso, Request},
     seal::SealStep,
+    session::{Proviso, Request},
 };
 
 use super::Rank;
@@ -145,7 +145,7 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
     }
 }
 
-/// A full store has room only for what deletes, replaces or ends with its session.
+/// A full store has room only for what deletes, replaces, ends with its session or is stored already.
 fn fits(change: &Change, room: ChangesRoom) -> bool {
     match change {
         Change::Lock { .. } | Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => true,
@@ -157,6 +157,7 @@ fn fits(change: &Change, room: ChangesRoom) -> bool {
         | Change::Seal { step: SealStep::Remove(_) | SealStep::OpenForWriting, .. } => {
             room != ChangesRoom::NoneBesideSnapshots
         }
+        Change::Write { write, .. } if room == ChangesRoom::Little => inline_bytes(&write.extents) == 0,
         _ => room == ChangesRoom::Any,
     }
 }
