@@ -184,10 +184,6 @@ impl<L: Ledger> Database<L> {
         let compaction = compaction.expect("it was running");
         compaction.output = None;
         let mut stepped = result?;
-        if self.has_snapshots() {
-            // The step may have freed nothing.
-            self.space.ask_again();
-        }
         let packs = std::mem::take(&mut stepped.built.packs);
         compaction.budget = stepped.built.budget;
         self.rows.sample.dropped(stepped.dropped);
@@ -195,6 +191,10 @@ impl<L: Ledger> Database<L> {
         self.let_go_of(used_up.iter().flat_map(|table| table.stored.objects()));
         self.rows.trash.put(used_up);
         self.install_packs(packs);
+        if self.has_snapshots() {
+            // The step may have freed nothing.
+            self.space.ask_again();
+        }
         Ok(())
     }
 }
