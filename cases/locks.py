@@ -245,8 +245,7 @@ def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
     sound = extent.stat().st_size
     fcntl.flock(kept, fcntl.LOCK_EX), fcntl.flock(dropped, fcntl.LOCK_UN), os.close(dropped)
     kill_servers(cluster), os.truncate(extent, sound + 5)
-    if cluster.run("journal", "abandon-tail", 0, "--lose-safe-changes").returncode:
-        return True, "the tail was not abandoned"
+    cluster.run("journal", "abandon-tail", 0, "--lose-safe-changes", "--any-length").check_returncode()
     cluster.run("up", timeout=60).check_returncode(), time.sleep(5)
 
     def look():

@@ -344,9 +344,8 @@ def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
     sound = extent.stat().st_size
     (a / "old").write_bytes(os.urandom(MIB)), sync(a / "old"), stop_daemons(cluster)
     os.truncate(extent, sound + 5)
-    code, answer = command(cluster, "journal", "abandon-tail", 0, "--lose-safe-changes")
-    if code:
-        return True, answer
+    code, answer = command(cluster, "journal", "abandon-tail", 0, "--lose-safe-changes", "--any-length")
+    assert code == 0, answer
     start_daemons(cluster)
     [cluster.run("client", "evict", it) for it in re.findall(r"\b[0-9a-f]{16}\b", cluster.run("client", "list").stdout)]
     c = cluster.mount("c")
@@ -483,3 +482,54 @@ def every_object_comes_back_by_rados_put(cluster, a, b):
     c = cluster.mount("c")
     well, seen = took(lambda: ((c / "p/late").read_bytes(), (c / "p/new").touch(), sync(c / "p"), checkpoint(cluster), cold_holder(cluster, 1), (c / "p/new").stat()), 120)
     return well and command(cluster, "journal", "verify")[0] == 0, f"reading, writing and another takeover {seen}; status: {troubles(cluster)}"
+
+
+def save_objects(cluster, pattern):
+    """Returns what puts the copies in the place of those objects of the local store."""
+    paths, copy = lambda: list((cluster.folder / "cluster/store/metadata").glob(f"*/{pattern}")), cluster.folder / "saved"
+    copy.mkdir()
+    subprocess.run(["cp", "-a", "--parents", *(path.relative_to(cluster.folder) for path in paths()), copy], cwd=cluster.folder, check=True)
+    return lambda: (subprocess.run(["rm", "-r", *paths()], check=True), subprocess.run(["cp", "-a", copy / "cluster", cluster.folder], check=True))
+
+
+@case("E2")
+@expected_to_fail
+def older_segment_after_every_daemon_has_died(cluster, a, b):
+    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file."""
+    holder = cluster.status()["ranks"][0]["pid"]
+    os.kill(holder, signal.SIGSTOP)
+    put_back = save_objects(cluster, "rank.0.journal.*")
+    os.kill(holder, signal.SIGCONT)
+    (a / "late").mkdir(), sync(a)
+    stop_daemons(cluster), put_back(), start_daemons(cluster), time.sleep(3)
+    if cluster.status()["ranks"][0]["damage"]:
+        return True, "the loss was noticed"
+    listing = command(cluster, "fs", "ls", "/", timeout=70)[1]
+    return "late" in listing, f"`ls /` gives '{listing}'; status: {says(cluster)}"
+
+
+@case("E15")
+@expected_to_fail
+def larger_table_takes_the_files_between_its_own(cluster, a, b):
+    """The table of a checkpoint that changed every tenth file is lost. The others, which have no row in it, should be served."""
+    fill_directory(cluster, a, 0), checkpoint(cluster)
+    older = set(objects(cluster, "rank.0.table.*"))
+    [(a / f"p/{n:05}").chmod(0o600) for n in range(0, 3000, 10)], sync(a / "p"), checkpoint(cluster)
+    [lose(table) for table in set(objects(cluster, "rank.0.table.*")) - older], cold_holder(cluster, 0)
+    lost = [n for n in unreadable(b / "p") if n % 10]
+    return not lost, f"{len(lost)} of the 2700 files that were not in it give EIO"
+
+
+@case("E19")
+@expected_to_fail
+def older_rank_map_after_every_daemon_has_stopped(cluster, a, b):
+    """A rank is added. While all daemons are down, the rank map is replaced by a copy from before that. The monitors should say so, or the rank's files be there."""
+    put_back = save_objects(cluster, "rank-map*")
+    cluster.run("rank", "add").check_returncode()
+    (a / "p").mkdir(), (a / "p/f").write_bytes(b"safe"), cluster.run("pin", "/p", 2).check_returncode(), sync(a / "p/f")
+    [subprocess.run(["umount", path]) for path in cluster.mounts], time.sleep(1), stop_daemons(cluster), put_back()
+    if not start_daemons(cluster):
+        return True, "the cluster does not serve"
+    time.sleep(3)
+    health, (code, listing) = says(cluster), command(cluster, "fs", "ls", "/p")
+    return health != "healthy" or listing == "f", f"status: {health}; `ls /p`, which is on rank 2, exits with {code} and gives '{listing}'"

@@ -13,6 +13,7 @@ serves listings too. A larger table that is lost still takes the sound rows that
 more takes its whole range. Those give EIO until it is restored, and never a wrong answer.
 
 **Test.** `a_small_table_that_is_lost_takes_no_rows_from_between_its_own` in `crates/database/tests/database/damaged_tables.rs`.
+The case `larger_table_takes_the_files_between_its_own` shows what is left, and is expected to fail.
 
 **Cost.** Up to 128 keys in the manifest for each small table, and a comparison for each row that is written to a table. Not
 measured.

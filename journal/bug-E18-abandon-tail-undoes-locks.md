@@ -12,5 +12,6 @@ then had too.
 are told.
 
 **Test.** `after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again` in `crates/sim/tests/sim/lost_history.rs`.
+The case now passes `--any-length`, and fails if the tail is not abandoned. Otherwise it would pass by the refusal of E7 alone.
 
 **Cost.** Every client of the rank loses its locks there, and its changes that were not yet safe.

@@ -16,5 +16,6 @@ Clients know better, but one that could stop a rank by its word could stop it at
 
 **Test.** `a_holder_that_stops_leaves_word_in_the_manifest` and `the_monitors_remember_how_far_dead_servers_had_come` in
 `crates/sim/tests/sim/lost_history.rs`.
+The case `older_segment_after_every_daemon_has_died` shows what is left, and is expected to fail.
 
 **Cost.** One write of the manifest in each planned handover, beside the last append. Not measured.

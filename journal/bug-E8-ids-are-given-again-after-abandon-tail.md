@@ -13,5 +13,6 @@ duty to its successor.
 
 **Test.** `after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again` in `crates/sim/tests/sim/lost_history.rs`,
 and `an_abandoned_tail_is_remembered_until_a_record_follows_it` in `crates/database/tests/database/damage.rs`.
+The case now passes `--any-length`, and fails if the tail is not abandoned. Otherwise it would pass by the refusal of E7 alone.
 
 **Cost.** One byte in each frame. Blocks that sessions had reserved, or stored under lost ids, are never freed.
