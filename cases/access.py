@@ -384,7 +384,6 @@ def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
 
 
 @case("H7")
-@expected_to_fail
 def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
     """A user runs root's program of mode 0711, and reads its memory through /proc. On a local disk that is refused."""
     code = program(cluster, '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }')
@@ -457,7 +456,6 @@ def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
 
 
 @case("H7")
-@expected_to_fail
 def a_stranger_watches_a_closed_directory(cluster, a, b):
     """A user asks inotify to watch another's directory of mode 0700. That should be refused, or show no names."""
     def watch(path):
@@ -477,7 +475,6 @@ def a_stranger_watches_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
-@expected_to_fail
 def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
     """A user's working directory is top/data/closed/given, where `top` and `closed` have mode 0700. It reads ../../results,
     and makes a file beside that. Both should be refused."""
@@ -495,7 +492,6 @@ def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
-@expected_to_fail
 def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
     """Root reads commands from a named pipe of mode 0644, as `mkfifo` makes it. Another user opens it for writing through
     /proc/self/fd. That should be refused, or reach nobody."""

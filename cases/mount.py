@@ -241,7 +241,6 @@ def direct_follower_of_a_log_reads_zeros(cluster, a, b):
 
 
 @case("C3")
-@expected_to_fail
 def seekdir_skips_names(cluster, a, b):
     """A program notes its place after 100 of 20,000 names, reads to the end, removes those 100, and goes back with seekdir. It must get all the others."""
     (a / "d").mkdir()
@@ -303,7 +302,6 @@ def ends_within(seconds, work):
 
 
 @case("C18")
-@expected_to_fail
 def library_readdir_hangs_in_a_child(cluster, a, b):
     """A program forks while it lists a directory of 3,000 names. In the child, rankfs_readdir must fail with -ENOTCONN, as rankfs.h says."""
     (a / "d").mkdir()
@@ -316,7 +314,6 @@ def library_readdir_hangs_in_a_child(cluster, a, b):
 
 
 @case("C19")
-@expected_to_fail
 def library_open_spins_in_a_removed_directory(cluster, a, b):
     """Another client removes the library's working directory. 15 s later, making a file there must give -ENOENT, and opening "." must return."""
     (a / "d").mkdir()
@@ -370,7 +367,6 @@ int main(int count, char **words) {
 
 
 @case("C10")
-@expected_to_fail
 def library_stat_misses_its_own_write(cluster, a, b):
     """One thread adds a byte to a file and closes it. Another calls rankfs_stat, and is held up for 3 ms now and then, as on a busy node.
     The size must include each write that had returned before the call. Needs cc."""
@@ -381,7 +377,6 @@ def library_stat_misses_its_own_write(cluster, a, b):
 
 
 @case("C11")
-@expected_to_fail
 def library_close_takes_a_later_capability(cluster, a, b):
     """Through the library, a program is written, given a capability, and closed, as an installer does. It must keep the capability."""
     (library, fs), capability = connect(cluster), bytes.fromhex("0100000200200000" + "00" * 12)

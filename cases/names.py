@@ -134,7 +134,6 @@ def living_directory_is_dead_on_one_mount(cluster, a, b):
 
 
 @case("C6")
-@expected_to_fail
 def getcwd_fails_after_a_rename_on_its_own_node(cluster, a, b):
     """A process's working directory is renamed on the same mount, while another process looks for the old name. getcwd must give the new path."""
     (a / "0").mkdir(), os.chdir(a / "0")
@@ -176,7 +175,6 @@ def open_with_o_creat_finds_nothing(cluster, a, b):
 
 
 @case("C5")
-@expected_to_fail
 def library_open_with_o_creat_finds_nothing(cluster, a, b):
     """The same, with the opens made through the C library."""
     (a / "target").touch()
@@ -216,7 +214,6 @@ def directory_lock_fails_on_its_own_mount(cluster, a, b):
 
 
 @case("C9")
-@expected_to_fail
 def interrupt_in_a_debugger_fails_a_change_that_happens(cluster, a, b):
     """A program runs under a debugger. Ctrl-C comes while its mkdir waits for a slow holder, and the debugger lets it go on without the signal,
     as gdb does. The program was never killed, so its mkdir must succeed, or else succeed when it is repeated."""

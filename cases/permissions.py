@@ -6,7 +6,6 @@ from rig import *
 
 
 @case("H8")
-@expected_to_fail
 def kernel_judges_by_the_old_mode(cluster, a, b):
     """Another node opens up a file that this one is writing. Straight after that, a stranger here may read it."""
     a = mount_with(cluster, "checked", "default_permissions")
@@ -38,7 +37,6 @@ def kernel_judges_by_the_old_mode(cluster, a, b):
 
 
 @case("H9")
-@expected_to_fail
 @on(lambda _: ["--ranks", 2, "--standbys", 0])
 def kernels_checks_wait_for_rank_0(cluster, a, b):
     """A job on rank 1 goes on while rank 0 is down. A `stat` of a directory on rank 0 may wait, but is never out of date."""
@@ -64,3 +62,14 @@ def kernels_checks_wait_for_rank_0(cluster, a, b):
         os.kill(holder, signal.SIGCONT)
     looker.join(30)
     return went_on and seen == [true], f"the job {'went on' if went_on else 'still waited after 5 s'}; the stat was {'right' if seen == [true] else 'wrong, or hung'}"
+
+
+@case("C30")
+@expected_to_fail
+def access_allows_what_an_open_refuses(cluster, a, b):
+    """Nobody may write to a sealed file, so access(W_OK) should say no, as it does for an immutable file on a local disk."""
+    (a / "tree").mkdir(), (a / "tree/file").touch()
+    cluster.run("seal", "/tree").check_returncode()
+    assert fails(os.open, a / "tree/file", os.O_WRONLY)
+    said = os.access(a / "tree/file", os.W_OK)
+    return not said, f"access said {'yes' if said else 'no'}, and the open was refused"

@@ -8,7 +8,7 @@ State: mended
 
 **Mend.** `mount/src/kernel/lookups.rs` remembers each thread's last look-ups. If a thread finds an inode that it has just found at another name, with no other request in between, it gets a stand-in, unless the file really has both names. The kernel then sends the rename, and the rank decides. ESTALE would not do, since the kernel walks again only once and the race can recur. The table no longer lets two threads share a slot.
 
-**Test.** The cases `two_nodes_claim_one_task`, `two_mounts_both_win_one_rename` and `exchange_does_nothing`, and the tests in `lookups.rs`.
+**Test.** The cases `two_nodes_claim_one_task`, `two_mounts_both_win_one_rename` and `exchange_does_nothing`, and the tests in `lookups.rs`. `rankfs chaos` used to keep mounts to `RENAME_NOREPLACE` on shared names because of this, and now races every kind of rename.
 
 **Cost.** One more table look-up for each GETATTR and OPEN; not measured.
 

@@ -35,18 +35,18 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
     Ok(SetAttr { size, opened, ..SetAttr::default() })
 }
 
+async fn stat(fs: Fs<'_>, path: Text, follow: bool) -> Result<Attr> {
+    Ok(connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?)
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_stat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
-    status(async {
-        fill_stat(out, connected(fs)?.files.with_own_writes(paths(fs)?.stat(path.bytes()?).await?).await)
-    })
+    status(async { fill_stat(out, stat(fs, path, true).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_lstat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
-    status(async {
-        fill_stat(out, connected(fs)?.files.with_own_writes(paths(fs)?.lstat(path.bytes()?).await?).await)
-    })
+    status(async { fill_stat(out, stat(fs, path, false).await?) })
 }
 
 async fn setattr(fs: Fs<'_>, path: Text, set: SetAttr) -> Result<Attr> {
@@ -99,7 +99,7 @@ extern "C" fn rankfs_getxattr(fs: Fs, path: Text, name: Text, value: Output, siz
     count(async {
         let paths = paths(fs)?;
         let node = paths.resolve(path.bytes()?, true).await?.handle;
-        fill_whole(value, size, &paths.client().getxattr(paths.caller(), node, name.bytes()?).await?)
+        fill_whole(value, size, &connected(fs)?.files.getxattr(paths.caller(), node, name.bytes()?).await?)
     })
 }
 
@@ -108,7 +108,7 @@ extern "C" fn rankfs_listxattr(fs: Fs, path: Text, list: Output, size: usize) ->
     count(async {
         let paths = paths(fs)?;
         let node = paths.resolve(path.bytes()?, true).await?.handle;
-        let names = paths.client().listxattrs(paths.caller(), node).await?;
+        let names = connected(fs)?.files.listxattrs(paths.caller(), node).await?;
         fill_whole(list, size, &names.iter().flat_map(|name| [name, &b"\0"[..]].concat()).collect::<Vec<_>>())
     })
 }
@@ -116,8 +116,7 @@ extern "C" fn rankfs_listxattr(fs: Fs, path: Text, list: Output, size: usize) ->
 async fn setxattr(fs: Fs<'_>, path: Text, name: Text, value: Option<&[u8]>, mode: XattrMode) -> Result<()> {
     let (paths, value) = (paths(fs)?, value.map(|value| value.to_vec().into()));
     let node = paths.resolve(path.bytes()?, true).await?.handle;
-    paths.client().setxattr(paths.caller(), node, name.bytes()?, value, mode).await?;
-    Ok(())
+    Ok(connected(fs)?.files.setxattr(paths.caller(), node, name.bytes()?, value, mode).await?)
 }
 
 #[unsafe(no_mangle)]

@@ -34,7 +34,12 @@ pub type Fs<'a> = Option<&'a Rankfs>;
 
 /// A client that this process may use.
 pub fn connected<'a>(fs: Fs<'a>) -> Result<&'a Rankfs> {
-    Some(given(fs)?).filter(|fs| fs.process == std::process::id()).ok_or(Failure(libc::ENOTCONN))
+    given(fs).and_then(|fs| check_process(fs.process).map(|()| fs))
+}
+
+/// Fails in a child of the process that connected.
+pub fn check_process(process: u32) -> Result<()> {
+    if process == std::process::id() { Ok(()) } else { Err(Failure(libc::ENOTCONN)) }
 }
 
 pub fn paths(fs: Fs) -> Result<Paths> {

@@ -4,7 +4,7 @@ use rankfs_client::file::Directory;
 use rankfs_proto::name::MAX_NAME;
 
 use crate::{
-    client::{Fs, paths},
+    client::{Fs, check_process, paths},
     count,
     pointers::{Out, Text, given},
     status,
@@ -14,6 +14,7 @@ use crate::{
 struct Dir {
     directory: Directory,
     offset: u64,
+    process: u32,
 }
 
 /// `struct rankfs_dirent`.
@@ -30,7 +31,7 @@ extern "C" fn rankfs_opendir(fs: Fs, path: Text, dir: Out<Box<Dir>>) -> i32 {
         let paths = paths(fs)?;
         let handle = paths.resolve(path.bytes()?, true).await?.handle;
         let directory = Directory::open(paths.client(), paths.caller(), handle).await?;
-        Ok(given(dir)?.write(Box::new(Dir { directory, offset: 0 })))
+        Ok(given(dir)?.write(Box::new(Dir { directory, offset: 0, process: std::process::id() })))
     })
 }
 
@@ -38,6 +39,7 @@ extern "C" fn rankfs_opendir(fs: Fs, path: Text, dir: Out<Box<Dir>>) -> i32 {
 extern "C" fn rankfs_readdir(dir: Option<&mut Dir>, out: Out<Dirent>) -> i32 {
     count(async {
         let (dir, out) = (given(dir)?, given(out)?);
+        check_process(dir.process)?;
         let listing = dir.directory.read(dir.offset, false).await?;
         let Some((next, name, entry)) = listing.entries().next() else { return Ok(0) };
         let out = out.write(Dirent {
@@ -53,5 +55,12 @@ extern "C" fn rankfs_readdir(dir: Option<&mut Dir>, out: Out<Dirent>) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_closedir(dir: Option<Box<Dir>>) {
-    status(async { given(dir).map(drop) });
+    status(async {
+        let dir = given(dir)?;
+        if check_process(dir.process).is_err() {
+            // Dropping it takes locks that another of the parent's threads may have held.
+            std::mem::forget(dir);
+        }
+        Ok(())
+    });
 }

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rankfs_client::file::{Access, File};
+use rankfs_client::{
+    MAX_SYMLINKS_FOLLOWED, Paths,
+    file::{Access, File, Files},
+};
 use rankfs_proto::{
-    Attr, Errno,
+    Attr, Errno, Kind,
     lock::{FileLock, LockFamily, LockMode},
 };
 use slab::Slab;
@@ -73,25 +76,54 @@ fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>>
 }
 
 async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<File> {
-    let (paths, files, access) = (paths(fs)?, &connected(fs)?.files, Access::from_flags(flags));
+    let (paths, files) = (paths(fs)?, &connected(fs)?.files);
     if flags & libc::O_CREAT != 0 {
-        let place = paths.resolve_parent(path).await?;
-        if path.ends_with(b"/") || matches!(place.1, b"." | b"..") {
+        return create_file(paths, files, path, flags, mode).await;
+    }
+    let mut purged = None;
+    loop {
+        let node = paths.resolve(path, flags & libc::O_NOFOLLOW == 0).await?.handle;
+        match files.open(paths.caller(), node, Access::from_flags(flags)).await {
+            // Another file may have the name by now.
+            Err(Errno::Stale) if purged.replace(node.ino) != Some(node.ino) => {}
+            opened => return Ok(opened.map_err(gone_if_stale)?.0),
+        }
+    }
+}
+
+/// Opens the file, or makes it. If the name is a symbolic link, the same goes for its target.
+async fn create_file(mut paths: Paths, files: &Files, path: &[u8], flags: i32, mode: u16) -> Result<File> {
+    let (mut path, access, mut followed) = (path.to_vec(), Access::from_flags(flags), 0);
+    while followed <= MAX_SYMLINKS_FOLLOWED {
+        let (dir, name) = paths.resolve_parent(&path).await?;
+        if path.ends_with(b"/") || matches!(name, b"." | b"..") {
             return Err(Errno::IsDirectory.into());
         }
-        match files.create(paths.caller(), place, mode, access, flags & libc::O_EXCL != 0).await {
-            // It may be a link to follow.
+        match files.create(paths.caller(), (dir, name), mode, access, flags & libc::O_EXCL != 0).await {
             Err(Errno::Again) => {}
-            created => return Ok(created?.0),
+            created => return Ok(created.map_err(gone_if_stale)?.0),
+        }
+        let target = async {
+            let entry = paths.client().step(paths.caller(), dir, name).await?.entry;
+            match entry.kind {
+                Kind::File | Kind::Directory => Err(Errno::Again),
+                Kind::Symlink if flags & libc::O_NOFOLLOW != 0 => Err(Errno::Loop),
+                Kind::Symlink => Ok(paths.client().readlink(paths.caller(), entry.handle).await?),
+                _ => Err(Errno::Unsupported),
+            }
+        };
+        match target.await {
+            // Another client has changed the name again.
+            Err(Errno::Again | Errno::NotFound | Errno::Stale) => {}
+            target => (path, paths, followed) = (target?.to_vec(), paths.at(dir), followed + 1),
         }
     }
-    loop {
-        let entry = paths.resolve(path, flags & libc::O_NOFOLLOW == 0).await?;
-        match files.open(paths.caller(), entry.handle, access).await {
-            Err(Errno::Stale) => {}
-            opened => return Ok(opened?.0),
-        }
-    }
+    Err(Errno::Loop.into())
+}
+
+/// For a working directory that has been removed.
+fn gone_if_stale(errno: Errno) -> Errno {
+    if errno == Errno::Stale { Errno::NotFound } else { errno }
 }
 
 #[unsafe(no_mangle)]

@@ -10,14 +10,19 @@ use crate::{
     status,
 };
 
+/// As on Linux, a new directory takes no set-id bit from its maker.
+fn directory_permissions(mode: u32) -> u16 {
+    permissions(mode) & 0o1777
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_mkdir(fs: Fs, path: Text, mode: u32) -> i32 {
-    status(async { Ok(paths(fs)?.mkdir(path.bytes()?, permissions(mode)).await?) })
+    status(async { Ok(paths(fs)?.mkdir(path.bytes()?, directory_permissions(mode)).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_mkdirs(fs: Fs, path: Text, mode: u32) -> i32 {
-    status(async { Ok(paths(fs)?.mkdir_all(path.bytes()?, permissions(mode)).await?) })
+    status(async { Ok(paths(fs)?.mkdir_all(path.bytes()?, directory_permissions(mode)).await?) })
 }
 
 #[unsafe(no_mangle)]

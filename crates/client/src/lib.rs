@@ -20,6 +20,6 @@ pub use machine::{
     Casualty, Ending, Extents, Page, PageEntry, Read, SessionEnd, SessionId, Stats, Step, Ticket, Usage,
     Value,
 };
-pub use paths::Paths;
+pub use paths::{MAX_SYMLINKS_FOLLOWED, Paths};
 pub use sealing::{SealError, SealProgress};
 pub use user::current_user;

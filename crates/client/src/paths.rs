@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Kind, Name,
+    access::EXECUTE,
     name::first_component,
     ops::{Change, NewNode, RenameMode, SetAttr},
 };
 
 use crate::{Client, PageEntry, Reply, Result};
 
-const MAX_SYMLINKS_FOLLOWED: usize = 40;
+pub const MAX_SYMLINKS_FOLLOWED: usize = 40;
 const MAX_PATH_BYTES: usize = 4095;
 
 /// Operations by path, on behalf of one caller. Symbolic links are followed as POSIX says. A relative
@@ -84,18 +85,18 @@ impl Paths {
 
     pub async fn make(&self, path: impl AsRef<[u8]>, node: NewNode) -> Result<Reply<Attr>> {
         let place = self.new_place(path.as_ref(), node.kind).await?;
-        self.client.make(&self.caller, place.dir, place.name, node).await
+        gone_if_stale(self.client.make(&self.caller, place.dir, place.name, node).await)
     }
 
     /// Makes an empty file. It fails if the name exists.
     pub async fn create(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Reply<Attr>> {
         let place = self.new_place(path.as_ref(), Kind::File).await?;
-        self.client.create(&self.caller, place.dir, place.name, mode).await
+        gone_if_stale(self.client.create(&self.caller, place.dir, place.name, mode).await)
     }
 
     pub async fn mkdir(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Reply<Attr>> {
         let place = self.new_place(path.as_ref(), Kind::Directory).await?;
-        self.client.mkdir(&self.caller, place.dir, place.name, mode).await
+        gone_if_stale(self.client.mkdir(&self.caller, place.dir, place.name, mode).await)
     }
 
     /// Makes each directory on the path that is missing, and returns the last.
@@ -120,14 +121,14 @@ impl Paths {
 
     pub async fn symlink(&self, target: impl AsRef<[u8]>, path: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
         let place = self.new_place(path.as_ref(), Kind::Symlink).await?;
-        self.client.symlink(&self.caller, place.dir, place.name, target.as_ref()).await
+        gone_if_stale(self.client.symlink(&self.caller, place.dir, place.name, target.as_ref()).await)
     }
 
     /// Gives `existing` another name. If it is a symbolic link, the link itself gets it.
     pub async fn link(&self, existing: impl AsRef<[u8]>, new: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
         let file = self.resolve(existing, false).await?;
         let place = self.new_place(new.as_ref(), file.kind).await?;
-        self.client.link(&self.caller, file.handle, place.dir, place.name).await
+        gone_if_stale(self.client.link(&self.caller, file.handle, place.dir, place.name).await)
     }
 
     pub async fn unlink(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {
@@ -136,7 +137,7 @@ impl Paths {
             directory(self.enter(place.dir, place.name).await?)?;
             return Err(Errno::IsDirectory.into());
         }
-        self.client.change_as_found(&self.caller, Change::unlink(place.dir, Name::new(place.name))).await
+        self.change_names(Change::unlink(place.dir, Name::new(place.name))).await
     }
 
     pub async fn rmdir(&self, path: impl AsRef<[u8]>) -> Result<Reply<()>> {
@@ -145,9 +146,7 @@ impl Paths {
             b"" => Err(Errno::Busy.into()),
             b"." => Err(Errno::Invalid.into()),
             b".." => Err(Errno::NotEmpty.into()),
-            name => {
-                self.client.change_as_found(&self.caller, Change::rmdir(place.dir, Name::new(name))).await
-            }
+            name => self.change_names(Change::rmdir(place.dir, Name::new(name))).await,
         }
     }
 
@@ -165,7 +164,7 @@ impl Paths {
             directory(self.enter(from.dir, from.name).await?)?;
         }
         let [from, to] = [from, to].map(|place| (place.dir, Name::new(place.name)));
-        self.client.change_as_found(&self.caller, Change::rename(from, to, mode)).await
+        self.change_names(Change::rename(from, to, mode)).await
     }
 
     /// Follows a symbolic link. For the link itself, use [`resolve`](Paths::resolve) and its handle.
@@ -173,11 +172,15 @@ impl Paths {
         self.client.setattr(&self.caller, self.resolve(path, true).await?.handle, set).await
     }
 
+    async fn change_names(&self, change: Change) -> Result<Reply<()>> {
+        gone_if_stale(self.client.change_as_found(&self.caller, change).await)
+    }
+
     /// Takes one request where it can, and gives the file or `NotFound` if the name changes meanwhile.
     async fn attributes(&self, path: &[u8], follow: bool) -> Result<Attr> {
         let place = self.place(path).await?;
         if place.is_name() && !place.slash {
-            let attr = self.client.lookup(&self.caller, place.dir, place.name).await?;
+            let attr = gone_if_stale(self.client.lookup(&self.caller, place.dir, place.name).await)?;
             if !follow || attr.core.kind != Kind::Symlink {
                 return Ok(attr);
             }
@@ -231,6 +234,10 @@ impl Paths {
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {
+        if matches!(name, b"." | b"..") {
+            let core = gone_if_stale(self.client.core(&self.caller, dir).await)?;
+            self.client.may(&self.caller, EXECUTE, &core)?;
+        }
         gone_if_stale(match name {
             b"" | b"." => Ok(directory_entry(dir)),
             b".." if dir.ino == Ino::ROOT => Ok(directory_entry(dir)),

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 pub const RANKS: usize = 3;
 /// Each mount's options. On the last one the kernel checks permissions too.
-pub const MOUNTS: [&str; 3] = ["suid", "suid", "suid,default_permissions"];
+pub const MOUNTS: [&str; 3] = ["suid,nodefault_permissions", "suid", "suid"];
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub enum Fault {

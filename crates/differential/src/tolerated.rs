@@ -134,5 +134,5 @@ fn leads_through_a_pipe(path: &Path) -> bool {
 }
 
 fn kernel_checks_permissions(step: &Step) -> bool {
-    MOUNTS[step.mount].contains("default_permissions")
+    !MOUNTS[step.mount].contains("nodefault_permissions")
 }

@@ -106,6 +106,15 @@ impl Answer<Attr> for ReplyAttr {
     }
 }
 
+impl Answer<Option<Attr>> for ReplyAttr {
+    fn answer(self, mount: &Shared, attr: Option<Attr>) {
+        match attr {
+            Some(attr) => self.answer(mount, attr),
+            None => self.error(fuser::Errno::ESTALE),
+        }
+    }
+}
+
 impl Answer<Bytes> for ReplyData {
     fn answer(self, _: &Shared, bytes: Bytes) {
         self.data(&bytes);

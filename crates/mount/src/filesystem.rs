@@ -9,13 +9,14 @@ use fuser::{
     ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
+use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
 use rankfs_proto::{Attr, Errno, Kind, Name, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answered, Fail},
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
-    ops::{CAPABILITIES as FILE_CAPABILITIES, Source},
+    ops::Source,
     sealed::NO_OPENING,
     serve::{IfKilled, Shared},
 };
@@ -159,7 +160,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |_| ready(Ok(node))),
-            None => self.0.serve(req, reply, |call| call.getattr(id, file.is_some())),
+            None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file.is_some())),
         }
     }
 

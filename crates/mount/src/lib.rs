@@ -86,6 +86,11 @@ impl Mount {
             shared.client.make_synchronous();
         }
         tokio::spawn(Shared::forget_ended_jobs(Arc::downgrade(&shared)));
+        if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {
+            tracing::warn!(
+                "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o nodefault_permissions"
+            );
+        }
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;

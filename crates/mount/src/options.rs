@@ -22,6 +22,8 @@ pub struct Options {
     pub follow_callers: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
+    /// `default_permissions` or its opposite, if either was given.
+    default_permissions: Option<bool>,
     flags: Vec<MountOption>,
 }
 
@@ -34,6 +36,7 @@ impl Options {
             sealed: false,
             follow_callers: true,
             snapshot: None,
+            default_permissions: None,
             flags: Vec::new(),
         }
     }
@@ -43,6 +46,9 @@ impl Options {
         match option.split_once('=').unwrap_or((option, "")) {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
             ("follow_callers" | "nofollow_callers", "") => self.follow_callers = option == "follow_callers",
+            ("default_permissions" | "nodefault_permissions", "") => {
+                self.default_permissions = Some(option == "default_permissions")
+            }
             ("sealed", "") => self.sealed = true,
             ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),
@@ -61,13 +67,11 @@ impl Options {
         Ok(())
     }
 
-    /// The kernel opens devices without asking, so only its own checks can guard them.
+    /// The kernel opens devices and does much else without asking, so only its own checks keep users apart. With them
+    /// only root's helper can touch other users' files, so an ordinary user's mount has to ask for them.
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
-        self.sealed
-            || self
-                .flags
-                .iter()
-                .any(|flag| matches!(flag, MountOption::DefaultPermissions | MountOption::Dev))
+        let is_shared = self.allow_other && rustix::process::geteuid().is_root();
+        self.sealed || self.flags.contains(&MountOption::Dev) || self.default_permissions.unwrap_or(is_shared)
     }
 
     /// The kernel syncs such a mount's writes, and leaves its other changes to us.
@@ -84,7 +88,7 @@ impl Options {
             config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
             config.mount_options.push(MountOption::RO);
         }
-        if self.kernel_checks_permissions() && !self.flags.contains(&MountOption::DefaultPermissions) {
+        if self.kernel_checks_permissions() {
             config.mount_options.push(MountOption::DefaultPermissions);
         }
         config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
@@ -108,7 +112,6 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
         "noexec" => (NoExec, Exec),
         "sync" => (Sync, Async),
         "async" => (Async, Sync),
-        "default_permissions" => (DefaultPermissions, DefaultPermissions),
         _ => return None,
     })
 }

@@ -7,10 +7,11 @@
 mod transfers;
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{ErrorKind, Read},
     path::Path,
     str::FromStr,
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -122,6 +123,9 @@ fn has_fatal_signal(status: &str, pending: &str) -> bool {
     let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
     let harmless: u64 = harmless.iter().map(|signal| 1 << (signal - 1)).sum();
     let set = |name| u64::from_str_radix(field(status, name), 16).unwrap_or(0);
+    // A debugger hears of each signal first, and may let the thread go on without it.
+    let harmless =
+        if matches!(field(status, "TracerPid:"), "" | "0") { harmless } else { !(1 << (libc::SIGKILL - 1)) };
     set(pending) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
 }
 
@@ -178,6 +182,31 @@ async fn waiting_call(pid: u32) -> Option<String> {
     None
 }
 
+/// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.
+/// False if the mount [cannot see](can_see_stacks).
+pub async fn waits_in(pid: u32, function: &str) -> bool {
+    for _ in 0..LOOKS_FOR_SLEEP {
+        match spawn_blocking(move || fs::read_to_string(format!("/proc/{pid}/stack"))).await {
+            Ok(Ok(stack)) if stack.contains("fuse_") => return stack.contains(function),
+            // The thread has yet to go to sleep for the answer.
+            Ok(Ok(_)) if can_see_stacks() => sleep(Duration::from_millis(1)).await,
+            _ => break,
+        }
+    }
+    false
+}
+
+/// It takes privileges, and a kernel that can trace stacks and name their functions.
+pub fn can_see_stacks() -> bool {
+    const CAP_SYS_PTRACE: u64 = 1 << 19;
+    static CAN: LazyLock<bool> = LazyLock::new(|| {
+        let own = |file| fs::read_to_string(format!("/proc/thread-self/{file}")).unwrap_or_default();
+        let capabilities = u64::from_str_radix(field(&own("status"), "CapEff:"), 16).unwrap_or(0);
+        capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
+    });
+    *CAN
+}
+
 fn flags_of_open(call: &str) -> Option<i32> {
     let mut words = call.split_whitespace();
     let before_flags = match words.next()?.parse().ok()? {
@@ -223,6 +252,10 @@ mod tests {
         assert!(fatal(libc::SIGTERM, libc::SIGINT));
         assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
         assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+        let traced = |pending: i32| {
+            has_fatal_signal(&format!("TracerPid:\t7\nShdPnd:\t{:x}\n", 1 << (pending - 1)), "ShdPnd:")
+        };
+        assert!(traced(libc::SIGKILL) && !traced(libc::SIGINT));
     }
 
     #[test]

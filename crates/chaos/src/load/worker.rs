@@ -222,7 +222,7 @@ impl Worker<'_> {
             0 if usage == Use::Files => return drop(self.session.link(cell, slot, other).await),
             0..4 => Op::Make(slot),
             4..6 => Op::Remove(slot),
-            _ => Op::Rename(slot, other, self.rename_mode(cell)),
+            _ => Op::Rename(slot, other, self.rename_mode()),
         };
         self.session.call(cell, op).await;
     }
@@ -262,12 +262,7 @@ impl Worker<'_> {
         (slot + self.random.random_range(1..SLOTS)) % SLOTS
     }
 
-    fn rename_mode(&mut self, cell: Cell) -> RenameMode {
-        // Linux looks the two names up in turn, and if it finds one inode it reports success without asking
-        // the file system. Against other clients' renames, that is not one step.
-        if matches!((&self.session.interface, cell), (Interface::Mount(_), Cell::Shared(_))) {
-            return RenameMode::NoReplace;
-        }
+    fn rename_mode(&mut self) -> RenameMode {
         let modes = [RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
         *modes.choose(&mut self.random).expect("there are modes")
     }

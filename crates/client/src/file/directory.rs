@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     future::ready,
+    hash::{BuildHasher, RandomState},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -12,11 +13,11 @@ use std::{
 use rankfs_proto::{Caller, Entry, Errno, Handle, Kind, Name, access::READ, ops::MAX_PAGE_ENTRIES};
 
 use super::Result;
-use crate::{Client, Held};
+use crate::{Client, Held, PageEntry};
 
 /// An offset is a page's number and a place in it. Page 0 has the two dots.
-const PLACE_BITS: u32 = 16;
-/// Offsets in older pages shift if names before them in the same page come or go.
+const PLACE_BITS: u32 = u16::BITS;
+/// Older pages are fetched again if they are needed, and their names given the [places](Places) that they had.
 const PAGES_KEPT: usize = 16;
 /// Once a share has used this many bytes, its directories keep only the pages that reading on needs.
 const FEW_PAGES_AT: usize = 16 << 20;
@@ -27,7 +28,8 @@ const SHORT_PAGE_ENTRIES: u32 = 32;
 /// Beyond this, reading fails. Waiting would not help, since only the same user's `closedir` frees anything.
 const SHARE_BYTES: usize = 128 << 20;
 
-type Entries = Arc<[(Name, Entry)]>;
+/// Each with its place in the page, and in that order.
+type Entries = Arc<[(u16, Name, Entry)]>;
 
 pub struct Directory {
     client: Client,
@@ -37,6 +39,7 @@ pub struct Directory {
     pages: Vec<Page>,
     /// The numbers of those that have their entries, oldest first.
     kept: VecDeque<usize>,
+    hasher: RandomState,
     share: ListingShare,
     /// What this directory has added to its share.
     charged_bytes: usize,
@@ -62,6 +65,16 @@ impl ListingShare {
 struct Page {
     after: Name,
     entries: Option<Entries>,
+    /// Known once the entries have been dropped.
+    places: Option<Places>,
+}
+
+/// Which name had each place in a page, in little room.
+enum Places {
+    /// A hash of each.
+    Each(Box<[u32]>),
+    /// One of them all, for when the share is short. It shows only whether the page is still the same.
+    All(u32),
 }
 
 /// The entries from some offset to the end of its page. It is empty at the end of the directory.
@@ -75,8 +88,8 @@ pub struct Listing {
 impl Listing {
     /// Each with the offset of the one after it.
     pub fn entries(&self) -> impl Iterator<Item = (u64, &Name, Entry)> {
-        let offsets = ((self.page as u64) << PLACE_BITS) + self.skip as u64 + 1..;
-        offsets.zip(&self.entries[self.skip..]).map(|(next, (name, entry))| (next, name, *entry))
+        let next = |place: u16| ((self.page as u64) << PLACE_BITS) + u64::from(place) + 1;
+        self.entries[self.skip..].iter().map(move |(place, name, entry)| (next(*place), name, *entry))
     }
 }
 
@@ -94,6 +107,7 @@ impl Directory {
             handle,
             pages: Vec::new(),
             kept: VecDeque::new(),
+            hasher: RandomState::new(),
             share: ListingShare::default(),
             charged_bytes: 0,
             heard,
@@ -134,19 +148,22 @@ impl Directory {
             // Now, because the kernel says only on its first request whether attributes are wanted.
             self.page(1, attrs).await?;
         }
-        let (mut page, mut skip) = ((offset >> PLACE_BITS) as usize, offset as usize % (1 << PLACE_BITS));
+        let (mut page, mut first) = ((offset >> PLACE_BITS) as usize, offset as u16);
         // An offset may come from before a rewind, or from an earlier opening.
-        while page >= self.pages.len() && self.pages.last().is_some_and(|last| last.entries.is_none()) {
+        while page >= self.pages.len()
+            && self.pages.last().is_some_and(|last| last.entries.is_none() && last.places.is_none())
+        {
             self.page(self.pages.len() - 1, attrs).await?;
             // The pages may all be cached, and other callers need this thread.
             tokio::task::yield_now().await;
         }
         while page < self.pages.len() {
             let entries = self.page(page, attrs).await?;
+            let skip = entries.partition_point(|(place, ..)| *place < first);
             if skip < entries.len() {
                 return Ok(Listing { page, skip, entries });
             }
-            (page, skip) = (page + 1, 0);
+            (page, first) = (page + 1, 0);
         }
         Ok(Listing::default())
     }
@@ -157,14 +174,42 @@ impl Directory {
         }
         let most_kept = if self.share.used_bytes() < FEW_PAGES_AT { PAGES_KEPT } else { FEW_PAGES };
         while self.kept.len() >= most_kept
-            && let Some(old) = self.kept.pop_front().and_then(|old| self.pages[old].entries.take())
+            && let Some(old) = self.kept.pop_front()
         {
-            self.refund(bytes_of(&old));
+            self.drop_page(old);
         }
         let entries = if number == 0 { self.dots().await? } else { self.fetch(number, attrs).await? };
         self.charge(bytes_of(&entries))?;
         self.kept.push_back(number);
         Ok(self.pages[number].entries.insert(entries).clone())
+    }
+
+    fn drop_page(&mut self, number: usize) {
+        let Some(entries) = self.pages[number].entries.take() else { return };
+        self.refund(bytes_of(&entries));
+        if self.pages[number].places.is_none() {
+            let has_room = self.share.used_bytes() < FEW_PAGES_AT
+                && self.charge(entries.len() * size_of::<u32>()).is_ok();
+            self.pages[number].places = Some(match has_room {
+                true => Places::Each(entries.iter().map(|(_, name, _)| self.hash(name)).collect()),
+                false => Places::All(self.hash_all(&entries)),
+            });
+        }
+    }
+
+    fn hash(&self, name: &Name) -> u32 {
+        self.hasher.hash_one(name) as u32
+    }
+
+    fn hash_all(&self, entries: &[(u16, Name, Entry)]) -> u32 {
+        entries.iter().fold(0, |sum, (_, name, _)| sum.wrapping_add(self.hash(name)))
+    }
+
+    /// The place of a page's next name, which is `free` or later. A name that is newer than the listing may have none.
+    fn place_of(&self, number: usize, name: &Name, free: usize) -> Option<u16> {
+        let Some(Places::Each(hashes)) = &self.pages[number].places else { return u16::try_from(free).ok() };
+        let hash = self.hash(name);
+        hashes[free..].iter().position(|old| *old == hash).map(|skipped| (free + skipped) as u16)
     }
 
     fn charge(&mut self, bytes: usize) -> Result<()> {
@@ -199,31 +244,43 @@ impl Directory {
             // A credential may not see above its own path.
             parent => parent.unwrap_or(itself),
         };
-        Ok(Arc::new([(Name::new("."), itself), (Name::new(".."), parent)]))
+        Ok(Arc::new([(0, Name::new("."), itself), (1, Name::new(".."), parent)]))
     }
 
     async fn fetch(&mut self, number: usize, attrs: bool) -> Result<Entries> {
-        let (mut entries, mut after) = (Vec::new(), self.pages[number].after.clone());
+        let (mut entries, mut after) = (Vec::<(u16, Name, Entry)>::new(), self.pages[number].after.clone());
         // A page that is read again must end where the next begins.
         let end = self.pages.get(number + 1).map(|next| next.after.clone());
+        let is_again = self.pages[number].places.is_some();
         loop {
             let page = self.list(&after, attrs).await?;
             let ours =
                 page.entries.into_iter().filter(|listed| end.as_ref().is_none_or(|end| listed.name <= *end));
-            entries.extend(ours.map(|listed| (listed.name, listed.entry)));
+            for PageEntry { name, entry, .. } in ours {
+                let free = entries.last().map_or(0, |(place, ..)| usize::from(*place) + 1);
+                entries.extend(self.place_of(number, &name, free).map(|place| (place, name, entry)));
+            }
             match (page.next, &end) {
-                (Some(next), Some(end)) if next < *end && entries.len() < 1 << (PLACE_BITS - 1) => {
+                (Some(next), end)
+                    if is_again
+                        && end.as_ref().is_none_or(|end| next < *end)
+                        && entries.len() < 1 << (PLACE_BITS - 1) =>
+                {
                     after = next
                 }
-                (Some(next), None) => {
+                (Some(next), None) if !is_again => {
                     self.charge(size_of::<Page>() + next.len())?;
                     break self.pages.push(Page::after(next));
                 }
                 _ => break,
             }
         }
-        let files = entries.iter().filter(|(_, entry)| entry.kind == Kind::File);
-        self.client.note_listing(self.handle, files.map(|(_, entry)| entry.handle));
+        // Going on would skip or repeat names that nobody has touched.
+        if matches!(self.pages[number].places, Some(Places::All(old)) if old != self.hash_all(&entries)) {
+            return Err(Errno::NoMemory);
+        }
+        let files = entries.iter().filter(|(.., entry)| entry.kind == Kind::File);
+        self.client.note_listing(self.handle, files.map(|(.., entry)| entry.handle));
         Ok(entries.into())
     }
 }
@@ -235,11 +292,11 @@ impl Drop for Directory {
 }
 
 fn bytes_of(entries: &Entries) -> usize {
-    entries.iter().map(|entry| size_of_val(entry) + entry.0.len()).sum()
+    entries.iter().map(|entry| size_of_val(entry) + entry.1.len()).sum()
 }
 
 impl Page {
     fn after(after: Name) -> Page {
-        Page { after, entries: None }
+        Page { after, entries: None, places: None }
     }
 }

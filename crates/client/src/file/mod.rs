@@ -7,6 +7,7 @@ mod directory;
 mod inode;
 mod locks;
 mod opening;
+mod xattrs;
 
 use std::{
     future::ready,
@@ -27,9 +28,10 @@ pub use self::{
     directory::{Directory, Listing, ListingShare},
     locks::Job,
     opening::File,
+    xattrs::CAPABILITIES,
 };
 use crate::{
-    Client,
+    Client, Paths,
     contents::{Done, Op, SizeFor},
 };
 
@@ -167,6 +169,10 @@ impl Files {
         }
     }
 
+    pub fn is_open(&self, ino: Ino) -> bool {
+        self.0.open.lock().contains_key(&ino)
+    }
+
     /// A new opening, of the inode that any others have.
     fn share(&self, caller: &Caller, handle: Handle, access: Access) -> File {
         let mut open = self.0.open.lock();
@@ -185,6 +191,22 @@ impl Files {
         let has_writes = self.0.client.contents(|contents| contents.has_backlog(handle.ino));
         let _kept = has_writes.then(|| self.share(caller, handle, Access::default()));
         Ok(self.with_own_writes(self.0.client.getattr(caller, handle).await?).await)
+    }
+
+    /// The same by path. With `follow`, that of a symbolic link's target.
+    pub async fn stat(&self, paths: &Paths, path: &[u8], follow: bool) -> Result<Attr> {
+        loop {
+            let has_writes = self.0.client.contents(|contents| contents.has_any_backlog());
+            let attr = if follow { paths.stat(path).await } else { paths.lstat(path).await }?;
+            if !has_writes || attr.core.kind != Kind::File {
+                return Ok(attr);
+            }
+            // Until now we did not know which file to keep, so its writes may be neither here nor in that answer.
+            match self.getattr(paths.caller(), attr.handle).await {
+                Ok(Attr { counts: Counts { links: 0, .. }, .. }) | Err(Errno::Stale) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The same for attributes that were read in another way.

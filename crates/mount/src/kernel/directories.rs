@@ -44,6 +44,10 @@ impl Directories {
         id
     }
 
+    pub fn at(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
+        self.by_name.get(place).copied()
+    }
+
     /// None if the kernel has since found something else there.
     pub fn place(&self, id: INodeNo) -> Option<(INodeNo, Name)> {
         let place = self.positions.get(&id).map(|position| (position.parent, position.name.clone()));

@@ -33,7 +33,7 @@ use crate::table::{self, Mounted};
 
 /// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
 pub const HELPER_COMMAND: &str = "mount-helper";
-pub(super) const DIRECTORY: INodeNo = INodeNo(u64::MAX);
+pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";

@@ -14,6 +14,7 @@ use super::{
     helper,
     links::{Links, with_spare_link},
     pages::Pages,
+    permissions::Permissions,
     programs::Programs,
     sizes::Size,
     truncations::Truncations,
@@ -65,6 +66,7 @@ pub(super) struct Known {
     pub truncations: Truncations,
     pub programs: Programs,
     pub links: Links,
+    pub permissions: Permissions,
     pub sealed: Option<Arc<SealedNode>>,
     /// The sealed tree that it is known to lie in.
     pub tree: Option<Arc<Tree>>,
@@ -80,6 +82,11 @@ impl Kernel {
 
     pub fn handle(&self, id: INodeNo) -> Result<Handle, Errno> {
         self.inodes.with(id, |known| Some(known.attr.handle)).ok_or(Errno::Stale)
+    }
+
+    /// A directory's attributes as they were last seen. None for anything else.
+    pub fn directory(&self, id: INodeNo) -> Option<Attr> {
+        self.inodes.with(id, |known| Some(known.attr).filter(|attr| attr.core.kind == Kind::Directory))
     }
 
     /// The way by which the kernel last found an inode, for the log.
@@ -101,6 +108,7 @@ impl Kernel {
         let found_as = (dir, name.clone());
         let mut directories = self.inodes.directories.lock();
         let id = match node {
+            Node::Departed(id) => id,
             Node::HelperDirectory => helper::DIRECTORY,
             Node::Shared if core.kind == Kind::Directory => {
                 directories.enter(Position { parent: dir, name, ino: handle.ino }, self.id(handle.ino))
@@ -163,6 +171,7 @@ impl Kernel {
     /// Notes the outcome of a `setattr`, which the kernel always keeps and shows to nobody.
     pub fn answer_setattr(&self, id: INodeNo, attr: Attr) -> Attr {
         self.inodes.with(id, |known| {
+            known.permissions.set(&attr.core);
             known.attr = attr;
             known.size.set(attr.core.size);
             known.programs.note_mode(attr.core.mode);
@@ -184,6 +193,7 @@ impl Kernel {
 
 impl Known {
     fn offer(&mut self, attr: Attr) {
+        self.permissions.offer(&attr.core);
         self.attr = attr;
         self.size.offer(attr.core.size);
         self.programs.note_mode(attr.core.mode);
@@ -220,6 +230,10 @@ impl Inodes {
         found
     }
 
+    pub fn directory_at(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
+        self.directories.lock().at(place)
+    }
+
     /// Where the kernel has the directories and sealed files that are wanted.
     pub fn places(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, (INodeNo, Name))> {
         let found = self.last_found(is_wanted).into_iter();
@@ -250,6 +264,7 @@ impl Inodes {
             truncations: Truncations::default(),
             programs: Programs::default(),
             links: Links::default(),
+            permissions: Permissions::new(&core),
             sealed: None,
             tree: None,
             lookups: 0,

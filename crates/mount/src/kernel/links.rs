@@ -17,7 +17,7 @@ use super::{Kernel, Place};
 use crate::process::{self, UNSEEN};
 
 /// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
-const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 
 /// One removal, or a rename that may replace something, from the kernel's request to our answer.
 pub struct Removal<'a> {

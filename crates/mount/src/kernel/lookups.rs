@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{Entry, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, Node, Place};
+use super::{Found, Kernel, Node, Place};
 use crate::process::{self, UNSEEN};
 
 const SHARDS: usize = 64;
@@ -40,6 +40,8 @@ enum Since {
     /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
     Nothing(Option<((INodeNo, Name), Entry)>),
     Removal,
+    /// Nothing, and it was given a directory that has [left](super::departures) that name.
+    Misled(INodeNo),
     Other,
 }
 
@@ -54,7 +56,7 @@ impl LastLookup {
         match &self.since {
             Since::Nothing(source) if self.is_at(place) => source.clone(),
             Since::Nothing(_) => Some((self.place.clone(), self.found?)),
-            Since::Removal | Since::Other => None,
+            Since::Removal | Since::Misled(_) | Since::Other => None,
         }
     }
 }
@@ -127,6 +129,32 @@ impl Kernel {
             self.inodes.with(self.id(removed.handle.ino), |known| known.links.note_request(pid));
         }
         node
+    }
+
+    /// For a look-up that found nothing, and is answered with this [departed](super::departures) directory.
+    pub fn note_misled(&self, pid: u32, found: &Found) {
+        if let (Some(last), Node::Departed(id)) =
+            (self.last_lookups.shard(pid).by_thread.get_mut(&pid), found.node)
+        {
+            last.since = Since::Misled(id);
+        }
+    }
+
+    /// Fails the request that follows such a look-up. The thread may be in another call by now, so it is first made to
+    /// walk again.
+    pub fn check_not_misled(&self, pid: u32, id: INodeNo) -> Result<(), Errno> {
+        let mut shard = self.last_lookups.shard(pid);
+        let Some(last @ &mut LastLookup { since: Since::Misled(given), .. }) = shard.by_thread.get_mut(&pid)
+        else {
+            return Ok(());
+        };
+        last.since = Since::Other;
+        drop(shard);
+        match given == id {
+            true if self.told_stale.has(pid) => Err(Errno::NotFound),
+            true => Err(Errno::Stale),
+            false => Ok(()),
+        }
     }
 
     /// For a request that never comes between the two look-ups of a rename.

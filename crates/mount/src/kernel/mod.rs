@@ -12,6 +12,8 @@
 //! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
+//! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
+//! | A directory's entry, while it is renamed | ENOENT from `getcwd` | [`departures`] |
 //! | One place for each directory | ESTALE from `rename` | [`directories`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
 //! | A file that it uses without opening it | ESTALE once that has been replaced and purged | [`unlinked`] |
@@ -19,6 +21,7 @@
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
 
+mod departures;
 mod directories;
 mod helper;
 mod inodes;
@@ -26,6 +29,7 @@ mod links;
 mod lookups;
 mod originals;
 mod pages;
+mod permissions;
 mod programs;
 mod sealed;
 mod sizes;
@@ -47,6 +51,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 use self::{
+    departures::Departures,
     helper::Helper,
     inodes::Inodes,
     lookups::LastLookups,
@@ -56,7 +61,7 @@ use self::{
     unlinked::CannotForget,
 };
 pub use self::{
-    helper::{HELPER_COMMAND, HelperLookup, run_helper},
+    helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper},
     pages::Version,
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
@@ -67,7 +72,9 @@ pub struct Kernel {
     inodes: Inodes,
     last_lookups: LastLookups,
     stand_ins: StandIns,
+    departures: Departures,
     told_stale: ToldStale,
+    told_to_walk: ToldStale,
     obstacles: Obstacles,
     cannot_forget: CannotForget,
     helper: Helper,
@@ -102,6 +109,8 @@ pub enum Node {
     Sealed,
     /// One that is good only for removing the name. See [`stand_ins`].
     StandIn,
+    /// The directory that has just left this name. See [`departures`].
+    Departed(INodeNo),
     /// The directory in which the [`helper`] finds files by number.
     HelperDirectory,
 }
@@ -119,7 +128,9 @@ impl Kernel {
             inodes: Inodes::new(root),
             last_lookups: LastLookups::new(),
             stand_ins: StandIns::default(),
+            departures: Departures::default(),
             told_stale: ToldStale::default(),
+            told_to_walk: ToldStale::default(),
             obstacles: Obstacles::default(),
             cannot_forget: CannotForget::default(),
             helper: Helper::new(mount_point),

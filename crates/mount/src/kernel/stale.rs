@@ -24,6 +24,12 @@ pub(super) const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
 pub(super) struct ToldStale(Mutex<FxHashMap<u32, Instant>>);
 
 impl ToldStale {
+    pub fn add(&self, pid: u32) {
+        let mut told = self.0.lock();
+        told.retain(|_, at| at.elapsed() < NEXT_REQUEST_WITHIN);
+        told.insert(pid, Instant::now());
+    }
+
     pub fn has(&self, pid: u32) -> bool {
         self.0.lock().get(&pid).is_some_and(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
     }
@@ -63,9 +69,7 @@ impl Kernel {
         self.stand_ins.note_error(pid);
         if errno == Errno::Stale {
             self.note_no_rename(pid);
-            let mut told = self.told_stale.0.lock();
-            told.retain(|_, at| at.elapsed() < NEXT_REQUEST_WITHIN);
-            told.insert(pid, Instant::now());
+            self.told_stale.add(pid);
         }
         convert::errno(errno)
     }

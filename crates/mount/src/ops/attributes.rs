@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
-use rankfs_client::StatFs;
+use rankfs_client::{StatFs, file::CAPABILITIES};
 use rankfs_proto::{
     Attr, Errno, Name,
     ops::{SetAttr, XattrMode},
@@ -17,7 +17,6 @@ use crate::{
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
 const COUNTERS: &[u8] = b"system.rankfs.counters";
-pub const CAPABILITIES: &[u8] = b"security.capability";
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -80,16 +79,11 @@ impl Call {
         if *name == *control::SEAL.as_bytes() {
             return Ok(Xattr { bytes: self.seal_report(id)?, room });
         }
-        let (client, handle, name) = (&self.mount.client, self.handle(id)?, supported(&name)?);
+        let (handle, name) = (self.handle(id)?, supported(&name)?);
         if self.is_sealed_without_xattrs(id) {
             return Err(Errno::NoAttribute);
         }
-        let mut bytes = client.getxattr(&self.caller, handle, name).await?;
-        if **name == *CAPABILITIES {
-            // Our own writes take them, once they are committed.
-            self.mount.files.commit(handle.ino).await;
-            bytes = client.getxattr(&self.caller, handle, name).await?;
-        }
+        let bytes = self.mount.files.getxattr(&self.caller, handle, name).await?;
         Ok(Xattr { bytes, room })
     }
 
@@ -97,12 +91,7 @@ impl Call {
         if self.is_sealed_without_xattrs(id) {
             return Ok(Xattr { bytes: Bytes::new(), room });
         }
-        let (client, handle) = (&self.mount.client, self.handle(id)?);
-        let mut names = client.listxattrs(&self.caller, handle).await?;
-        if names.iter().any(|name| **name == *CAPABILITIES) {
-            self.mount.files.commit(handle.ino).await;
-            names = client.listxattrs(&self.caller, handle).await?;
-        }
+        let names = self.mount.files.listxattrs(&self.caller, self.handle(id)?).await?;
         Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
     }
 
@@ -127,17 +116,13 @@ impl Call {
             _ => XattrMode::Any,
         };
         let handle = self.handle(id)?;
-        if name.starts_with(b"security.") {
-            // A commit takes a file's capabilities, so earlier writes must come first.
-            self.mount.files.commit(handle.ino).await;
-        }
         let takes_capabilities = value.is_none() && *name == *CAPABILITIES;
-        let changed = self.mount.client.setxattr(&self.caller, handle, supported(&name)?, value, mode).await;
-        match changed.map_err(Errno::from) {
+        let changed = self.mount.files.setxattr(&self.caller, handle, supported(&name)?, value, mode).await;
+        match changed {
             // The kernel tries this in the caller's name before a write, a truncation or a chown, even one that will be
             // refused. The rank takes them with the change itself, and this is the only error that lets it go on.
             Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
-            changed => changed.map(drop),
+            changed => changed,
         }
     }
 }

@@ -5,11 +5,12 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
+use rankfs_client::file::CAPABILITIES;
 use rankfs_client::file::File;
 use rankfs_proto::{Caller, Core, Errno};
 use rustc_hash::FxHashMap;
 
-use super::{OpenFile, attributes::CAPABILITIES};
+use super::OpenFile;
 use crate::{
     kernel::{PrivilegedProgram, Privileges},
     process::{self, Mapping, Transfer},

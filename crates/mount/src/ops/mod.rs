@@ -1,6 +1,7 @@
 //! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
 
 mod attributes;
+mod checks;
 mod contents;
 mod directories;
 mod handover;
@@ -11,7 +12,7 @@ mod refresh;
 mod removals;
 mod writes;
 
-pub use attributes::{CAPABILITIES, Xattr};
+pub use attributes::Xattr;
 pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};
 pub use locks::{LockWaits, Locked};

@@ -38,8 +38,24 @@ impl Call {
             Some((other_dir, other_name)) => !self.are_links([(other_dir, &other_name), (dir, &name)]).await,
             None => false,
         };
-        let mut node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, has_moved)?;
+        let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, has_moved);
+        if node == Err(Errno::NotFound)
+            && self.mount.kernel_checks_permissions
+            && let Some(found) = kernel.departed_from(dir, &name)
+            && process::waits_in(self.pid, "fuse_dentry_revalidate").await
+        {
+            kernel.note_misled(self.pid, &found);
+            return Ok(found);
+        }
+        let mut node = node?;
         let (handle, mut core) = step.map(|step| (step.entry.handle, step.core))?;
+        if self.mount.kernel_checks_permissions
+            && self.mount.files.is_open(handle.ino)
+            && kernel.renew_permissions(kernel.id(handle.ino), &core).await
+        {
+            // The kernel takes the size from this answer too, and it may have waited.
+            core = self.mount.client.core(&self.caller, handle).await.unwrap_or(core);
+        }
         match core.kind {
             Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
             Kind::Fifo | Kind::Socket if node == Node::Shared => {

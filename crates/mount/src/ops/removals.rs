@@ -49,6 +49,7 @@ impl Call {
         if mode == RenameMode::Exchange {
             self.mount.files.commit_named(&self.caller, target).await;
         }
+        let _departure = self.mount.kernel.begin_departure(from.clone());
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
             from_name: from.1.clone(),

@@ -37,8 +37,9 @@ pub struct Args {
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
-    /// As for mount(8): ro, noexec, suid, sync, default_permissions, dev (which implies that), allow_other (which is
-    /// root's default) or noallow_other, root=DIRECTORY, sealed (if that is a sealed tree),
+    /// As for mount(8): ro, noexec, suid, sync, allow_other and default_permissions (which are root's defaults),
+    /// noallow_other, nodefault_permissions (faster, for a node with one user), dev (which needs default_permissions),
+    /// root=DIRECTORY, sealed (if that is a sealed tree),
     /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,

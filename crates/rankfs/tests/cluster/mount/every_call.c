@@ -25,6 +25,10 @@ static void names(void) {
     assert(rankfs_stat(other, "/d/link", &st) == 0 && st.st_nlink == 2 && st.st_mode == (S_IFREG | 0600));
     assert(rankfs_unlink(fs, "/one/second") == 0 && rankfs_unlink(fs, NULL) == -EFAULT);
     assert(rankfs_open(fs, "link", O_NOFOLLOW, 0) == -ELOOP && rankfs_open(fs, "e", O_RDWR, 0) == -EISDIR);
+    assert(rankfs_mkdir(fs, "e/g", 07755) == 0 && rankfs_stat(fs, "e/g", &st) == 0 && st.st_mode == (S_IFDIR | 01755));
+    assert(rankfs_symlink(fs, "g/made", "e/dangling") == 0 && rankfs_open(fs, "e/dangling", O_CREAT | O_NOFOLLOW, 0) == -ELOOP);
+    assert(rankfs_close(fs, rankfs_open(fs, "e/dangling", O_CREAT, 0600)) == 0 && rankfs_unlink(fs, "e/g/made") == 0);
+    assert(rankfs_unlink(fs, "e/dangling") == 0 && rankfs_rmdir(fs, "e/g") == 0);
 }
 
 static void contents(void) {

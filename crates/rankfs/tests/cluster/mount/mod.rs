@@ -55,6 +55,12 @@ impl Mounts {
         mounts
     }
 
+    /// Mounts `c`, as for a node with one user.
+    fn without_the_kernels_checks(&self) -> OwnMount {
+        self.sh("mkdir c; $RANKFS mount c -o nodefault_permissions");
+        OwnMount(self.cluster.scratch().join("c"))
+    }
+
     fn shell(&self, script: &str) -> Command {
         shell(&self.cluster, script)
     }
@@ -96,6 +102,22 @@ impl Mounts {
     fn blocks_stored(&self) -> Vec<String> {
         let store = self.cluster.config().unwrap().store.open_data().unwrap();
         self.runtime.block_on(store.list("block.")).unwrap()
+    }
+}
+
+/// A mount that the cluster knows nothing of.
+struct OwnMount(PathBuf);
+
+impl Drop for OwnMount {
+    fn drop(&mut self) {
+        // Another test's child has a copy of each of our descriptors until it runs its program.
+        let start = Instant::now();
+        while rankfs_mount::unmount(&self.0).is_err()
+            && rankfs_mount::is_mounted(&self.0)
+            && start.elapsed() < PATIENCE
+        {
+            thread::sleep(Duration::from_millis(20));
+        }
     }
 }
 

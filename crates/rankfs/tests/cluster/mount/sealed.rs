@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, ErrorKind, Write},
-    path::{Path, PathBuf},
+    path::Path,
     process::Stdio,
 };
 
@@ -11,7 +11,7 @@ use rankfs_client::Client;
 use rankfs_mount::{Mount, Options};
 
 use super::{
-    Mounts, eventually, noise,
+    Mounts, OwnMount, eventually, noise,
     users::{as_root, as_user},
 };
 
@@ -36,18 +36,10 @@ int main(int count, char **words) {
 }"#;
 
 /// A tree's own mount, which ends when this is dropped.
-struct OwnMount(PathBuf);
-
 impl OwnMount {
     fn new(mounts: &Mounts, tree: &str, name: &str) -> OwnMount {
         mounts.sh(&format!("mkdir {name}; $RANKFS mount --sealed {tree} {name}"));
         OwnMount(mounts.cluster.scratch().join(name))
-    }
-}
-
-impl Drop for OwnMount {
-    fn drop(&mut self) {
-        _ = rankfs_mount::unmount(&self.0);
     }
 }
 
@@ -87,23 +79,25 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     });
     mounts.sh("$RANKFS seal --name /; $RANKFS seal --name /sw");
     let own = OwnMount::new(&mounts, "/sw/env", "own");
+    let unchecked = mounts.without_the_kernels_checks();
 
     let described = mounts.sh(&format!(
         r#"{REFUSED}; {DESCRIBE}; describe a/sw/env > before; cat before
         [[ $(stat -c %i a/sw/env/twin) = $(stat -c %i a/one/outside) ]]
-        for tree in a/sw/env b/sw/env own; do
+        for tree in a/sw/env b/sw/env c/sw/env own; do
             why='not permitted'; [[ $tree != own ]] || why='Read-only'
             for change in 'touch new' 'touch twin' 'mkdir lib/new' 'rm twin' 'mv twin other' 'chmod 600 twin' \
                 'truncate -s 0 twin' 'tee -a twin' 'ln twin lib/third'; do
                 (cd $tree; refused "$why" $change </dev/null)
             done
-            [[ ! -w $tree/twin ]]; $tree/program; flock -s $tree/twin true
+            $tree/program; flock -s $tree/twin true
         done
+        [[ ! -w c/sw/env/twin && ! -w own/twin ]]
         refused 'not permitted' tee b/one/outside </dev/null; refused 'not permitted' chmod 600 a/one/outside
         ln a/sw/env/twin a/one/second; ln a/sw/env/twin a/third; [[ $(stat -c %h b/third) = 5 ]]
         rm a/one/outside a/one/second a/third; ln a/sw/env/twin a/fourth; [[ $(cat b/fourth) = text ]]
         $RANKFS pin /sw/env/lib 1; flock a/sw/env/twin bash -c '! flock -n b/fourth true'
-        for tree in a/sw/env b/sw/env own; do describe $tree | cmp - before; done"#
+        for tree in a/sw/env b/sw/env c/sw/env own; do describe $tree | cmp - before; done"#
     ));
     assert_eq!(described.lines().filter(|line| line.starts_with("./many/")).count(), 1100);
 
@@ -112,7 +106,9 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
         assert_eq!(fs::metadata(tree.join("lib/absent")).unwrap_err().kind(), ErrorKind::NotFound);
     };
     // Only the top's name, once for each path.
-    assert_eq!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))), 2);
+    assert_eq!(warm_trips(&unchecked.0, || look(&unchecked.0.join("sw/env"))), 2);
+    // With the kernel's checks, also the modes of the top and of the two directories above it, and the top's again for the link.
+    assert!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))) <= 9);
     let read = || {
         look(&own.0);
         assert_eq!(fs::read(own.0.join("twin")).unwrap(), b"text\n");

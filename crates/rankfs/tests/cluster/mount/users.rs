@@ -88,13 +88,18 @@ fn a_stranger_links_only_to_what_it_may_read_and_write() {
 #[test]
 fn a_stranger_reaches_no_closed_pipe_or_socket() {
     let Some(mounts) = as_root() else { return };
-    let (pipe, socket) = (mounts.a.join("pipe"), mounts.a.join("socket"));
+    let unchecked = mounts.without_the_kernels_checks();
+    let (pipe, socket) = (unchecked.0.join("pipe"), unchecked.0.join("socket"));
     let _listener = UnixListener::bind(&socket).unwrap();
     mounts.sh("mkfifo -m 600 a/pipe; chmod 660 a/socket; chgrp 2000 a/socket");
     let both_ends =
         |path: &Path| File::from(open(path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap());
     let mut ours = both_ends(&pipe);
     as_user(1002, &[], || {
+        let checked = open(mounts.a.join("pipe"), OFlags::PATH, Mode::empty()).unwrap();
+        let reopened =
+            open(format!("/proc/thread-self/fd/{}", checked.as_raw_fd()), OFlags::RDWR, Mode::empty());
+        assert_eq!(reopened.unwrap_err(), rustix::io::Errno::ACCESS);
         let unopened = open(&pipe, OFlags::PATH, Mode::empty()).unwrap();
         both_ends(format!("/proc/thread-self/fd/{}", unopened.as_raw_fd()).as_ref())
             .write_all(b"forged")

@@ -1,0 +1,61 @@
+//! The old names of directories that this mount has just renamed.
+//!
+//! Before the kernel uses a name that it has cached, it asks for it again. If the name has gone, it drops its entry,
+//! even if a rename has meanwhile given that entry the new name. Then `getcwd` fails inside the directory, and whatever
+//! is mounted there is detached. So such a look-up is told that the name is still good. Its caller learns the truth
+//! from the next request, in which a kernel that checks permissions asks for the directory's attributes.
+
+use std::time::Instant;
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rankfs_proto::Name;
+use rustc_hash::FxHashMap;
+
+use super::{Found, Kernel, Node, stale::NEXT_REQUEST_WITHIN};
+
+const SWEEP_EVERY: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
+
+/// The directory, and when its rename ended.
+type Renamed = (INodeNo, Option<Instant>);
+
+/// It lasts as long as the rename.
+pub struct Departure<'a> {
+    departures: &'a Departures,
+    place: (INodeNo, Name),
+}
+
+fn is_recent(ended_at: Option<Instant>) -> bool {
+    ended_at.is_none_or(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
+}
+
+impl Kernel {
+    /// None unless the kernel has a directory at this name.
+    pub fn begin_departure(&self, place: (INodeNo, Name)) -> Option<Departure<'_>> {
+        let id = self.inodes.directory_at(&place)?;
+        let mut departures = self.departures.0.lock();
+        if departures.len().is_multiple_of(SWEEP_EVERY) {
+            departures.retain(|_, (_, ended_at)| is_recent(*ended_at));
+        }
+        departures.insert(place.clone(), (id, None));
+        Some(Departure { departures: &self.departures, place })
+    }
+
+    /// The answer for a look-up that has found nothing, if it is one of a cached name.
+    pub fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
+        let (id, ended_at) = *self.departures.0.lock().get(&(dir, name.clone()))?;
+        let attr = self.directory(id).filter(|_| is_recent(ended_at))?;
+        Some(Found { node: Node::Departed(id), ..Found::new(dir, name.clone(), attr) })
+    }
+}
+
+impl Drop for Departure<'_> {
+    fn drop(&mut self) {
+        if let Some((_, ended_at)) = self.departures.0.lock().get_mut(&self.place) {
+            *ended_at = Some(Instant::now());
+        }
+    }
+}

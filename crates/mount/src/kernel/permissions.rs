@@ -1,0 +1,102 @@
+//! The mode and owner by which the kernel judges callers, if the mount has `default_permissions`.
+//!
+//! It asks for them before each check. But it drops the answer if anything has touched the inode meanwhile, and then
+//! judges by the old ones. Two things do that.
+//!
+//! - **An older answer that it takes in late.** Only one can, because it then drops all the rest. So a look-up and
+//!   the check that follows it are enough. A walk's first directory has no look-up, and is walked twice instead.
+//! - **A write.** Those can come without end, so the [`helper`](super::helper) touches a file that is open.
+
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use rankfs_proto::{Attr, Core};
+
+use super::{Kernel, links::TAKEN_IN_WITHIN};
+
+/// A touch needs the file's lock, and may need one that the caller holds.
+const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+pub(super) struct Permissions {
+    /// The latest that the kernel has been told, and when.
+    told: (Rights, Instant),
+    /// When it was last told others, unless it has surely taken these since.
+    told_others_at: Option<Instant>,
+    asked_at: Option<Instant>,
+}
+
+type Rights = (u16, u32, u32);
+
+fn rights(core: &Core) -> Rights {
+    (core.mode, core.uid, core.gid)
+}
+
+impl Permissions {
+    pub fn new(core: &Core) -> Permissions {
+        Permissions { told: (rights(core), Instant::now()), told_others_at: None, asked_at: None }
+    }
+
+    /// For an answer that the kernel may drop.
+    pub fn offer(&mut self, core: &Core) {
+        let (old, at) = std::mem::replace(&mut self.told, (rights(core), Instant::now()));
+        if old != rights(core) {
+            self.told_others_at = Some(at);
+        }
+    }
+
+    /// For one that it always keeps.
+    pub fn set(&mut self, core: &Core) {
+        (self.told, self.told_others_at) = ((rights(core), Instant::now()), None);
+    }
+}
+
+impl Kernel {
+    /// Must come before the look-up of an open file is answered. Says whether that took a touch.
+    pub async fn renew_permissions(&self, id: INodeNo, core: &Core) -> bool {
+        let doubt = self.inodes.with(id, |known| {
+            known.permissions.offer(core);
+            known.permissions.told_others_at
+        });
+        if doubt.is_some() {
+            // If the file's lock is held for that long, no write gets through either.
+            _ = tokio::time::timeout(TOUCH_PATIENCE, self.helper.touch(id)).await;
+            self.inodes
+                .with(id, |known| _ = known.permissions.told_others_at.take_if(|at| Some(*at) == doubt));
+        }
+        doubt.is_some()
+    }
+
+    /// Whether the kernel may drop this thread's answer for an older one, and would walk again if it were told ESTALE.
+    pub fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
+        let told_others_at = self.inodes.with(id, |known| known.permissions.told_others_at);
+        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN)
+            && !self.told_stale.has(pid)
+            && !self.told_to_walk.has(pid)
+    }
+
+    /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
+    pub fn answer_check(&self, id: INodeNo, core: Core) -> Option<Attr> {
+        self.inodes.with(id, |known| {
+            known.attr.core = core;
+            known.permissions.offer(&core);
+            Some(known.attr)
+        })
+    }
+
+    /// The thread is about to be told ESTALE within a walk. The kernel repeats that walk, and can still repeat the call.
+    pub fn note_second_walk(&self, pid: u32) {
+        self.told_to_walk.add(pid);
+    }
+
+    /// Whether to ask the rank for a directory's counts before it is known that anybody will see them.
+    pub fn is_time_to_ask(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| {
+            let is_time = known.permissions.asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY);
+            if is_time {
+                known.permissions.asked_at = Some(Instant::now());
+            }
+            is_time
+        })
+    }
+}

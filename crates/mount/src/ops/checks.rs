@@ -1,0 +1,61 @@
+//! A directory's attributes, on a mount whose kernel checks permissions.
+//!
+//! It asks for them at each step of a path, in the same words as for a `stat`. A `stat` needs the counts and times,
+//! which only the directory's own rank has. A check needs only what other ranks keep shadows of, and must not wait for
+//! rank 0. Nothing tells the two apart but the thread's stack in the kernel, so that is read if
+//! the rank is slow, or if the directory changes so often that each step would be a request.
+
+use std::{pin::pin, time::Duration};
+
+use fuser::INodeNo;
+use rankfs_client::Read;
+use rankfs_proto::Attr;
+use tokio::time::timeout;
+
+use crate::{
+    kernel::HELPER_DIRECTORY,
+    process,
+    serve::{Call, Result},
+};
+
+const PATIENCE: Duration = Duration::from_millis(50);
+/// Functions of the kernel.
+const CHECK: &str = "fuse_permission";
+const WALK: &str = "link_path_walk";
+
+impl Call {
+    /// For any GETATTR. None makes the kernel begin its walk again.
+    pub async fn getattr_or_check(self, id: INodeNo, for_opening: bool) -> Result<Option<Attr>> {
+        let (kernel, pid) = (&self.mount.kernel, self.pid);
+        let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
+            return self.getattr(id, for_opening).await.map(Some);
+        };
+        kernel.check_not_misled(pid, id)?;
+        if id == HELPER_DIRECTORY {
+            return Ok(Some(known));
+        }
+        let attr = self.directory_attr(id).await?;
+        if kernel.may_judge_by_old_permissions(id, pid) && process::waits_in(pid, WALK).await {
+            kernel.note_second_walk(pid);
+            return Ok(None);
+        }
+        Ok(Some(attr))
+    }
+
+    async fn directory_attr(&self, id: INodeNo) -> Result<Attr> {
+        let (client, kernel, node) = (&self.mount.client, &self.mount.kernel, self.handle(id)?);
+        let mut whole = pin!(self.clone().getattr(id, false));
+        if (client.cached(&self.caller, &Read::GetAttr { node }).is_some() || kernel.is_time_to_ask(id))
+            && let Ok(attr) = timeout(PATIENCE, &mut whole).await
+        {
+            return attr;
+        }
+        if process::waits_in(self.pid, CHECK).await
+            && let Ok(core) = client.core(&self.caller, node).await
+            && let Some(attr) = kernel.answer_check(id, core)
+        {
+            return Ok(attr);
+        }
+        whole.await
+    }
+}

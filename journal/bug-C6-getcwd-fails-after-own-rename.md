@@ -1,0 +1,15 @@
+# C6. On one mount, `getcwd` gives ENOENT after a directory's rename
+
+State: partly mended
+
+**How it showed.** A working directory was renamed while another process on the same mount looked for its old name. `getcwd` then failed after half of the renames.
+
+**Cause.** The kernel asks again for a cached name without its parent's lock. When the answer is ENOENT it drops that entry, which by then has the new name.
+
+**Mend.** `mount/src/kernel/departures.rs` remembers the old name during the rename and for a second after it. A look-up of it that comes from `fuse_dentry_revalidate` is told that the entry is good. The kernel's next request is for the directory's attributes, and that fails instead, so the caller still finds nothing.
+
+**Test.** The case `getcwd_fails_after_a_rename_on_its_own_node`.
+
+**Cost.** A reading of the stack for each such look-up. A call that asks for no attributes, such as `chmod` or an `open` with `O_PATH`, reaches the directory by its old name if it began before the rename returned.
+
+**What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. It does not cover an exchange, or an old name that is taken again at once.
