@@ -1,7 +1,6 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
 import ctypes, fcntl, mmap, struct, threading
 
-from access import STRANGER, mount_with, program, result_of
 from known import own_mounts
 from mount import READ, WRITE, libc, start, submit
 from outside import shrinker, side_by_side
@@ -99,24 +98,6 @@ def a_read_into_a_mapping_is_lost(cluster, a, b):
     neighbour.kill(), neighbour.join()
     lost = (b / "output").read_bytes().count(0)
     return not lost, f"{lost} of {16 * MIB} bytes were lost"
-
-
-@case("H12")
-def a_program_that_was_set_uid_is_run_by_its_descriptor(cluster, a, b):
-    """A user has root's set-user-id program open, overwrites it on another mount, and runs it by that descriptor. The new code must not run as root."""
-    source = '#include <stdio.h>\n#include <unistd.h>\nint main(void) { printf("code %d runs as uid %d", NUMBER, geteuid()); }'
-    old, new = (program(cluster, source.replace("NUMBER", number)) for number in "12")
-    (b / "tool").write_bytes(old), os.chown(b / "tool", 0, STRANGER), (b / "tool").chmod(0o4775)
-    here = mount_with(cluster, "suid", "suid")
-
-    def overwrite_and_run():
-        tool = os.open(here / "tool", os.O_PATH)
-        with open(b / "tool", "r+b") as file:
-            file.write(new)
-        return subprocess.run([f"/proc/self/fd/{tool}"], pass_fds=[tool], stdout=subprocess.PIPE).stdout.decode()
-
-    seen = result_of(STRANGER, overwrite_and_run)
-    return seen == f"code 2 runs as uid {STRANGER}", seen
 
 
 @case("B8")

@@ -12,6 +12,6 @@ come, or until the thread has left that call (`mount/src/ops/writes.rs`).
 **What is left.** An asynchronous call, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
 ms, or for the next write, `fsync` or `close`.
 
-**Test.** The two cases of B12.
+**Test.** The two cases of B12. The one with a bad address only guards the mend, and passed before it.
 
-**Cost.** A read of `/proc` for each such append.
+**Cost.** A read of `/proc` for each such append. 5,000 appends of 4 KiB took 0.58 s before and 1.58 s after (medians of three, on an overloaded machine).

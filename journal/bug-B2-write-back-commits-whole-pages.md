@@ -16,4 +16,4 @@ page has already cannot be seen, and so does not replace another node's byte: a 
 **Test.** The three cases of B2, and the unit tests beside the code.
 
 **Cost.** Up to 256 MiB for a mount, which is also all that the kernel may cache of files that are open for reading and writing. Such an `open` drops the file's pages. A
-dense write-back reads its range first. Speed not measured.
+dense write-back reads its range first. Filling 64 MiB through a mapping took 1.35 s before and 2.65 s after (medians of three, on an overloaded machine).

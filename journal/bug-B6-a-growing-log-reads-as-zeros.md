@@ -15,7 +15,8 @@ So can every read before Linux 6.6.
 
 **Test.** The three cases of B6. What is left has a case under B8.
 
-**Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Figures to follow.
+**Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Medians of three runs, before and after, on the local store and a machine that was overloaded three times:
+32 MiB again in 47 and 64 ms, 512 MiB again in 0.64 and 3.0 s, 2,000 random reads of 4 KiB in 48 and 224 ms within 32 MiB, and in 34 and 877 ms within 512 MiB.
 
 **Tried and failed.** Keeping the cache, and dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
 attributes that it has asked for, so followers saw the log grow only 2 to 13 times in a run. And B8 stayed, in 21 of 6,686 reads: the kernel ignores a short read if

@@ -10,6 +10,6 @@ State: partly mended
 
 **What is left.** As there: what still uses the cache, such as `sendfile`, can show the zeros.
 
-**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail.
+**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had zeros in 4 of 1,304 copies before the mend and in none of 665 after, but its cause is still there.
 
 **Cost.** That of B6.
