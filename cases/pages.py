@@ -1,5 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import ctypes, fcntl, mmap, struct, threading
+import ctypes, fcntl, mmap, random, struct, threading
 
 from known import own_mounts
 from mount import READ, WRITE, libc, start, submit
@@ -166,3 +166,32 @@ def an_append_that_meets_a_bad_address_keeps_its_first_part(cluster, a, b):
     os.close(file)
     log = (b / "f").read_bytes()
     return log == b"x" * written[0] + b"y" + b"x" * written[2], f"the calls wrote {written}, and the file has {len(log)} bytes"
+
+
+@case("B2")
+def stores_writes_holes_and_truncations_match_a_model(cluster, a, b):
+    """One file stays mapped while it is stored to, written, punched and resized at random. Its mapping, reads and the other mount must agree with a model."""
+    choose, file, model, most = random.Random(1), create(a / "f"), bytearray(), 40_000
+    libc.mmap.restype = ctypes.c_void_p
+    mapped = libc.mmap(None, ctypes.c_size_t(most), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    for step in range(1500):
+        kind, at = choose.choice(["store", "store", "store", "write", "punch", "resize", "look", "sync"]), choose.randrange(most // 2)
+        data = bytes(choose.choices(b"\0\0\1\2", k=choose.choice([1, 30, 5000])))
+        inside = data[:max(0, len(model) - at)]
+        if kind == "store":
+            ctypes.memmove(mapped + at, inside, len(inside))
+            model[at:at + len(inside)] = inside
+        elif kind == "write":
+            os.pwrite(file, data, at), model.extend(bytes(max(0, at - len(model))))
+            model[at:at + len(data)] = data
+        elif kind == "punch":
+            assert libc.fallocate(file, 3, ctypes.c_long(at), ctypes.c_long(len(data))) == 0
+            model[at:at + len(inside)] = bytes(len(inside))
+        elif kind == "resize":
+            os.ftruncate(file, at)
+            model = model[:at].ljust(at, b"\0")
+        elif kind == "look" and ctypes.string_at(mapped, len(model)) != model:
+            return False, f"the mapping differs at step {step}"
+        elif kind == "sync" and (os.fsync(file), os.pread(file, most, 0), (b / "f").read_bytes()) != (None, model, model):
+            return False, f"the file differs at step {step}"
+    return True, "all 1,500 steps agreed"

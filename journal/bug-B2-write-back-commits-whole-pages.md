@@ -13,7 +13,7 @@ each other, with what the file has between them just then.
 **What is left.** Another node's write into such a gap is still undone if it commits in the moment between that read and our commit. A store of the value that a stale
 page has already cannot be seen, and so does not replace another node's byte: a lock or an `open` renews the page first.
 
-**Test.** The three cases of B2, and the unit tests beside the code.
+**Test.** The cases of B2, of which the one with a model only guards the mend, and the unit tests beside the code.
 
 **Cost.** Up to 256 MiB for a mount, which is also all that the kernel may cache of files that are open for reading and writing. Such an `open` drops the file's pages. A
 dense write-back reads its range first. Filling 64 MiB through a mapping took 1.35 s before and 2.65 s after (medians of three, on an overloaded machine).
