@@ -111,7 +111,6 @@ def killed_jobs_rm_takes_the_reruns_output(cluster, a, b):
 
 
 @case("A12")
-@expected_to_fail
 @on(own_network)
 def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
     """A job writes a file, and is killed while its node's link is down. Its rerun on another node overwrites those bytes, and meets the same fate.
@@ -423,7 +422,6 @@ def crossed_record_locks_wait_for_ever(cluster, a, b):
 
 
 @case("C12")
-@expected_to_fail
 def free_range_cannot_be_locked(cluster, a, b):
     """1,100 readers lock ranges that begin at different places and end at one. A writer then locks the next byte, which nobody has. (journal 105)"""
     def lock(file, kind, first, length):

@@ -340,7 +340,6 @@ def sealed_mount_ignores_others_flocks(cluster, a, b):
 
 
 @case("C20")
-@expected_to_fail
 def waiter_starves_behind_a_busy_worker(cluster, a, b):
     """A worker takes a lock for each task of one second, and rests a fifth of a millisecond between them. On a disk a waiter gets the lock when the first task
     ends. Here it must get five turns in a minute."""

@@ -240,6 +240,7 @@ impl Inventor {
             groups: (0..groups as u32).collect(),
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
+            process: None,
         }
     }
 
@@ -413,6 +414,7 @@ impl Inventor {
             0 => (WriteKind::Append, extents),
             1 => (WriteKind::Erase(version..size), Vec::new()),
             2 => (WriteKind::Compact { read: extents.iter().take(8).cloned().collect() }, extents),
+            _ if extents.is_empty() => (WriteKind::Begin, extents),
             _ => (WriteKind::Place, extents),
         };
         let seen = Seen { version, size, late: self.rng.random() };

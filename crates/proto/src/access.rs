@@ -94,6 +94,9 @@ pub struct Caller {
     /// The process group that asks, if the client serves programs that know only system calls. It is never sent.
     #[serde(skip)]
     pub process_group: Option<u32>,
+    /// For a write or an `fsync`, which of the processes that may share the descriptor asks. It is never sent.
+    #[serde(skip)]
+    pub process: Option<u32>,
 }
 
 /// One user's processes in one process group. A sync covers all of its job's changes, and a job hears of its own losses.

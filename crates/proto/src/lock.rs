@@ -1,5 +1,7 @@
 //! Advisory file locks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// The most of its owner's locks that one request may replace. Beyond that it fails with `NoLocks`, so a
@@ -8,6 +10,11 @@ pub const MAX_LOCKS_REPLACED: usize = 256;
 
 /// The most locks that one request may name as its grounds.
 pub const MAX_LOCKS_NAMED: usize = 32;
+
+/// A waiter asks again within this time.
+pub const POLLED_WITHIN: Duration = Duration::from_millis(150);
+/// Once it has waited this long, others leave the lock free until it does.
+pub const STARVED_AFTER: Duration = Duration::from_millis(500);
 
 /// As on Linux, the two families ignore each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -465,6 +465,9 @@ pub enum WriteKind {
     /// The extents hold the same bytes as `read`, which is sorted, and zeros where that has none. They are all in
     /// one chunk, and replace only what is still as it was read.
     Compact { read: Vec<Extent> },
+    /// An opening is about to write. It only raises the version, which puts those writes after all that a killed job has
+    /// left with another client. So it overtakes every placed write that has not seen it.
+    Begin,
 }
 
 /// What a writer knew of its file. Another client that has changed the same bytes since, or truncated them away, has *overtaken* it.

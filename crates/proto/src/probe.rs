@@ -119,6 +119,8 @@ pub enum Breach {
     ErrorOnce,
     /// A killed job's writes go on top of later ones.
     LateOnTop,
+    /// An opening writes without raising its file's version first.
+    UnorderedReruns,
     /// A rank keeps all the requests that a client sends.
     NoMemoryLimit,
     /// A rank believes any open token.

@@ -33,6 +33,7 @@ mod collector;
 mod context;
 mod host;
 mod ledger;
+mod lock_waiters;
 mod locks;
 mod outbox;
 pub mod quarantine;

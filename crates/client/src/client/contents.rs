@@ -99,6 +99,10 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
     }
 
+    pub(crate) fn note_begun(&self, opening: OpeningId) {
+        self.0.driver.read(|shell, _| shell.contents.machine.note_begun(opening));
+    }
+
     pub(crate) fn note_listing(&self, dir: Handle, files: impl Iterator<Item = Handle>) {
         self.0.driver.read(|shell, _| shell.contents.machine.note_listing(dir.rank, files));
     }

@@ -22,6 +22,22 @@ use crate::SessionId;
 /// Stands for the chunk where appended bytes will land.
 pub const LAST_CHUNK: u64 = u64::MAX;
 
+/// An opening, and one of the processes that may share it, if that is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Writer {
+    pub opening: OpeningId,
+    pub process: Option<u32>,
+}
+
+impl Writer {
+    const FIRST: Writer = Writer { opening: OpeningId(0), process: None };
+
+    fn may_be(self, other: Writer) -> bool {
+        self.opening == other.opening
+            && self.process.zip(other.process).is_none_or(|(one, other)| one == other)
+    }
+}
+
 pub struct Piece {
     pub serial: u64,
     /// Or [`LAST_CHUNK`].
@@ -31,7 +47,7 @@ pub struct Piece {
     stage: Stage,
     /// The ids of its blocks, once they are stored.
     pub reserved: Option<Reserved>,
-    pub writer: OpeningId,
+    pub writer: Writer,
     /// The memory that it is charged for.
     pub cost: usize,
     /// Its writer has gone, and this is the last that was known of the file by then.
@@ -124,7 +140,7 @@ impl Commit {
 pub struct Backlog {
     /// By chunk and writer, or just one for [`LAST_CHUNK`]. No two overlap, and their bytes are newer than any piece's.
     /// Writers are kept apart because one of them may be killed.
-    buffers: BTreeMap<(u64, OpeningId), Buffer>,
+    buffers: BTreeMap<(u64, Writer), Buffer>,
     /// What the buffers cost.
     gathering: usize,
     pieces: VecDeque<Piece>,
@@ -165,14 +181,8 @@ impl Backlog {
     }
 
     /// Without an offset it appends. Returns the memory that this took.
-    pub fn write(
-        &mut self,
-        opening: OpeningId,
-        offset: Option<u64>,
-        data: &Bytes,
-        settings: &Settings,
-    ) -> usize {
-        let appended = self.buffers.get(&(LAST_CHUNK, opening)).map(Buffer::end);
+    pub fn write(&mut self, writer: Writer, offset: Option<u64>, data: &Bytes, settings: &Settings) -> usize {
+        let appended = self.buffers.get(&(LAST_CHUNK, writer)).map(Buffer::end);
         let joins = match (offset, appended) {
             (Some(_), _) => !self.gathers_appends(),
             (None, Some(so_far)) => so_far as usize + data.len() <= settings.block_bytes,
@@ -183,33 +193,33 @@ impl Backlog {
         }
         let Some(offset) = offset else {
             let at = appended.filter(|_| joins).unwrap_or(0);
-            return self.gather(LAST_CHUNK, opening, at, data.clone(), settings);
+            return self.gather(LAST_CHUNK, writer, at, data.clone(), settings);
         };
         let parts = by_chunk(offset..offset + data.len() as u64).map(|range| {
             let part = data.slice((range.start - offset) as usize..(range.end - offset) as usize);
             // A sliver must not keep the whole allocation alive.
             let part = if part.len() < data.len() / 2 { Bytes::copy_from_slice(&part) } else { part };
-            self.gather(range.start / CHUNK_BYTES, opening, range.start, part, settings)
+            self.gather(range.start / CHUNK_BYTES, writer, range.start, part, settings)
         });
         parts.sum()
     }
 
-    fn gather(&mut self, chunk: u64, opening: OpeningId, at: u64, data: Bytes, settings: &Settings) -> usize {
+    fn gather(&mut self, chunk: u64, writer: Writer, at: u64, data: Bytes, settings: &Settings) -> usize {
         let range = at..at + data.len() as u64;
         let streamed_past = range.end.is_multiple_of(CHUNK_BYTES);
-        let in_chunk = self.buffers.range((chunk, OpeningId(0))..=(chunk, OpeningId(u64::MAX)));
+        let in_chunk = self.buffers.range((chunk, Writer::FIRST)..).take_while(|(key, _)| key.0 == chunk);
         let overwritten = in_chunk
-            .filter(|(key, old)| key.1 != opening && within(old.extents(), range.clone()).next().is_some());
+            .filter(|(key, old)| key.1 != writer && within(old.extents(), range.clone()).next().is_some());
         overwritten
             .map(|(&key, _)| key)
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|key| self.seal(key, settings));
-        let buffer = self.buffers.entry((chunk, opening)).or_default();
+        let buffer = self.buffers.entry((chunk, writer)).or_default();
         let cost = buffer.write(at, data);
         self.gathering += cost;
         if streamed_past || buffer.is_full(settings) {
-            self.seal((chunk, opening), settings);
+            self.seal((chunk, writer), settings);
         }
         cost
     }
@@ -220,7 +230,7 @@ impl Backlog {
         }
     }
 
-    fn seal(&mut self, (chunk, writer): (u64, OpeningId), settings: &Settings) {
+    fn seal(&mut self, (chunk, writer): (u64, Writer), settings: &Settings) {
         let Some(buffer) = self.buffers.remove(&(chunk, writer)) else { return };
         self.gathering -= buffer.cost();
         let is_small_file = self.stays_small(chunk, &buffer, settings);
@@ -288,8 +298,8 @@ impl Backlog {
     }
 
     /// From now on, this writer's pieces go beneath whatever `seen` does not include.
-    pub fn make_late(&mut self, writer: OpeningId, seen: Seen) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer == writer);
+    pub fn make_late(&mut self, writer: Writer, seen: Seen) {
+        let own = self.pieces.iter_mut().filter(|piece| piece.writer.may_be(writer));
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
@@ -316,8 +326,8 @@ impl Backlog {
     }
 
     pub fn has_writes_of(&self, opening: OpeningId) -> bool {
-        self.buffers.keys().any(|&(_, writer)| writer == opening)
-            || self.pieces.iter().any(|piece| piece.writer == opening)
+        self.buffers.keys().any(|&(_, writer)| writer.opening == opening)
+            || self.pieces.iter().any(|piece| piece.writer.opening == opening)
     }
 
     fn gathers_appends(&self) -> bool {
@@ -430,7 +440,7 @@ impl Backlog {
         let pieces =
             self.pieces.iter().filter(|piece| piece.chunk != LAST_CHUNK).map(|piece| &piece.extents[..]);
         let lists = pieces
-            .chain(self.buffers.range(..(LAST_CHUNK, OpeningId(0))).map(|(_, buffer)| buffer.extents()));
+            .chain(self.buffers.range(..(LAST_CHUNK, Writer::FIRST)).map(|(_, buffer)| buffer.extents()));
         let end = lists.clone().filter_map(<[Extent]>::last).map(Extent::end).max();
         (lists.flat_map(|extents| within(extents, range.clone())).collect(), end.unwrap_or(0))
     }

@@ -15,8 +15,8 @@ use rankfs_proto::{
 };
 
 use super::{
-    Contents, Done, OpeningId, Output,
-    backlog::{LAST_CHUNK, Piece},
+    Contents, Done, Output,
+    backlog::{LAST_CHUNK, Piece, Writer},
     file::{Committer, Rider, Writers},
     lost_locks,
     ops::Running,
@@ -25,7 +25,7 @@ use super::{
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
 
 impl Contents {
-    pub(super) fn make_late(&mut self, ino: Ino, writer: OpeningId) {
+    pub(super) fn make_late(&mut self, ino: Ino, writer: Writer) {
         self.hurry(ino);
         let file = self.woken(ino);
         if !Breach::LateOnTop.planted() {
@@ -156,7 +156,7 @@ impl Contents {
             if let Some(reserved) = piece.reserved {
                 self.reservations.on_used(client, reserved.held());
             }
-            writers.insert(piece.writer);
+            writers.insert(piece.writer.opening);
         }
         self.watch(ino, early, writers);
         if let Some(Rider { op, .. }) = rider.filter(|rider| self.ops.remove(&rider.op).is_some()) {
@@ -218,7 +218,7 @@ impl Contents {
             if let Some(reserved) = piece.reserved {
                 self.reservations.release(&mut self.outbox, reserved);
             }
-            writers.insert(piece.writer);
+            writers.insert(piece.writer.opening);
         }
         // The kernel would take ESTALE as a reason to look the name up again.
         let errno = match errno {

@@ -197,6 +197,8 @@ pub struct Opening {
     pub failed: Option<Errno>,
     /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
     pub heard: u64,
+    /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
+    pub has_begun: bool,
     /// How often the file had lost a lock when it was opened.
     pub lock_losses: u64,
     pub read_ahead: super::reads::ReadAhead,

@@ -41,7 +41,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId};
 
 use self::{
-    backlog::Backlog,
+    backlog::{Backlog, Writer},
     fetcher::{Fetcher, Reader},
     file::{File, Opening, Writers},
     layouts::Layouts,
@@ -162,6 +162,7 @@ impl Contents {
             heard: client.loss_count(),
             read_ahead,
             lock_losses,
+            has_begun: false,
         };
         self.openings.insert(id, opening);
         id
@@ -172,6 +173,11 @@ impl Contents {
         self.openings.entry(id).and_modify(|opening| opening.sealed = Some(core));
     }
 
+    /// For an opening that made its file, or emptied it.
+    pub fn note_begun(&mut self, id: OpeningId) {
+        self.openings.entry(id).and_modify(|opening| opening.has_begun = true);
+    }
+
     /// Writes that it has not flushed are still committed, as late ones.
     pub fn close(&mut self, _client: &mut ClientMachine, id: OpeningId) {
         let Some(opening) = self.openings.remove(&id) else { return };
@@ -180,7 +186,7 @@ impl Contents {
         let file = self.woken(ino);
         file.openings.remove(&id);
         if file.backlog.has_writes_of(id) {
-            self.make_late(ino, id);
+            self.make_late(ino, Writer { opening: id, process: None });
         }
     }
 
@@ -201,7 +207,7 @@ impl Contents {
     }
 
     /// The caller has gone, and its job may be run again elsewhere. What the operation has not sent yet, it never
-    /// will. If it was a flush, its opening's writes so far go beneath whatever others commit from now on.
+    /// will. If it was a flush, its process's writes through that opening go beneath whatever others commit from now on.
     pub fn abandon(&mut self, client: &mut ClientMachine, id: OpId) {
         let Some(running) = self.ops.remove(&id) else { return };
         if running.is_change() {
@@ -211,8 +217,8 @@ impl Contents {
             let file = self.woken(ino);
             file.waiting.remove(&id);
             file.rider.take_if(|rider| rider.op == id && !rider.is_sent);
-            if let Some(opening) = running.flushes() {
-                self.make_late(ino, opening);
+            if let Some(writer) = running.flushes() {
+                self.make_late(ino, writer);
             }
         }
     }

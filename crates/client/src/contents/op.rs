@@ -26,6 +26,8 @@ pub enum Op {
     Read { opening: OpeningId, offset: u64, length: usize },
     /// Commits the file's writes so far, as `close` does. It fails if any of this opening's were ever lost.
     Flush { opening: OpeningId },
+    /// The same by one of the processes that share the opening. If that is killed, the others' writes do not become late.
+    FlushBy { opening: OpeningId, process: u32 },
     /// Like a flush, and then waits until the writes, the changes that made and named the file, and those of the
     /// caller's job are safe. If the caller gets its error, tell [`Contents::hear`](super::Contents::hear).
     Fsync { opening: OpeningId, caller: Caller },

@@ -15,6 +15,7 @@ use rankfs_proto::{
 
 use super::{
     Contents, Done, Op, OpId, OpeningId, Output,
+    backlog::Writer,
     file::{Opening, Rider},
     lost_locks,
     outbox::{Purpose, new_attr},
@@ -87,6 +88,7 @@ impl Running {
             Op::Write { opening, .. }
             | Op::Read { opening, .. }
             | Op::Flush { opening }
+            | Op::FlushBy { opening, .. }
             | Op::Fsync { opening, .. } => {
                 openings.get(opening).map(|open| Some((open.file, open.caller.clone())))?
             }
@@ -117,13 +119,18 @@ impl Running {
         }
     }
 
-    /// The opening whose writes it is waiting to see committed.
-    pub fn flushes(&self) -> Option<OpeningId> {
-        match self.op {
-            Op::Flush { opening } | Op::Fsync { opening, .. } => Some(opening),
-            Op::Write { opening, .. } if self.progress == Progress::Buffered => Some(opening),
-            _ => None,
-        }
+    /// Whose writes it is waiting to see committed.
+    pub fn flushes(&self) -> Option<Writer> {
+        let (opening, process) = match self.op {
+            Op::Flush { opening } => (opening, None),
+            Op::FlushBy { opening, process } => (opening, Some(process)),
+            Op::Fsync { opening, ref caller } => (opening, caller.process),
+            Op::Write { opening, ref caller, .. } if self.progress == Progress::Buffered => {
+                (opening, caller.process)
+            }
+            _ => return None,
+        };
+        Some(Writer { opening, process })
     }
 
     pub fn syncs(&self) -> bool {
@@ -176,7 +183,9 @@ impl Contents {
             Op::Read { opening, offset, length } => {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
             }
-            Op::Flush { opening } => self.flush(client, run, opening).map(nothing),
+            Op::Flush { opening } | Op::FlushBy { opening, .. } => {
+                self.flush(client, run, opening).map(nothing)
+            }
             Op::Fsync { opening, caller } => self.fsync(client, run, opening, caller).map(nothing),
             Op::Allocate { opening, min_size, zero, .. } => {
                 self.allocate(client, run, opening, min_size, zero).map(nothing)
@@ -209,7 +218,7 @@ impl Contents {
         file.on_changed(self.now.instant, attr);
         // It is not known through which opening a file is truncated.
         let writers = match running.op {
-            Op::Allocate { opening, .. } => [opening].into(),
+            Op::Allocate { opening, .. } | Op::Write { opening, .. } => [opening].into(),
             Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => file.openings.clone(),
             _ => <_>::default(),
         };
@@ -240,6 +249,9 @@ impl Contents {
             if data.is_empty() {
                 return Ok(());
             }
+            if offset.is_some() {
+                self.begin_writing(client, run, (opening, caller))?;
+            }
             self.room_to_write(run, caller)?;
             self.buffer(ino, (opening, caller), offset, data);
             // The rank clears set-id bits, which must be gone when the write returns.
@@ -249,6 +261,27 @@ impl Contents {
             (run.progress, run.barriers) = (Progress::Buffered, None);
         }
         self.flush(client, run, opening)
+    }
+
+    /// If a job and its rerun are both killed before they commit, only the versions that they saw can order their writes.
+    fn begin_writing(
+        &mut self,
+        client: &ClientMachine,
+        run: &mut Running,
+        (opening, caller): (OpeningId, &Caller),
+    ) -> Step<()> {
+        while run.has_answer() || !(self.opening(opening)?.has_begun || Breach::UnorderedReruns.planted()) {
+            run.check_locks(client)?;
+            let write = Write { kind: WriteKind::Begin, ..Write::default() };
+            let change = Change::Write { file: run.file(), write };
+            match new_attr(self.ask(run, Call::Change { caller: caller.clone(), change, session: None })?) {
+                Err(Errno::Again) => {}
+                Err(Errno::Io) => return Err(Errno::Io.into()),
+                // The commit will meet any other refusal too, and report it.
+                _ => self.note_begun(opening),
+            }
+        }
+        Ok(())
     }
 
     fn room_to_write(&mut self, run: &mut Running, caller: &Caller) -> Step<()> {

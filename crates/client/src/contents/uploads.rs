@@ -6,7 +6,7 @@ use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent, mark};
 
 use super::{
     Contents, OpeningId, Output, Parts, Transfer,
-    backlog::Backlog,
+    backlog::{Backlog, Writer},
     reservations::{Reserved, Taker},
     shares::Share,
     transfer::{Job, NewBlock, Upload},
@@ -37,14 +37,16 @@ impl Contents {
         file.users.extend([opener, caller.uid]);
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
-            file.writer.clone_from(caller);
+            file.writer = Caller { process: None, ..caller.clone() };
         }
         (file.share, file.written) = (share, now.wall);
         if file.due.is_none() {
             let due = *file.due.insert(now.instant + settings.commit_after);
             self.due.insert((due, ino));
         }
-        let cost = self.change_backlog(ino, |backlog| backlog.write(opening, offset, data, &settings));
+        // Appends stay together. Being late costs them only what a later truncation would take anyway.
+        let writer = Writer { opening, process: offset.and(caller.process) };
+        let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);
     }

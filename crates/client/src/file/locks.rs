@@ -23,10 +23,13 @@ use futures::{
 use parking_lot::Mutex;
 use rankfs_proto::{
     Caller, Errno,
-    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED},
+    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, POLLED_WITHIN, STARVED_AFTER},
 };
 use rustc_hash::FxHashMap;
-use tokio::{sync::OwnedMutexGuard, time::sleep};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, sleep},
+};
 
 use super::{File, Files, Result, inode::Inode};
 use crate::{Error, SessionId, lock_set::LockSet, machine::LostLocks};
@@ -70,6 +73,8 @@ struct Table {
     asked: Option<(FileLock, u64)>,
     /// An owner keeps its own turn while its job passes on, which may take long and must hold up no other owner.
     owners_turns: FxHashMap<(LockFamily, u64), Weak<Turn>>,
+    /// The locks that callers are waiting for, and since when.
+    waits: Vec<Weak<(FileLock, Instant)>>,
 }
 
 /// An opening's part in locking.
@@ -150,7 +155,13 @@ impl File {
         if lock.mode == LockMode::Unlock {
             return self.try_lock_for(job, lock).await;
         }
-        let mut pause = FIRST_PAUSE;
+        // A rank sees to those who wait on other clients.
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        while self.inode.locks.table.lock().starves_another(lock) && began.elapsed() < POLLED_WITHIN {
+            sleep(FIRST_PAUSE).await;
+        }
+        let wait = Arc::new((lock, Instant::now()));
+        self.inode.locks.table.lock().waits.push(Arc::downgrade(&wait));
         loop {
             // It could not be taken back.
             let is_downgrade = self.inode.locks.table.lock().is_downgrade(lock);
@@ -207,13 +218,8 @@ impl File {
 
     /// The owners on this client whose locks are in the way of this one.
     pub fn owners_in_the_way(&self, wanted: FileLock) -> Vec<u64> {
-        let clashes = |held: &FileLock| {
-            held.owner != wanted.owner
-                && held.overlaps(&wanted)
-                && [held.mode, wanted.mode].contains(&LockMode::Exclusive)
-        };
         let table = self.inode.locks.table.lock();
-        table.held.iter().map(|(held, _)| held).filter(clashes).map(|held| held.owner).collect()
+        table.held.iter().filter(|&(held, _)| clash(held, wanted)).map(|(held, _)| held.owner).collect()
     }
 
     /// Whether this opening's `flock` has gone.
@@ -351,6 +357,11 @@ impl Inode {
     }
 }
 
+/// For two locks of one client.
+fn clash(one: FileLock, other: FileLock) -> bool {
+    one.owner != other.owner && one.overlaps(&other) && [one.mode, other.mode].contains(&LockMode::Exclusive)
+}
+
 fn whole_file(lock: FileLock) -> FileLock {
     FileLock { first: 0, last: u64::MAX, ..lock }
 }
@@ -384,6 +395,17 @@ async fn unless<T>(give_up: impl Fn() -> bool, work: impl Future<Output = T>) ->
 }
 
 impl Table {
+    /// Whether taking this would be in the way of a long wait, which nothing else on this client is.
+    fn starves_another(&mut self, lock: FileLock) -> bool {
+        self.waits.retain(|wait| wait.strong_count() > 0);
+        let mut waits = self.waits.iter().filter_map(Weak::upgrade).map(|wait| *wait);
+        waits.any(|(wanted, since)| {
+            since.elapsed() >= STARVED_AFTER
+                && clash(lock, wanted)
+                && !self.held.iter().any(|(held, _)| clash(held, wanted))
+        })
+    }
+
     fn is_downgrade(&self, lock: FileLock) -> bool {
         lock.mode == LockMode::Shared
             && self.held.within(lock).any(|(held, _)| held.mode == LockMode::Exclusive)

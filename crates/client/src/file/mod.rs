@@ -106,7 +106,7 @@ impl Files {
         } else if access.read {
             self.settle_size(Attr { handle, core, counts: Counts::default() }, SizeFor::Reading).await;
         }
-        Ok((file, core))
+        Ok((if access.truncate { file.begun() } else { file }, core))
     }
 
     /// Opens a file of a sealed tree whose top the client holds, with no request. It reads as it was sealed, or fails.
@@ -141,7 +141,7 @@ impl Files {
             let missed_holds = self.0.client.missed_holds();
             match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
                 Ok(made) => {
-                    let file = self.share(caller, made.outcome.handle, access);
+                    let file = self.share(caller, made.outcome.handle, access).begun();
                     // Somebody may have removed or marked the file since, and a census have found it closed.
                     if self.0.client.missed_holds() != missed_holds {
                         let core = self.0.client.core(caller, file.handle()).await?;

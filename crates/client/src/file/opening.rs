@@ -33,6 +33,12 @@ impl File {
         self
     }
 
+    /// It has made the file, or emptied it.
+    pub(super) fn begun(self) -> File {
+        self.client().note_begun(self.opening);
+        self
+    }
+
     pub fn handle(&self) -> Handle {
         self.inode.handle
     }
@@ -99,8 +105,15 @@ impl File {
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
     /// writes. It also fails while its `flock` is lost. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
+        self.flush_by(None).await
+    }
+
+    /// The same for one of the processes that share the opening.
+    pub async fn flush_by(&self, process: Option<u32>) -> Result<()> {
         if self.writing.is_some() {
-            self.run(Op::Flush { opening: self.opening }).await?;
+            let opening = self.opening;
+            self.run(process.map_or(Op::Flush { opening }, |process| Op::FlushBy { opening, process }))
+                .await?;
         }
         if self.has_lost_flock() { Err(Errno::Io) } else { Ok(()) }
     }

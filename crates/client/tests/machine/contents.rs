@@ -38,6 +38,7 @@ impl Writers {
             (Caller { uid, ..Caller::root() }, Now { instant: self.stage.now, ..Now::default() });
         let attr = file(100 + self.last_id, 0);
         let opening = self.contents.open(&mut self.stage.machine, caller.clone(), attr.handle);
+        self.contents.note_begun(opening);
         let (write, mut began) = (Op::Write { opening, caller, offset: Some(0), data: "x".into() }, false);
         for op in [write, Op::Flush { opening }] {
             self.last_id += 1;
@@ -79,6 +80,7 @@ fn a_change_names_its_version_however_often_it_is_overtaken() {
     let (mut stage, attr, now, caller) = (Stage::new(1), file(5, 0), Now::default(), Caller::root());
     let mut contents = Contents::new(Settings::default(), [0; 32]);
     let opening = contents.open(&mut stage.machine, caller.clone(), attr.handle);
+    contents.note_begun(opening);
     let set = SetAttr { size: Some(0), ..SetAttr::default() };
     let ops = [
         Op::SetAttr { caller: caller.clone(), file: attr.handle, set },

@@ -170,3 +170,28 @@ fn a_killed_jobs_truncation_or_hole_happens_only_if_a_rank_has_it_already() {
         assert_eq!(node.stage.request(0).proviso, Proviso::Abandoned);
     }
 }
+
+#[test]
+fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descriptor() {
+    let (mut node, out) = (Node::new(), file(5, 0));
+    let opening = node.open(7, out);
+    node.contents.note_begun(opening);
+    for process in [1, 2] {
+        let caller = Caller { process: Some(process), ..user(7) };
+        node.submit(Op::Write { opening, caller, offset: Some(process.into()), data: "x".into() });
+        node.show(out);
+    }
+    node.submit(Op::FlushBy { opening, process: 2 });
+    node.contents.abandon(&mut node.stage.machine, node.last_op);
+    let id = node.stage.request(0).id;
+    node.stage.reply(0, id, Outcome::Error(Errno::Again));
+    node.settle();
+    node.show(out);
+    for is_late in [false, true] {
+        let request = node.stage.request(0);
+        let Change::Write { write, .. } = request.change else { panic!("{request:?}") };
+        assert_eq!((write.extents.len(), write.seen.unwrap().late), (1, is_late));
+        node.stage.reply(0, request.id, Outcome::Node(out));
+        node.settle();
+    }
+}

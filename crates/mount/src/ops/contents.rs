@@ -207,6 +207,7 @@ impl Call {
                 self.learn_groups_if_set_gid(open.id);
                 open.note_in_use(&self.mount);
                 self.check_job()?;
+                self.name_process();
                 self.write_for_program(&open, offset, appends, data).await?;
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does this only for a write that goes through its cache.
@@ -264,7 +265,8 @@ impl Call {
         settled.and(flushed).and(unlocked)
     }
 
-    pub async fn fsync(self, file: FileHandle) -> Result<()> {
+    pub async fn fsync(mut self, file: FileHandle) -> Result<()> {
+        self.name_process();
         let open = self.mount.open_files.get(file)?;
         self.settle_appends(&open).await?;
         if open.has_appended.load(Relaxed) && self.mount.kernel.has_readers(open.id) {

@@ -127,9 +127,15 @@ impl Call {
         self.mount.jobs.process(self.pid, self.caller.uid)
     }
 
+    /// For a call through a descriptor, which other processes may share.
+    pub(super) fn name_process(&mut self) {
+        self.caller.process = self.process().id();
+    }
+
     /// Flushes the opening, after which no unlock need wait for what its file was written so far.
     pub(super) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
-        let (began, flushed) = (Instant::now(), open.file.flush().await);
+        let process = open.locking.is_writable.then(|| self.process().id()).flatten();
+        let (began, flushed) = (Instant::now(), open.file.flush_by(process).await);
         if open.locking.is_writable {
             self.mount.jobs.note_flushed(open.file.handle().ino, began);
         }

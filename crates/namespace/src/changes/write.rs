@@ -60,6 +60,12 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
             )?;
         }
         WriteKind::Compact { read } => compact(view, author, &file, &write.extents, read)?,
+        WriteKind::Begin => {
+            let begun = Origin::new(file.core().version, author.client);
+            file.inode.begun = Some(file.inode.begun.map_or(begun, |earlier| earlier.joined(begun)));
+            view.save(&file)?;
+            return Ok(Outcome::Node(view.attr(&file)?));
+        }
     }
     file.inode.core.size = file.core().size.max(write.min_size);
 
@@ -84,6 +90,9 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     take_blocks(view, author, chunks.values())?;
     let seen = write.seen.map(|seen| Origin::new(seen.version.min(file.core().version), author.client));
     let late = seen.filter(|_| write.seen.is_some_and(|seen| seen.late));
+    // Its writer may have been killed since it was sent, and that opening may be the rerun's. Only its client knows.
+    let has_rival = seen.zip(file.inode.begun).is_some_and(|(seen, begun)| begun.overtakes(seen));
+    require(late.is_some() || !has_rival, Errno::Again)?;
     // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
     let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
     let (may_grow, mut size) =

@@ -41,7 +41,7 @@ impl Origin {
     }
 
     /// Whether this came after what a writer had seen. A client sends its own changes in the order of their making.
-    fn overtakes(self, seen: Origin) -> bool {
+    pub fn overtakes(self, seen: Origin) -> bool {
         self.last_not_by(seen.client) > seen.version
     }
 
@@ -49,7 +49,7 @@ impl Origin {
         if self.client == client { self.stands_for } else { self.version }
     }
 
-    fn joined(self, other: Origin) -> Origin {
+    pub fn joined(self, other: Origin) -> Origin {
         let later = std::cmp::max_by_key(self, other, |origin| origin.version);
         Origin { stands_for: self.last_not_by(later.client).max(other.last_not_by(later.client)), ..later }
     }

@@ -62,6 +62,8 @@ pub struct Inode {
     /// It is a large file, some of whose rows are already copied to this rank.
     pub leaving_for: Option<RankId>,
     pub cuts: Cuts,
+    /// When an opening last said that it was about to write.
+    pub begun: Option<Origin>,
     pub directory: Option<Box<Directory>>,
 }
 
@@ -76,6 +78,7 @@ impl Inode {
             came_from: SmallVec::new(),
             leaving_for: None,
             cuts: Cuts::default(),
+            begun: None,
             directory: directory.map(Box::new),
         }
     }

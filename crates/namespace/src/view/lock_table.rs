@@ -1,11 +1,13 @@
 //! One file's locks, kept so that no operation's cost depends on how many there are.
 //!
 //! Each lock is stored twice. The index by owner finds the locks that a request replaces, and the index by range
-//! finds those that are in its way. An eviction searches for nothing: a lock whose session has ended counts for
+//! finds those that are in its way. Shared records are in a third, by their ends. An eviction searches for nothing: a lock whose session has ended counts for
 //! nothing from then on, and is dropped when it is in somebody's way or a sweep passes it.
 
+use std::ops::Range;
+
 use rankfs_proto::{
-    Errno, Ino, Name,
+    Errno, Ino, Kind, Name,
     lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED},
     mark,
     probe::Breach,
@@ -19,6 +21,7 @@ use crate::{
 
 const BY_OWNER: u8 = 0;
 const BY_RANGE: u8 = 1;
+const BY_END: u8 = 2;
 /// The most locks of ended sessions that one task deals with.
 const SWEEP_LOCKS: usize = 64;
 /// Each change looks at this many other locks, so ended ones go faster than new ones can come.
@@ -32,12 +35,15 @@ pub struct FileLocks<'v, 'a> {
     table: LockTable,
     /// No rows are stored, so there is no need to scan for any.
     was_empty: bool,
+    /// A directory's few locks have no index by their ends, since they must move with it in one task.
+    has_ends: bool,
 }
 
 impl<'v, 'a> FileLocks<'v, 'a> {
     pub fn open(view: &'v mut View<'a>, file: Ino) -> Step<Self> {
         let table: Option<LockTable> = view.get(view.rank, Key::Locks(file))?;
-        Ok(FileLocks { view, file, was_empty: table.is_none(), table: table.unwrap_or_default() })
+        let has_ends = view.whereabouts(file)?.is_none_or(|found| found.core.kind != Kind::Directory);
+        Ok(FileLocks { view, file, was_empty: table.is_none(), has_ends, table: table.unwrap_or_default() })
     }
 
     /// The rows of these locks of one client, or none if any is missing. The file may be on another rank.
@@ -179,8 +185,14 @@ impl<'v, 'a> FileLocks<'v, 'a> {
         self.view.rely_on(rank, key).map(|()| true)
     }
 
-    fn keys(&self, held: &HeldLock) -> [Key; 2] {
-        [by_owner(held.client, &held.lock), by_range(held)].map(|place| Key::Lock(self.file, place))
+    fn keys(&self, held: &HeldLock) -> Vec<Key> {
+        let places = [by_owner(held.client, &held.lock), by_range(held)].into_iter();
+        let by_end = (self.indexes_ends(&held.lock) && size_class(&held.lock) > 0).then(|| by_end(held));
+        places.chain(by_end).map(|place| Key::Lock(self.file, place)).collect()
+    }
+
+    fn indexes_ends(&self, like: &FileLock) -> bool {
+        self.has_ends && (like.family, like.mode) == (LockFamily::Fcntl, LockMode::Shared)
     }
 
     /// It finds the locks as they are stored, without this operation's own changes.
@@ -199,21 +211,36 @@ impl<'v, 'a> FileLocks<'v, 'a> {
 /// Shared locks overlap each other, so no single order puts those that touch a range side by side. The index
 /// therefore sorts locks into size classes first: a lock of class `n` lies inside an aligned block of `2^n` bytes.
 /// Within a class, nothing that starts before the block of the range's first byte can reach the range.
+///
+/// Each lock crosses the middle of its block. So if the range begins beyond that middle, any number of them may end
+/// before it, and the rest of that block is searched by their ends.
 struct Search {
     range: FileLock,
     from: Name,
+    /// What is left of such a search, which comes before `from`.
+    ends: Option<Range<Name>>,
     seeks: usize,
 }
 
 impl Search {
     fn new(range: FileLock) -> Search {
-        Search { range, from: range_place(&range, 0, &[range.first]), seeks: 0 }
+        Search { range, from: range_place(&range, 0, &[range.first]), ends: None, seeks: 0 }
     }
 
     fn next(&mut self, table: &mut FileLocks) -> Step<Option<HeldLock>> {
         let range = &self.range;
         let block_start = |class: u8| range.first & u64::MAX.checked_shl(class.into()).unwrap_or(0);
-        while let Some(held) = table.scan(&self.from, &range_place(range, u8::MAX, &[]), 1)?.pop() {
+        loop {
+            if let Some(ends) = self.ends.take()
+                && let Some(held) = table.scan(&ends.start, &ends.end, 1)?.pop()
+            {
+                self.ends = Some(after(&by_end(&held))..ends.end);
+                self.seeks += 1;
+                return require(self.seeks <= MAX_SEEKS, Errno::NoLocks).map(|()| Some(held));
+            }
+            let Some(held) = table.scan(&self.from, &range_place(range, u8::MAX, &[]), 1)?.pop() else {
+                return Ok(None);
+            };
             self.seeks += 1;
             require(self.seeks <= MAX_SEEKS, Errno::NoLocks)?;
             let (FileLock { first, last, .. }, class) = (held.lock, size_class(&held.lock));
@@ -221,6 +248,12 @@ impl Search {
                 range_place(range, class, &[block_start(class)])
             } else if first > range.last {
                 range_place(range, class + 1, &[block_start(class + 1)])
+            } else if last < range.first && table.indexes_ends(range) {
+                let block_end = range.first | (u64::MAX >> (u64::BITS - u32::from(class)));
+                let all_at_end = [block_end, u64::MAX];
+                self.ends =
+                    Some(place(&[BY_END, class], &[range.first])..place(&[BY_END, class], &all_at_end));
+                range_place(range, class, &all_at_end)
             } else if last < range.first {
                 range_place(range, class, &[first, range.first])
             } else {
@@ -228,7 +261,6 @@ impl Search {
                 return Ok(Some(held));
             };
         }
-        Ok(None)
     }
 }
 
@@ -243,6 +275,10 @@ fn by_owner(client: u64, lock: &FileLock) -> Name {
 
 fn by_range(HeldLock { client, lock, .. }: &HeldLock) -> Name {
     range_place(lock, size_class(lock), &[lock.first, lock.last, *client, lock.owner])
+}
+
+fn by_end(HeldLock { client, lock, .. }: &HeldLock) -> Name {
+    place(&[BY_END, size_class(lock)], &[lock.last, lock.first, *client, lock.owner])
 }
 
 fn range_place(like: &FileLock, class: u8, numbers: &[u64]) -> Name {

@@ -36,6 +36,7 @@ use crate::{
     coherence::Coherence,
     context::Context,
     ledger::{Edit, Ledger},
+    lock_waiters::LockWaiters,
     outbox::{Held, Link, Outbox, RankDone},
     quarantine::Quarantine,
     sessions::Sessions,
@@ -89,6 +90,7 @@ pub struct Rank {
     background: Background,
     ready_pages: ReadyPages,
     overtaken: overtaken::Overtaken,
+    lock_waiters: LockWaiters,
 
     may_be_out_of_reach: bool,
     map_changed: bool,
@@ -143,6 +145,7 @@ impl Rank {
             background: Background::new(now.instant, epoch, data, cx.db.ledger()),
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
+            lock_waiters: LockWaiters::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
@@ -277,6 +280,7 @@ impl Rank {
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
         self.coherence.sweep(self.cx.now.instant);
+        self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
             self.coherence.fit_leases_to_the_store(&mut self.cx);

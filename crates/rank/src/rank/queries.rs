@@ -63,6 +63,11 @@ impl Rank {
             self.coherence.unclaimed.claim(node);
         }
         let cx = &mut self.cx;
+        if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
+            && let Some(record) = cx.db.ledger().sessions.get(&task.session)
+        {
+            self.lock_waiters.note_turned_away(file, record.client, lock, cx.now.instant);
+        }
         let depends_on = match task.query {
             Query::Manage(Manage::Evict { .. }) => cx.db.submitted(),
             _ => plan.depends_on,

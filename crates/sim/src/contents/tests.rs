@@ -6,6 +6,7 @@ use rankfs_proto::{
     content::{CHUNK_BYTES, Data, Extent, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
     ops::{Change, Write, WriteKind},
+    probe::Breach,
 };
 use rankfs_rank::Limits;
 
@@ -112,6 +113,34 @@ fn a_killed_jobs_commit_does_not_name_a_version_that_an_eviction_took_back() {
     script.run_for(20);
     assert_eq!(script.clients.record.losses.len(), 2, "the eviction takes back both commits");
     assert_eq!(script.perform(rerun, Action::Read(0..100)).len(), 0);
+}
+
+/// Each job's commit is on its way, and not yet a late one, when the job is killed.
+#[test]
+fn a_rerun_that_is_killed_too_ends_on_top_whichever_node_is_back_first() {
+    for (first_back, breach) in [(0, Some(Breach::UnorderedReruns)), (0, None), (1, None)] {
+        Breach::plant(breach);
+        let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
+        let (file, holder) = (script.own_file(script.ids[0]), script.cluster.holder(0).unwrap());
+        let nodes = script.ids.map(|client| script.cluster.clients[client]);
+        for attempt in [0, 1] {
+            let opening = script.open(script.ids[attempt], file);
+            script.perform(
+                opening,
+                Action::Write { stamp: 1 + attempt as u8, offset: Some(0), length: 1, appends: false },
+            );
+            script.cluster.world.cut(nodes[attempt], holder);
+            script.abandon(opening, Action::Flush);
+            script.clients.close(&mut script.cluster, opening);
+        }
+        for node in [nodes[first_back], nodes[1 - first_back]] {
+            script.cluster.world.mend(node, holder);
+            script.run_for(10);
+        }
+        let reader = script.open(script.ids[0], file);
+        let on_top = record::byte(if breach.is_some() { 1 } else { 2 }, 0);
+        assert_eq!(script.perform(reader, Action::Read(0..1)), [on_top], "{first_back}, {breach:?}");
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     cluster::{Fault, Shape, Ways},
-    dice::{Dice, seconds},
+    dice::{Dice, millis, seconds},
 };
 
 use crate::scene::*;
@@ -166,5 +166,39 @@ fn a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended
         assert_eq!(take(&mut scene, B, file, record(LockMode::Exclusive, 1, last, last)), Outcome::Done);
         let late = scene.begin(A, resize(2));
         assert_eq!(scene.answer(late), Err(Error::SessionEnded));
+    }
+}
+
+#[test]
+fn a_free_byte_can_be_locked_however_many_ranges_end_just_before_it() {
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(1, 0) }, 0);
+    let file = new_file(&mut scene);
+    for first in 2000..3100 {
+        assert_eq!(take(&mut scene, A, file, record(LockMode::Shared, first, first, 4999)), Outcome::Done);
+    }
+    let longest = record(LockMode::Shared, 1, 3500, 5001);
+    assert_eq!(take(&mut scene, A, file, longest), Outcome::Done);
+    let byte = |at| record(LockMode::Exclusive, 1, at, at);
+    assert_eq!(in_the_way(&mut scene, B, file, byte(5001)), Some(longest));
+    assert_eq!(take(&mut scene, B, file, byte(5002)), Outcome::Done);
+}
+
+#[test]
+fn a_lock_is_kept_a_moment_for_a_client_that_has_long_waited_for_it() {
+    for comes in [true, false] {
+        let mut scene = Scene::new(1, 0);
+        let (file, whole) = (new_file(&mut scene), |mode| record(mode, 1, 0, u64::MAX));
+        assert_eq!(take(&mut scene, A, file, whole(LockMode::Exclusive)), Outcome::Done);
+        for _ in 0..10 {
+            scene.run_for(millis(80));
+            assert!(in_the_way(&mut scene, B, file, whole(LockMode::Exclusive)).is_some());
+        }
+        assert_eq!(take(&mut scene, A, file, whole(LockMode::Unlock)), Outcome::Done);
+        let again = scene.begin(A, Change::Lock { file, lock: whole(LockMode::Exclusive) });
+        scene.run_for(millis(80));
+        if comes {
+            assert_eq!(take(&mut scene, B, file, whole(LockMode::Exclusive)), Outcome::Done);
+        }
+        assert_eq!(scene.finish(again), Some(if comes { REFUSED } else { Outcome::Done }));
     }
 }

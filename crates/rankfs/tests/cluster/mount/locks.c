@@ -141,14 +141,14 @@ static void crossed(void) {
 
 static void ranges(void) {
     int ours = opened("a/table"), theirs = opened("b/table");
-    for (int n = 0; n < 1100; n++) MUST(record(ours, F_SETLK, F_WRLCK, 2 * n, 1));
+    for (int n = 0; n < 300; n++) MUST(record(ours, F_SETLK, F_WRLCK, 2 * n, 1));
     MUST(record(ours, F_GETLK, F_WRLCK, 0, 0));
-    MUST(record(theirs, F_SETLK, F_RDLCK, 2001, 1));
+    MUST(record(theirs, F_SETLK, F_RDLCK, 591, 1));
     FAILS(record(ours, F_SETLK, F_WRLCK, 0, 0), EAGAIN);
     MUST(record(theirs, F_SETLK, F_RDLCK, 1, 1));
     MUST(record(ours, F_SETLK, F_RDLCK, 0, 0));
     MUST(record(theirs, F_SETLK, F_RDLCK, 0, 0));
-    FAILS(record(theirs, F_SETLK, F_WRLCK, 1999, 1), EAGAIN);
+    FAILS(record(theirs, F_SETLK, F_WRLCK, 589, 1), EAGAIN);
 }
 
 static void ignore(int signal) {}

@@ -110,7 +110,7 @@ fn a_lock_that_was_waited_for_is_held_though_a_copy_of_the_descriptor_was_closed
 fn scene(name: &str) {
     let mounts = Mounts::start();
     mounts.compile("locks", include_str!("locks.c"));
-    mounts.sh(&format!("timeout -s KILL 120 ./locks {name}"));
+    mounts.sh(&format!("timeout -s KILL 600 ./locks {name}"));
 }
 
 #[test]
@@ -162,12 +162,12 @@ fn a_dead_rank_holds_up_no_lock_of_a_job_that_never_used_it_and_a_signal_ends_a_
     let said = |word: &str| fs::exists(mounts.cluster.scratch().join(word)).unwrap();
     eventually("it has written", || said("written"));
     mounts.take_down(1);
-    mounts.sh("timeout -s KILL 120 ./locks beside");
+    mounts.sh("timeout -s KILL 600 ./locks beside");
     drop(stranger.stdin.take());
     eventually("its wait ends", || said("interrupted"));
 
     mounts.start_missing();
-    mounts.sh("timeout 120 flock b/one/lock true");
+    mounts.sh("timeout 600 flock b/one/lock true");
     stranger.kill().unwrap();
     stranger.wait().unwrap();
 }

@@ -26,6 +26,8 @@ struct Change<'a> {
     flushed: Tick,
     /// Its job was gone by then.
     killed: Tick,
+    /// It lies over what jobs had left that were gone by then, even if it is late itself. An append has no such place.
+    ordered_from: Tick,
     /// Whether nothing excuses its loss, though perhaps nobody was told when it could be seen.
     is_kept: bool,
 }
@@ -145,6 +147,7 @@ impl<'a> Change<'a> {
     fn new(record: &Record, call: &'a Call, calls: &[&Call]) -> Change<'a> {
         let opening = &record.openings[call.opening];
         let is_write = matches!(call.action, Action::Write { .. });
+        let is_append = matches!(call.action, Action::Write { appends: true, .. });
         let flushes =
             calls.iter().filter(|flush| call.succeeded() && flush.succeeded()).filter(
                 |flush| match is_write {
@@ -174,6 +177,7 @@ impl<'a> Change<'a> {
             published,
             flushed,
             killed: opening.killed,
+            ordered_from: if is_append { 0 } else { opening.opened },
             is_kept,
         }
     }
@@ -187,7 +191,7 @@ impl<'a> Change<'a> {
 
     /// Whether it must lie beneath the other, if both take effect.
     fn precedes(&self, later: &Change<'_>, seen: Tick) -> bool {
-        // Nothing can order the changes of two clients whose jobs were both killed before they had flushed.
+        // Nothing orders the appends of two clients whose jobs were both killed before they had flushed.
         self.precedes_openly(later, seen) || (self.killed < later.call.began && !later.is_late())
     }
 

@@ -109,7 +109,9 @@ fn check_register<T: PartialEq>(
         // What others saw before its job was killed is committed, and has its place like a flushed write.
         let has_its_place = later.seen < later.change.killed || !later.change.is_late();
         let is_rerun = change.killed < later.change.call.began && has_its_place;
-        change.precedes_openly(later.change, seen) || (is_rerun && !is_under_a_late_one(later.change))
+        change.precedes_openly(later.change, seen)
+            || change.killed < later.change.ordered_from
+            || (is_rerun && !is_under_a_late_one(later.change))
     };
     // A killed job's write further on does not take away the length that an earlier write needs for its own bytes.
     let only_lengthens = |later: &Version<'_, T>| {
