@@ -3,13 +3,12 @@
 //! Waiters poll, so a holder that locks again at once would never let them in. When a lock that one of them has
 //! long been asking after is free, others' requests for it wait a moment. None is refused, so no answer changes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Ino, Instant,
     lock::{FileLock, LockMode, POLLED_WITHIN, STARVED_AFTER},
 };
-use rustc_hash::FxHashMap;
 
 const MAX_FILES: usize = 4096;
 /// A waiter that has been silent for this long has given up.
@@ -18,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// One for each file. When that is done, the next to ask takes its place.
 #[derive(Default)]
-pub struct LockWaiters(FxHashMap<Ino, Waiter>);
+pub struct LockWaiters(BTreeMap<Ino, Waiter>);
 
 struct Waiter {
     client: u64,

@@ -2,10 +2,12 @@
 
 use std::{
     ops::Range,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    task::Poll,
 };
 
 use bytes::Bytes;
@@ -258,9 +260,16 @@ impl Call {
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
         open.note_in_use(&self.mount);
-        let settled = self.settle_appends(&open).await;
-        let (unlocked, flushed) =
-            futures::join!(self.unlock_owner(&open, lock_owner), self.flush_writes(&open));
+        // If the caller is killed, its unlock and its flush must have begun, whatever the appends wait for.
+        let flushing = async {
+            let mut settling = pin!(self.settle_appends(&open));
+            let settled = match futures::poll!(&mut settling) {
+                Poll::Ready(settled) => settled,
+                Poll::Pending => futures::join!(settling, self.flush_writes(&open)).0,
+            };
+            (settled, self.flush_writes(&open).await)
+        };
+        let (unlocked, (settled, flushed)) = futures::join!(self.unlock_owner(&open, lock_owner), flushing);
         self.follow_commit(&open).await;
         settled.and(flushed).and(unlocked)
     }
