@@ -121,7 +121,7 @@ impl ClientMachine {
             if let (Change::SetAttr { node, set: SetAttr { size: Some(0), .. } }, Outcome::Node(_)) =
                 (change, outcome)
             {
-                self.losses.on_emptied(node.ino);
+                self.losses.on_emptied(node.ino, sent.order.losses_before);
             }
             session.served_at = now;
             session.deferrals.note_progress();

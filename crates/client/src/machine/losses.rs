@@ -55,6 +55,7 @@ enum Scope {
 type Key = (Scope, Audience);
 
 struct Record {
+    number: u64,
     error: Error,
     fails_syncs_until: Instant,
     refuses_until: Instant,
@@ -109,7 +110,11 @@ impl Losses {
 
     fn put(&mut self, key: Key, error: &Error) {
         let (error, never) = (error.clone(), Instant::NEVER);
-        self.records.insert(key, Record { error, fails_syncs_until: never, refuses_until: never });
+        self.count += 1;
+        self.records.insert(
+            key,
+            Record { number: self.count, error, fails_syncs_until: never, refuses_until: never },
+        );
     }
 
     pub fn count(&self) -> u64 {
@@ -124,10 +129,12 @@ impl Losses {
         self.of_open.remove(&ino);
     }
 
-    /// The writes that the file lost would have gone by now anyway.
-    pub fn on_emptied(&mut self, file: Ino) {
-        let of_file = self.records.range((Scope::Bytes(file), Audience::Anyone)..).map(|(key, _)| *key);
-        let of_file: Vec<_> = of_file.take_while(|(scope, _)| *scope == Scope::Bytes(file)).collect();
+    /// The writes that the file had lost by that count would have gone by now anyway.
+    pub fn on_emptied(&mut self, file: Ino, count: u64) {
+        let records = self.records.range((Scope::Bytes(file), Audience::Anyone)..);
+        let of_file = records.take_while(|((scope, _), _)| *scope == Scope::Bytes(file));
+        let of_file: Vec<_> =
+            of_file.filter(|(_, record)| record.number <= count).map(|(key, _)| *key).collect();
         of_file.iter().for_each(|key| _ = self.records.remove(key));
     }
 

@@ -182,6 +182,7 @@ impl ClientMachine {
                 self.place(Order {
                     ticket,
                     named,
+                    losses_before: self.losses.count(),
                     caller,
                     lock_losses: self.locks.losses_under(&change),
                     grounds: Box::default(),

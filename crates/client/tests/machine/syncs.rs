@@ -154,3 +154,12 @@ fn a_file_that_has_lost_writes_gets_no_new_name_until_it_is_written_anew() {
     assert!(!stage.refuses(&caller, link()) && !stage.sync_fails(&caller, Some(new.handle)));
     assert!(stage.sync_fails(&caller, None), "a sync of everything reports every loss");
 }
+
+#[test]
+fn a_truncation_does_not_hide_writes_that_were_lost_while_it_was_on_its_way() {
+    let (mut stage, log, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
+    assert!(!stage.refuses(&caller, truncation(log.handle)));
+    stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
+    stage.reply(0, 0, Outcome::Node(log));
+    assert!(stage.sync_fails(&caller, Some(log.handle)));
+}
