@@ -233,7 +233,6 @@ def one_answer_to_a_census_hangs_a_server(cluster, a, b):
 
 
 @case("H2")
-@expected_to_fail
 def one_write_hangs_a_server(cluster, a, b):
     """A confined, squashed credential writes 128 bytes apart in each of 32 chunks of its own file. From another session it
     then sends one write of 160 kB: 512 holes over each of those chunks, all to go beneath the first write. It does that three
@@ -266,7 +265,6 @@ def one_write_hangs_a_server(cluster, a, b):
 
 
 @case("H3")
-@expected_to_fail
 def waiting_connections_fill_a_servers_memory(cluster, a, b):
     """A read-only, confined credential says hello to a standby for a later epoch, and then sends messages that only a rank
     should send: answers with four million empty names. The server may grow by 2 GiB at most. The case stops at 3 GiB."""
@@ -415,7 +413,6 @@ def readable_files_with(folder, word):
 
 
 @case("H6")
-@expected_to_fail
 def any_user_can_read_the_local_store(cluster, a, b):
     """Root starts a cluster with `up`, mounts it, and writes a file of mode 0600. No other user should find its bytes in the
     cluster's folder."""
@@ -427,7 +424,6 @@ def any_user_can_read_the_local_store(cluster, a, b):
 
 
 @case("H6")
-@expected_to_fail
 @on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 1])
 def any_user_can_read_the_ceph_keys(cluster, a, b):
     """Root starts a cluster with `up --store rados`. No other user should be able to read a Ceph key in its folder."""
@@ -508,7 +504,6 @@ def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
 
 
 @case("H10")
-@expected_to_fail
 def a_squashed_client_reads_roots_private_files(cluster, a, b):
     """A credential that squashes root asks for the extents of root's files by their numbers: one of mode 0644 in a directory
     of mode 0700, one that others may only write, and one that they may only run. It should get none of their bytes."""
@@ -525,7 +520,6 @@ def a_squashed_client_reads_roots_private_files(cluster, a, b):
 
 
 @case("H11")
-@expected_to_fail
 @on(lambda _: ["--ranks", 1, "--standbys", 0])
 def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
     """A confined credential makes a file, and gets its token with an early reply that a crash then loses. It asks the successor

@@ -150,7 +150,6 @@ def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
 
 
 @case("A14")
-@expected_to_fail
 def umount_returns_before_anything_is_safe(cluster, a, b):
     """While the journal stalls, a job writes and closes a file, and `umount` is run. If that succeeds, the file must survive a loss of power.
     The kernel does not wait for the mount's process. So if the cure is a helper for umount(8) or a command of our own, run that here."""
@@ -163,7 +162,6 @@ def umount_returns_before_anything_is_safe(cluster, a, b):
 
 
 @case("A15")
-@expected_to_fail
 def down_loses_closed_files(cluster, a, b):
     """While the journal stalls, a job writes and closes a file on the mount that `up` has made. Then `rankfs down` is run, which says that the data stays.
     It must wait for the store, which is back after 45 s, or fail."""
@@ -421,3 +419,21 @@ def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
     time.sleep(65), (cluster.folder / "away").rename(pool)
     unmount.wait(60), cluster.mounts[a].wait(60)
     return len(left := read(b / "log")) == MIB * 3 // 2, f"the file has {len(left)} of {MIB * 3 // 2} bytes"
+
+
+def mount_without_loop_devices(cluster):
+    """As an ordinary user's mount is, or root's in a container."""
+    (path := cluster.folder / "plain").mkdir()
+    hide = 'mount --make-rslave /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
+    subprocess.run(["mount", "--bind", "--make-shared", path, path], check=True), cluster.undo.append(["umount", "-l", path])
+    cluster.mounts[path] = subprocess.Popen(["unshare", "--mount", "--propagation", "unchanged", "sh", "-c", hide, "sh", *cluster.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL)
+    while not path.is_mount():
+        assert cluster.mounts[path].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    return path
+
+
+@case("A14")
+@expected_to_fail
+def umount_without_a_loop_device_does_not_wait(cluster, a, b):
+    return umount_returns_before_anything_is_safe(cluster, mount_without_loop_devices(cluster), b)

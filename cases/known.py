@@ -1,6 +1,7 @@
 """Gaps that the journal and the documents already admit, and for which there was no case. Some need `nft`."""
 import ctypes, errno, fcntl, shutil, signal, struct, threading
 
+from durable import mount_without_loop_devices
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -140,7 +141,6 @@ def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
 
 
 @case("A17")
-@expected_to_fail
 def syncfs_saves_nothing(cluster, a, b):
     """A job writes two files and keeps them open. It calls fsync on one, and syncfs for both. Then its node dies. Both should be whole. (compatibility.md)"""
     def job(done):
@@ -448,3 +448,9 @@ def woken_standby_deposes_a_healthy_holder(cluster, a, b):
             [os.kill(pid, signal.SIGCONT) for pid in standbys], time.sleep(0.1), away.rename(store), time.sleep(3)
             moved[pauses] += epochs(cluster) != before
     return not any(moved.values()), f"ranks were taken over in {moved[True]} of 4 outages with the standbys paused, and in {moved[False]} of 2 without"
+
+
+@case("A17")
+@expected_to_fail
+def syncfs_without_a_loop_device_saves_nothing(cluster, a, b):
+    return syncfs_saves_nothing(cluster, mount_without_loop_devices(cluster), b)

@@ -344,7 +344,6 @@ def ceph_of_its_own(cluster):
 
 
 @case("A14")
-@expected_to_fail
 @on(ceph_of_its_own)
 def umount_returns_before_changes_are_safe(cluster, a, b):
     """An OSD is silent for a moment. A job writes small files and ends, `umount` succeeds, and the machines are switched off.

@@ -88,6 +88,15 @@ impl fuser::Filesystem for Filesystem {
         Ok(())
     }
 
+    /// `umount` waits for this.
+    fn destroy(&self) {
+        let (closing, closed) = std::sync::mpsc::channel();
+        let tell = self.0.on_unmount.lock().take();
+        if tell.is_some_and(|tell| tell.send(closing).is_ok()) {
+            _ = closed.recv();
+        }
+    }
+
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
         // The request's own reader may not have noted it yet. The library then asks again, for as long as it is open.
         if self.0.lock_waits.interrupt(id) { Ok(()) } else { Err(fuser::Errno::EAGAIN) }

@@ -9,6 +9,7 @@
 //! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
 
 mod answer;
+mod attach;
 mod convert;
 mod filesystem;
 mod groups;
@@ -37,6 +38,7 @@ use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ};
 pub use readers::Readers;
 pub use sealed::control::{remove_sealed, seal, seal_report};
 pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
+use tokio::sync::oneshot;
 
 use crate::{filesystem::Filesystem, sealed::Sealed, serve::Shared};
 
@@ -94,7 +96,7 @@ impl Mount {
         let config = options.config();
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
-        let session = fuser::Session::new(Filesystem(shared.clone()), path, &config)
+        let session = attach::attach(Filesystem(shared.clone()), path, config)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.connect(session.notifier());
         let readers =
@@ -110,11 +112,27 @@ impl Mount {
         self.entry.clone()
     }
 
-    /// Serves until it is unmounted, then makes all changes safe and closes the client.
+    /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
+    /// [tells](attach) of the unmount, that ends only afterwards.
     pub async fn serve(self) -> Result<(), Error> {
-        let Mount { session, shared, .. } = self;
-        let served = readers::spawn_blocking(move || session.run()).await;
-        let closed = shared.close().await;
+        let Mount { session, shared, entry } = self;
+        let readers = shared.readers.get().cloned();
+        readers::spawn_blocking(move || {
+            _ = entry.until_detached();
+            readers.inspect(|readers| readers.release_all());
+        });
+        let (tell, unmounting) = oneshot::channel();
+        *shared.on_unmount.lock() = Some(tell);
+        let serving = async {
+            let served = readers::spawn_blocking(move || session.run()).await;
+            shared.on_unmount.lock().take();
+            served
+        };
+        let closing = async {
+            let _kernel_waits = unmounting.await;
+            shared.close().await
+        };
+        let (served, closed) = tokio::join!(serving, closing);
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)
     }

@@ -8,15 +8,18 @@ use std::{
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
     },
     time::Duration,
 };
 
 use fuser::{INodeNo, Request};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
 use rankfs_proto::{Caller, Errno, Handle};
+use tokio::sync::oneshot;
 
 use crate::{
     answer::Answer,
@@ -67,6 +70,8 @@ pub struct Shared {
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
     pub recent_groups: RecentGroups,
+    /// Whom to tell that the mount is ending. It drops what it is sent once all changes are safe.
+    pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
     kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: Threads,
@@ -117,6 +122,7 @@ impl Shared {
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
+            on_unmount: Mutex::default(),
             kills: Kills::new(),
             runtime: tokio::runtime::Handle::current(),
             bulk: Threads::start(BULK_THREADS),

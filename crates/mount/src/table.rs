@@ -8,7 +8,12 @@ use std::{
     process::Command,
 };
 
-use rustix::fs::{major, minor};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    fs::{major, minor},
+};
+
+const TABLE: &str = "/proc/self/mountinfo";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mounted {
@@ -23,6 +28,15 @@ impl Mounted {
         String::from_utf8_lossy(&self.device).into_owned()
     }
 
+    /// Returns once it has no path left in this namespace. The kernel ends a mount only after that.
+    pub(crate) fn until_detached(&self) -> io::Result<()> {
+        let table = fs::File::open(TABLE)?;
+        while mounted()?.iter().any(|mount| mount.device == self.device) {
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&table, PollFlags::PRI)], None))?;
+        }
+        Ok(())
+    }
+
     /// Detaches it, unless it has left its path: another may have been mounted there since.
     pub fn unmount(&self) -> io::Result<()> {
         if top_at(&self.path).is_ok_and(|top| top.device == self.device) {
@@ -35,7 +49,7 @@ impl Mounted {
 
 /// It asks nothing of the mounts themselves, so it works while they hang.
 pub fn mounted() -> io::Result<Vec<Mounted>> {
-    Ok(parse(&fs::read("/proc/self/mountinfo")?))
+    Ok(parse(&fs::read(TABLE)?))
 }
 
 /// The latest mount of rankfs at this canonical path.
@@ -63,7 +77,7 @@ pub fn is_in_a_mount(path: &Path) -> bool {
     mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.device == device.as_bytes()))
 }
 
-/// Detaches a mount at once. Its process ends when the last open file is closed.
+/// Detaches a mount at once. Its process ends when the last open file is closed. If none is open, this may wait for that.
 pub fn unmount(path: &Path) -> io::Result<()> {
     let output = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path).output();
     match output.map_err(|error| io::Error::other(format!("cannot run fusermount3: {error}")))? {
@@ -74,7 +88,7 @@ pub fn unmount(path: &Path) -> io::Result<()> {
 
 fn parse(table: &[u8]) -> Vec<Mounted> {
     let line = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [_, _, device, _, path, .., b"-", b"fuse.rankfs", source, _] => {
+        [_, _, device, _, path, .., b"-", b"fuse.rankfs" | b"fuseblk.rankfs", source, _] => {
             Some(Mounted { source: unescape(source), path: unescape(path), device: device.to_vec() })
         }
         _ => None,

@@ -161,6 +161,12 @@ impl Budget {
         self.count(bytes / BYTES_PER_UNIT);
     }
 
+    /// Counts work that has a bound of its own. It shortens the turn, and takes nothing from the running task.
+    pub fn count_for_turn(&mut self, work: usize) {
+        self.count(work);
+        self.spent_before_task += work;
+    }
+
     /// Counts a pass over a table in memory.
     pub fn count_entries(&mut self, entries: usize) {
         self.count(entries / ENTRIES_PER_UNIT);

@@ -83,6 +83,17 @@ impl Identity {
     }
 }
 
+/// The most that any user of a credential that squashes root may do with an inode. A client says which user asks, so
+/// it is held back only from what is root's.
+pub fn rights_under_squash(core: &Core) -> u16 {
+    let all = READ | WRITE | EXECUTE;
+    match (core.uid, core.gid) {
+        (0, 0) => core.mode & all,
+        (0, _) => (core.mode | core.mode >> 3) & all,
+        _ => all,
+    }
+}
+
 /// The user on whose behalf a client asks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Core, Ino, Timestamp,
-    access::WRITE,
+    access::{READ, WRITE, rights_under_squash},
     ops::Outcome,
     session::{Request, SessionToken},
     snapshot::SnapshotId,
@@ -30,24 +30,21 @@ pub struct Tag(
 pub enum Access {
     /// Nothing, but the file counts as inside the credential's path.
     Attributes,
-    /// Also to lock the file. Whoever may open it in any way has this, since a writer needs the extents too.
+    /// Also to lock the file. Whoever writes or runs it needs its extents, and so is let in only if it may read.
     Read,
     Write,
 }
 
 impl Access {
-    /// The most that any user of a credential could open the file for. A client says which user asks, so only
-    /// root squash holds it back, and only from root's files. `core` is None for a file on another rank.
+    /// The most that any user of a credential could open the file for. `core` is None for a file on another rank.
     pub fn to(core: Option<&Core>, root_squash: bool) -> Access {
         let bits = match core {
             _ if !root_squash => return Access::Write,
             None => return Access::Attributes,
-            Some(core) if core.uid != 0 => return Access::Write,
-            Some(core) if core.gid != 0 => (core.mode | core.mode >> 3) & 0o7,
-            Some(core) => core.mode & 0o7,
+            Some(core) => rights_under_squash(core),
         };
         match bits {
-            0 => Access::Attributes,
+            _ if bits & READ == 0 => Access::Attributes,
             _ if bits & WRITE == 0 => Access::Read,
             _ => Access::Write,
         }
@@ -146,7 +143,8 @@ mod tests {
         for (uid, gid, mode, access) in [
             (7, 0, 0o000, Access::Write),
             (0, 0, 0o770, Access::Attributes),
-            (0, 0, 0o771, Access::Read),
+            (0, 0, 0o773, Access::Attributes),
+            (0, 0, 0o775, Access::Read),
             (0, 5, 0o640, Access::Read),
             (0, 5, 0o660, Access::Write),
             (0, 5, 0o606, Access::Write),

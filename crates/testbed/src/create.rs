@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::DirBuilderExt,
     path::{self, Path},
 };
 
@@ -21,8 +22,12 @@ impl LocalCluster {
     pub async fn create(dir: &Path, plan: Plan, launch: Launch) -> Result<LocalCluster> {
         let dir = &path::absolute(dir)?;
         ensure!(!ClusterConfig::path(dir).exists(), "{} already holds a cluster", dir.display());
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
         for folder in ["logs", "run"] {
-            fs::create_dir_all(dir.join(folder))
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(dir.join(folder))
                 .with_context(|| format!("cannot write in {}", dir.display()))?;
         }
         let id = ClusterConfig::new_id();

@@ -4,17 +4,19 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rankfs_mount::{is_mounted, unmount as detach};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 
 use super::{LocalCluster, Signal};
 
-/// A mount waits 30 s for its last changes to be safe.
+/// For a mount to make its last changes safe. One that needs longer is left to go on.
 const EXIT_PATIENCE: Duration = Duration::from_secs(35);
 
 impl LocalCluster {
@@ -53,18 +55,28 @@ impl LocalCluster {
         self.layout.lock().mounts.values().cloned().collect()
     }
 
-    /// Waits for each mount to make its last changes safe. It fails if a mount is in use.
+    /// Waits for each mount to make its last changes safe. It fails if a mount is in use, or if that takes too long.
     pub async fn unmount_all(&self) -> Result<()> {
         let mounts = self.layout.lock().mounts.clone();
         for (name, path) in mounts {
             let node = self.node(&name);
-            match node.pid() {
-                _ if !is_mounted(&path) => {}
-                Some(_) => unmount(&path)?,
-                None => detach(&path)?,
-            }
-            if timeout(EXIT_PATIENCE, node.exited()).await.is_err() {
-                self.kill(&name).await;
+            let ending = async {
+                match node.pid() {
+                    _ if !is_mounted(&path) => {}
+                    Some(_) => unmount(&path).await?,
+                    None => detach(&path)?,
+                }
+                node.exited().await;
+                anyhow::Ok(())
+            };
+            match (timeout(EXIT_PATIENCE, ending).await, node.pid()) {
+                (Ok(ended), _) => ended?,
+                (Err(_), None) => {}
+                (Err(_), Some(pid)) => bail!(
+                    "the mount on {} has changes that are not safe yet, so nothing was stopped. Try again once `rankfs status` \
+                     is well, or give those changes up with `kill -9 {pid}`",
+                    path.display()
+                ),
             }
             self.forget_mount(&path)?;
         }
@@ -107,9 +119,9 @@ fn mount_point(path: &Path) -> Result<PathBuf> {
 }
 
 /// Unlike [`detach`], it refuses while the mount is in use.
-fn unmount(path: &Path) -> Result<()> {
+async fn unmount(path: &Path) -> Result<()> {
     let output =
-        Command::new("fusermount3").arg("-u").arg(path).output().context("cannot run fusermount3")?;
+        Command::new("fusermount3").arg("-u").arg(path).output().await.context("cannot run fusermount3")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "end the programs that use {}: {}", path.display(), complaint.trim());
     Ok(())

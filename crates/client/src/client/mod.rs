@@ -17,7 +17,7 @@ use std::{
 use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, session::Candidates,
-    snapshot::SnapshotId,
+    snapshot::SnapshotId, token::Access,
 };
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
@@ -243,6 +243,13 @@ impl Client {
         let identity = self.0.cluster.credential.identity();
         if identity.read_only && wanted & WRITE != 0 && matches!(core.kind, Kind::File | Kind::Directory) {
             return Err(Errno::ReadOnly);
+        }
+        // No rank would give it the file's extents, without which it can neither run the file nor go on writing to it.
+        if core.kind == Kind::File
+            && wanted != 0
+            && Access::to(Some(core), identity.root_squash) < Access::Read
+        {
+            return Err(Errno::Denied);
         }
         if identity.root_squash { caller.squashed().may(wanted, core) } else { caller.may(wanted, core) }
     }

@@ -207,8 +207,7 @@ impl Readers {
                 self.following.suspended_for_ticks.fetch_update(Relaxed, Relaxed, count_down).is_ok();
             quiet_ticks = if is_any_at_work || is_suspended { 0 } else { quiet_ticks.saturating_add(1) };
         }
-        self.roster.lock().end();
-        self.ordered.notify_all();
+        self.release_all();
     }
 
     /// Says whether any was serving at the last tick, or is now.

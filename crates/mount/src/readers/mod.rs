@@ -115,6 +115,13 @@ impl Readers {
         Ok(readers)
     }
 
+    /// Puts every reader on duty for good. Only by reading does one learn that the mount has ended, and the FUSE library
+    /// passes on no unmount while any is waiting here.
+    pub fn release_all(&self) {
+        self.roster.lock().end();
+        self.ordered.notify_all();
+    }
+
     /// For a reader that has got a request. It may be called more than once.
     pub fn begin(&self) {
         match CLAIM.replace(Claim::None) {

@@ -52,7 +52,7 @@ impl Roster {
 
     /// Counts a request, and orders a follower if its caller is busy. Says whether it gave an order.
     pub fn count_request(&mut self, caller: u32, now: Instant) -> bool {
-        if caller == UNSEEN || self.followed.contains(&caller) {
+        if self.has_ended || caller == UNSEEN || self.followed.contains(&caller) {
             return false;
         }
         if now - self.window_began > WINDOW {
@@ -84,7 +84,7 @@ impl Roster {
 
     /// Makes a reader on duty a spare one, unless nobody would be left to read.
     pub fn relieve(&mut self, may_be_last: bool) -> bool {
-        let is_relieved = self.on_duty > 1 || may_be_last;
+        let is_relieved = !self.has_ended && (self.on_duty > 1 || may_be_last);
         self.on_duty -= usize::from(is_relieved);
         self.spare += usize::from(is_relieved);
         is_relieved
@@ -97,7 +97,7 @@ impl Roster {
         self.call_one();
     }
 
-    /// Only by reading does a thread learn that the mount has ended, so all go on duty.
+    /// All go on duty, and stay there.
     pub fn end(&mut self) {
         self.has_ended = true;
     }

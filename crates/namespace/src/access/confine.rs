@@ -1,9 +1,11 @@
 //! Keeps a credential inside its path. Handles are just numbers that anyone can guess, so each request is
 //! judged by where its inodes are now, which shadows let a rank see without asking the ranks above it.
+//! For one that squashes root, all that lies below a directory which only root may search is outside too.
 //! A file that the credential has found inside stays open to it through its token, wherever it goes.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Identity, Kind,
+    Caller, Errno, Handle, Identity, Ino, Kind,
+    access::{EXECUTE, rights_under_squash},
     ops::{Change, Query},
     seal::Span,
 };
@@ -22,7 +24,9 @@ enum Position<'a> {
 }
 
 pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query: &Query) -> Step<()> {
-    let Some(path) = &identity.path else { return Ok(()) };
+    if !identity.needs_tokens() {
+        return Ok(());
+    }
     let here = |ino| Handle { ino, rank: view.rank };
     match *query {
         Query::Lookup { dir, ref name, .. }
@@ -34,14 +38,14 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             } else if !shadows::has(view, dir.ino)? {
                 return Ok(());
             }
-            match position(view, path, dir)? {
+            match position(view, identity, dir, name.is_empty().then_some(dir.ino))? {
                 Position::OnTheWay(next) if **name == *next => require_no_file(view, query),
                 Position::OnTheWay(_) => require(name.is_empty(), Errno::Denied),
                 position => require(matches!(position, Position::Inside), Errno::Denied),
             }
         }
         Query::GetAttr { node, .. } if view.home(node)?.is_directory() => {
-            let position = position(view, path, Handle { ino: node, rank: view.rank })?;
+            let position = position(view, identity, Handle { ino: node, rank: view.rank }, Some(node))?;
             require(!matches!(position, Position::Outside), Errno::Denied)
         }
         Query::GetAttr { node, .. }
@@ -56,9 +60,9 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::Extents { file: node, .. }
         | Query::TestLock { file: node, .. } => {
             let node = view.home(node)?.handle();
-            if has_token(caller, node) { Ok(()) } else { require_inside(view, path, node) }
+            if has_token(view, caller, node)? { Ok(()) } else { require_inside(view, identity, node) }
         }
-        Query::Writers { seal, .. } => require_inside(view, path, seal.top),
+        Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
         // Each of its files is judged like the `Extents` of that one.
         Query::Layouts { .. } | Query::Usage | Query::Snapshots(_) => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
@@ -82,7 +86,7 @@ pub fn check_change(
     caller: &Caller,
     change: &Change,
 ) -> Step<Option<Plan>> {
-    if identity.path.is_none() {
+    if !identity.needs_tokens() {
         return Ok(None);
     }
     let by_token = judge_change(view, identity, caller, change)?;
@@ -97,15 +101,15 @@ pub fn check_change(
 
 /// A credential must not be able to lock a directory outside its path, as it could by linking a file that lives there.
 pub fn limit_intents(view: &mut View, identity: &Identity, change: &Change) {
-    let Some(path) = identity.path.as_ref().filter(|_| !matches!(change, Change::Make { .. })) else {
+    if identity.path.is_none() || matches!(change, Change::Make { .. }) {
         return;
-    };
+    }
     let mut plan = std::mem::take(&mut view.plan);
     plan.earns_no_intent |= plan.remote.is_empty()
         && !plan.scopes().into_iter().skip(1).all(|ino| {
             let dir = Handle { ino, rank: view.rank };
             view.budget.spent_in_task() < view.budget.limits().task / 2
-                && matches!(position(view, path, dir), Ok(Position::Inside))
+                && matches!(position(view, identity, dir, None), Ok(Position::Inside))
         });
     view.plan = plan;
 }
@@ -123,43 +127,59 @@ pub fn hold_to(grounds: Plan, plan: &mut Plan) {
 
 /// Returns whether the change is to a file whose own directory is outside, where the credential gets no intent.
 fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
-    let Some(path) = &identity.path else { return Ok(false) };
     let home = match *change {
         Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => return Ok(false),
         Change::Write { file, .. } => file,
         _ => view.home(change.home().ino)?.handle(),
     };
-    if let Some(other) = change.other().filter(|&other| !has_token(caller, other)) {
+    if let Some(other) = change.other()
+        && !(matches!(change, Change::Link { .. }) && has_token(view, caller, other)?)
+    {
         // If it is on another rank, one trip should bring it, the directories above it, and the name that is wanted there.
         view.remote.climbs = true;
         if let Change::Rename { to_name, .. } = change {
             view.prefetch(view.map.resolve(other.rank), Key::Entry(other.ino, to_name.clone()));
         }
-        require_inside(view, path, other)?;
+        require_inside(view, identity, other)?;
     }
-    match require_inside(view, path, home) {
-        Err(Stop::Fail(Errno::Denied)) if has_token(caller, home) => Ok(true),
+    if identity.path.is_none() && has_token(view, caller, home)? {
+        return Ok(false);
+    }
+    match require_inside(view, identity, home) {
+        Err(Stop::Fail(Errno::Denied)) if has_token(view, caller, home)? => Ok(true),
         inside => inside.map(|()| false),
     }
 }
 
-/// No directory ever has one.
-fn has_token(caller: &Caller, node: Handle) -> bool {
-    caller.token.is_some_and(|token| token.file == node.ino)
+/// No directory is given one. But a file's number can go to a directory, if the file's making was lost.
+fn has_token(view: &mut View, caller: &Caller, node: Handle) -> Step<bool> {
+    Ok(caller.token.is_some_and(|token| token.file == node.ino) && !view.node(node)?.is_directory())
 }
 
 /// A file is inside if the directory where it was made, or last renamed to, is.
-fn require_inside(view: &mut View, path: &str, node: Handle) -> Step<()> {
+fn require_inside(view: &mut View, identity: &Identity, node: Handle) -> Step<()> {
     let node = view.node(node)?;
     let dir = if node.is_directory() { node.handle() } else { node.parent() };
-    require(matches!(position(view, path, dir)?, Position::Inside), Errno::Denied)
+    require(matches!(position(view, identity, dir, Some(node.ino))?, Position::Inside), Errno::Denied)
 }
 
-fn position<'a>(view: &mut View, path: &'a str, dir: Handle) -> Step<Position<'a>> {
-    let mut names = match shadows::path(view, dir) {
+/// `target` is the inode that the request is about, which need not be searched.
+fn position<'a>(
+    view: &mut View,
+    identity: &'a Identity,
+    dir: Handle,
+    target: Option<Ino>,
+) -> Step<Position<'a>> {
+    let mut is_closed = false;
+    let names = shadows::path_past(view, dir, |ino, core| {
+        is_closed |= identity.root_squash && Some(ino) != target && rights_under_squash(core) & EXECUTE == 0;
+    });
+    let mut names = match names {
         Err(Stop::Fail(_)) => return Ok(Position::Outside),
+        Ok(_) if is_closed => return Ok(Position::Outside),
         names => names?.into_iter(),
     };
+    let path = identity.path.as_deref().unwrap_or_default();
     for wanted in path.split('/').filter(|part| !part.is_empty()) {
         match names.next() {
             None => return Ok(Position::OnTheWay(wanted.as_bytes())),

@@ -103,7 +103,7 @@ fn check_not_above(view: &mut View, node: &Node, parent: &Node, dir: &Node, errn
         return Ok(());
     }
     let mut above = false;
-    shadows::climb(view, dir.handle(), |ino, _| {
+    shadows::climb(view, dir.handle(), |ino, _, _| {
         above = ino == node.ino;
         !above && ino != parent.ino
     })?;

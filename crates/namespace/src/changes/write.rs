@@ -97,9 +97,9 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
     let (may_grow, mut size) =
         (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
-    let mut changed = Vec::new();
+    let (mut changed, mut pieces) = (Vec::new(), 0);
     for (nth, (index, offered)) in chunks.into_iter().enumerate() {
-        check_work(view, nth)?;
+        check_work(view, nth, pieces)?;
         let open = view.open_chunk(file, index)?;
         let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
         let superseded = write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index);
@@ -107,10 +107,13 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
             let later = changed_since(Origin::new(*version, author.client));
             later.map(|later| later.start.max(bytes.start)..later.end.min(bytes.end))
         });
-        let wanted = outside(&offered, hidden.collect());
-        let filled = wanted.iter().filter(|extent| may_grow && !matches!(extent.data, Data::Hole { .. }));
-        size = filled.map(Extent::end).fold(size, u64::max);
-        let laid = outside(&wanted, seen.into_iter().flat_map(changed_since).collect());
+        let hidden: Vec<_> = hidden.collect();
+        let wanted = outside(&offered, hidden.iter().cloned());
+        // Bytes make the file longer even if a later hole in the same write takes them away.
+        let filled = offered.iter().filter(|extent| may_grow && !matches!(extent.data, Data::Hole { .. }));
+        size = outside(filled, hidden.iter().cloned()).iter().map(Extent::end).fold(size, u64::max);
+        let laid = outside(&wanted, seen.into_iter().flat_map(changed_since));
+        pieces += laid.len() + hidden.len();
         if laid != wanted {
             require(late.is_some(), Errno::Again)?;
             mark!("contents: the rank lays a late write beneath a later one");
@@ -118,7 +121,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         changed.push((open, offered, laid));
     }
     for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
-        check_work(view, nth)?;
+        check_work(view, nth, 0)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
         laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
@@ -126,29 +129,45 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         view.save_chunk(file, open)?;
     }
     file.inode.core.size = size;
+    view.budget.count_for_turn(pieces);
     Ok(())
 }
 
 /// A write to many crowded chunks is refused before it reaches the task's limit, and its client sends it in parts.
-/// One chunk always fits.
-fn check_work(view: &mut View, chunks_done: usize) -> Step<()> {
+/// One chunk always fits. Each piece that the write has been cut into costs about as much to lay as a row to read.
+fn check_work(view: &mut View, chunks_done: usize, pieces: usize) -> Step<()> {
     let budget = &view.budget;
-    let fits = chunks_done == 0 || budget.is_repeating() || budget.spent_in_task() < budget.limits().task / 2;
+    let work = budget.spent_in_task() + pieces;
+    let fits = chunks_done == 0 || budget.is_repeating() || work < budget.limits().task / 2;
     view.plan.safe_only |= !fits;
     require(fits, Errno::TooBig)
 }
 
-/// The parts of the extents that lie in none of these ranges.
-fn outside(extents: &[Extent], mut ranges: Vec<Range<u64>>) -> Vec<Extent> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by_key(|range| range.start);
-    let (mut gaps, mut from) = (Vec::new(), 0);
-    for range in ranges {
-        gaps.extend((from < range.start).then_some(from..range.start));
-        from = from.max(range.end);
+/// The parts of the extents that lie in none of these ranges, and under no later extent. No two of them overlap, so
+/// their number grows with the sum of the two lists and never with their product.
+fn outside<'a>(
+    extents: impl IntoIterator<Item = &'a Extent, IntoIter: DoubleEndedIterator>,
+    ranges: impl IntoIterator<Item = Range<u64>>,
+) -> Vec<Extent> {
+    let (mut gaps, mut parts) = (BTreeMap::from([(0, u64::MAX)]), Vec::new());
+    ranges.into_iter().for_each(|range| fill(&mut gaps, range, drop));
+    for extent in extents.into_iter().rev() {
+        fill(&mut gaps, extent.offset..extent.end(), |part| parts.extend(extent.clip(part.start, part.end)));
     }
-    gaps.push(from..u64::MAX);
-    extents.iter().flat_map(|extent| gaps.iter().filter_map(|gap| extent.clip(gap.start, gap.end))).collect()
+    parts.reverse();
+    parts
+}
+
+/// Takes a range out of the gaps, which map each start to its end, and shows what it took, from the last part to the first.
+fn fill(gaps: &mut BTreeMap<u64, u64>, range: Range<u64>, mut taken: impl FnMut(Range<u64>)) {
+    while let Some((&start, &end)) = gaps.range(..range.end).next_back()
+        && end > range.start
+        && !range.is_empty()
+    {
+        gaps.remove(&start);
+        gaps.extend([(start, range.start), (range.end, end)].into_iter().filter(|(start, end)| start < end));
+        taken(start.max(range.start)..end.min(range.end));
+    }
 }
 
 fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
@@ -198,9 +217,10 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
     let mut chunks = sort_into_chunks(view, file, new.iter().cloned())?;
     take_blocks(view, author, chunks.values())?;
     let (index, offered) = chunks.pop_first().filter(|_| chunks.is_empty()).ok_or(Errno::Invalid)?;
+    require(read.is_sorted_by(|one, next| one.end() <= next.offset), Errno::Invalid)?;
     let mut open = view.open_chunk(file, index)?;
     let (mut laid, mut is_partial) = (Vec::new(), false);
-    for extent in &offered {
+    for extent in &outside(&offered, []) {
         let span = extent.offset..extent.end().min(file.core().size);
         let changed = differences(&open.chunk.extents, read, span.clone());
         if !changed.is_empty() {
@@ -262,4 +282,13 @@ fn take_blocks(
 ) -> Step<()> {
     let blocks: Vec<_> = lists.flat_map(|extents| blocks_in(extents.as_ref())).collect();
     blocks::take(view, author, &blocks)
+}
+
+#[test]
+fn extents_that_overlap_are_cut_into_no_more_pieces_than_one_would_be() {
+    let hole = |offset, length| Extent { offset, data: Data::Hole { length } };
+    let every_other_byte = (0..128).map(|at| 2 * at + 1..2 * at + 2);
+    assert_eq!(outside(&vec![hole(0, 1000); 512], every_other_byte).len(), 129);
+    let parts = outside(&[hole(20, 5), hole(0, 10), hole(4, 2)], [8..9, 22..22]);
+    assert_eq!(parts, [hole(20, 5), hole(0, 4), hole(6, 2), hole(9, 1), hole(4, 2)]);
 }

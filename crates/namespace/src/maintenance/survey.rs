@@ -123,7 +123,7 @@ fn require_room(view: &View) -> Step<()> {
 
 fn path(view: &mut View, ino: Ino) -> Step<String> {
     let (mut path, mut whole) = (String::new(), true);
-    let climbed = shadows::climb(view, Handle { ino, rank: view.rank }, |_, name: &Name| {
+    let climbed = shadows::climb(view, Handle { ino, rank: view.rank }, |_, name: &Name, _| {
         whole = path.len() + name.len() < MAX_PATH_BYTES;
         if whole && (path.is_empty() || !name.is_empty()) {
             path = format!("/{name}{path}");

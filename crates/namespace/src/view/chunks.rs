@@ -181,7 +181,11 @@ impl View<'_> {
         // Only an earlier cut can have left rows beyond the end.
         let was_swept = file.inode.cuts.unswept().is_none();
         let rows_end = if was_swept { size.div_ceil(CHUNK_BYTES) } else { u64::MAX };
-        require(file.inode.cuts.add(cut, origin), Errno::Again)?;
+        // How many cuts are left to sweep depends on background work, which a successor does not repeat in step with
+        // the replays. So a replay is let past the limit, and a refusal is never answered early.
+        let has_room = file.inode.cuts.add(cut, origin) || self.budget.is_repeating();
+        self.plan.safe_only |= !has_room;
+        require(has_room, Errno::Again)?;
         self.sweep(file, rows_end)?;
         if was_swept && file.inode.cuts.unswept().is_some() {
             mark!("contents: the rank leaves cut chunks to be swept later");

@@ -2,7 +2,7 @@
 //! paths, rules out cycles and confines a credential while the owners of those directories are down.
 //! A shadow changes in the same transaction as its directory, so it is never out of date.
 
-use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark};
+use rankfs_proto::{Core, Errno, Handle, Ino, Name, RankId, mark};
 
 use super::{Node, View};
 use crate::{
@@ -120,8 +120,14 @@ pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
 
 /// The names that lead from the root to a directory, or that did before its sealed tree was removed.
 pub fn path(view: &mut View, dir: Handle) -> Step<Vec<Name>> {
+    path_past(view, dir, |_, _| {})
+}
+
+/// The same, and it shows `visit` each directory on the way.
+pub fn path_past(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Core)) -> Step<Vec<Name>> {
     let mut names = Vec::new();
-    climb(view, dir, |ino, name| {
+    climb(view, dir, |ino, name, core| {
+        visit(ino, core);
         match ino {
             Ino::ROOT => {}
             _ if rows::is_hidden(name) => names.extend(rows::steps_of(name).rev()),
@@ -133,28 +139,28 @@ pub fn path(view: &mut View, dir: Handle) -> Step<Vec<Name>> {
     Ok(names)
 }
 
-/// Shows `visit` each directory from `dir` up to the root, with its name, until it returns false.
+/// Shows `visit` each directory from `dir` up to the root, with its name and core, until it returns false.
 /// It stays on one rank for as long as that rank has the directories or their shadows.
 /// A path that is too long for one task gives `Loop`, as does a circle of rows fetched at different times.
-pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name) -> bool) -> Step<()> {
+pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name, &Core) -> bool) -> Step<()> {
     let (mut at, mut near) = (dir, view.map.resolve(dir.rank));
     view.remote.climbs = true;
     for _ in 0..view.budget.limits().depth() {
         view.prefetch(near, Key::Inode(at.ino));
-        let (name, parent) = match view.peek::<Shadow>(near, &Key::Shadow(at.ino))? {
+        let (name, core, parent) = match view.peek::<Shadow>(near, &Key::Shadow(at.ino))? {
             Some(shadow) => {
                 mark!("rank: climbs through a shadow");
                 view.rely_on(near, Key::Shadow(at.ino))?;
-                (shadow.name, Handle { ino: shadow.parent, rank: near })
+                (shadow.name, shadow.core, Handle { ino: shadow.parent, rank: near })
             }
             None => {
                 let here = matches!(view.peek(near, &Key::Inode(at.ino))?, Some(Place::Here(_)));
                 let node = view.node(Handle { rank: if here { near } else { at.rank }, ..at })?;
                 near = node.rank;
-                (node.directory()?.name.clone(), node.parent())
+                (node.directory()?.name.clone(), *node.core(), node.parent())
             }
         };
-        if !visit(at.ino, &name) || at.ino == Ino::ROOT {
+        if !visit(at.ino, &name, &core) || at.ino == Ino::ROOT {
             return Ok(());
         }
         at = parent;

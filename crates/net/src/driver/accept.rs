@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration}
 
 use parking_lot::Mutex;
 use rankfs_proto::{
-    Identity,
+    Identity, Role,
     machine::{Conn, Machine},
 };
 use tokio::{
@@ -121,8 +121,9 @@ impl<M: Machine + Send + 'static> Acceptor<M> {
     fn welcome(self: Arc<Self>, arrival: u64, secured: Secured, from: SocketAddr) {
         let host = Some(from.ip().to_canonical()).filter(|host| !host.is_loopback());
         let (conn, peer) = (Conn::Accepted(arrival), Identity { host, ..secured.peer.clone() });
-        let (link, wire) =
-            (Link::new(self.shared.is_urgent(peer.role), self.intakes.of(&peer)), Wire::new(secured));
+        let link =
+            Link::new(self.shared.is_urgent(peer.role), peer.role == Role::Client, self.intakes.of(&peer));
+        let wire = Wire::new(secured);
         let home =
             if link.urgent { threads::urgent() } else { self.shared.threads.first_with_room() }.clone();
         home.clone().spawn(async move {

@@ -111,7 +111,7 @@ async fn read<M: Machine + Send + 'static>(
                 Some(intake) => intake.admit(rest, MESSAGES_PER_TURN).await,
                 None => None,
             };
-            if deliver(shared, conn, link, decode_some(&mut rest)?, room) < MESSAGES_PER_TURN {
+            if deliver(shared, conn, link, decode_some(link, &mut rest)?, room) < MESSAGES_PER_TURN {
                 break;
             }
             yield_now().await;
@@ -156,8 +156,14 @@ async fn hold_back(conn: Conn, link: &Link, wire: &Wire) {
     }
 }
 
-fn decode_some(bytes: &mut &[u8]) -> Result<Messages, Refusal> {
-    std::iter::from_fn(|| frame::decode(bytes).transpose()).take(MESSAGES_PER_TURN).collect()
+fn decode_some(link: &Link, bytes: &mut &[u8]) -> Result<Messages, Refusal> {
+    let mut decode = || {
+        if link.is_from_client {
+            frame::check_from_client(bytes)?;
+        }
+        frame::decode(bytes)
+    };
+    std::iter::from_fn(|| decode().transpose()).take(MESSAGES_PER_TURN).collect()
 }
 
 fn deliver<M: Machine + Send + 'static>(

@@ -25,6 +25,7 @@ pub type Home = Option<&'static IoThread>;
 pub struct Link {
     /// It joins two daemons.
     pub urgent: bool,
+    pub is_from_client: bool,
     /// Tells the connection's task of unsent bytes or of an ending.
     pub changed: Notify,
     /// Messages that have been read from it, and have not reached the machine.
@@ -47,9 +48,10 @@ struct Queue {
 }
 
 impl Link {
-    pub fn new(urgent: bool, intake: Option<Arc<Intake>>) -> Arc<Link> {
+    pub fn new(urgent: bool, is_from_client: bool, intake: Option<Arc<Intake>>) -> Arc<Link> {
         Arc::new(Link {
             urgent,
+            is_from_client,
             intake,
             changed: Notify::new(),
             undelivered: AtomicUsize::new(0),

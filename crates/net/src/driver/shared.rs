@@ -190,7 +190,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
                     }
                 }
                 Effect::Dial { conn, address, role } => {
-                    let link = Link::new(self.is_urgent(role), None);
+                    let link = Link::new(self.is_urgent(role), false, None);
                     core.links.insert(conn, link.clone());
                     deferred.push(Deferred::Dial { conn, link, address, role });
                 }

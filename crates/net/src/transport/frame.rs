@@ -5,6 +5,10 @@ use rankfs_proto::{Message, message::MAX_MESSAGE_BYTES};
 use super::Refusal;
 
 const HEADER_BYTES: usize = 4;
+/// The first byte of a [`Message::ToRank`], and of a [`Message::Peer`], which is plain bytes.
+const MAY_BE_LARGE: [u8; 2] = [0, 3];
+/// For all else that a client sends, which is a few words to a monitor.
+const MAX_OTHER_CLIENT_BYTES: usize = 8 << 10;
 
 /// Appends a frame to `out`.
 pub fn encode(message: &Message, out: &mut Vec<u8>) -> Result<(), Refusal> {
@@ -31,6 +35,17 @@ pub fn whole_lengths(mut bytes: &[u8]) -> impl Iterator<Item = usize> {
         bytes = bytes.get(HEADER_BYTES + length..)?;
         Some(length)
     })
+}
+
+/// Refuses the first frame, before it is decoded, if it is longer than any of its kind that a client has reason to send. A
+/// message can take thirty times as much memory as its frame, and only requests are bounded and charged for that.
+pub fn check_from_client(bytes: &[u8]) -> Result<(), Refusal> {
+    match (length(bytes), bytes.get(HEADER_BYTES)) {
+        (Some(length), Some(kind)) if length > MAX_OTHER_CLIENT_BYTES && !MAY_BE_LARGE.contains(kind) => {
+            Err(Refusal::Malformed)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Takes one frame off the front of `bytes`, if all of it has arrived. A claimed length allocates

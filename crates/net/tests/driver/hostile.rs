@@ -6,6 +6,7 @@ use rankfs_net::{Credential, Refusal, frame};
 use rankfs_proto::{
     Identity, Message, Role,
     message::{MAX_MESSAGE_BYTES, WIRE_VERSION},
+    session::ToClient,
 };
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
@@ -159,6 +160,17 @@ async fn a_malformed_or_oversized_message_ends_its_connection_alone() {
         assert_eq!(server.next().await, Seen::Closed(conn));
     }
     assert_serves(&mut server, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_message_of_a_kind_that_no_client_sends_never_reaches_the_machine() {
+    let cluster = Cluster::new();
+    let (mut server, _client) = cluster.server_and_client();
+    let (mut raw, mut bytes) = (raw_connection(&cluster, &server.address), Vec::new());
+    frame::encode(&ToClient::Refused { reason: "x".repeat(10_000) }.into(), &mut bytes).unwrap();
+    raw.write_all(&bytes).unwrap();
+    let conn = server.accepted().await;
+    assert_eq!(server.next().await, Seen::Closed(conn));
 }
 
 #[tokio::test]

@@ -229,11 +229,16 @@ fn seat_named(role: Role, message: &Message) -> Option<Seat> {
     }
 }
 
-/// About how much memory a message holds. One that is out of bounds is too much for any guest.
+/// About how much memory a message holds. One that is out of bounds is too much for any guest, and so is one that the
+/// rank would not take, since nothing bounds what that holds.
 fn weight(message: &Message) -> usize {
     let held = match message {
         Message::ToRank(message) => message.check().ok(),
-        _ => postcard::experimental::serialized_size(message).ok(),
+        Message::Peer(bytes) => Some(bytes.len()),
+        Message::Control(control) => {
+            matches!(**control, Control::PeerHello { .. }).then_some(size_of::<Control>())
+        }
+        Message::ToClient(_) | Message::ToWitness(_) | Message::FromWitness(_) => None,
     };
     size_of::<Message>() + held.unwrap_or(MAX_GUEST_BYTES)
 }

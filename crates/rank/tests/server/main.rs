@@ -70,6 +70,14 @@ fn connections_that_it_will_never_serve_are_closed() {
 }
 
 #[test]
+fn a_connection_that_waits_may_keep_no_message_that_the_rank_would_refuse() {
+    let mut rig = Rig::new("new", &MemoryStore::new());
+    let [patient, hoarder] = [(); 2].map(|()| rig.join(0, 1000));
+    rig.say(hoarder, ToClient::Refused { reason: String::new() });
+    assert!(rig.closed.contains(&hoarder) && !rig.closed.contains(&patient));
+}
+
+#[test]
 fn a_revoked_client_is_told_so() {
     let mut rig = Rig::holder(&MemoryStore::new());
     rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.extend(["client".into()]));

@@ -202,10 +202,12 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
 
 async fn unmount_when_asked(mut stop: StopRequests, mount: Mounted) {
     stop.next().await;
-    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mount.unmount()).await {
-        tracing::warn!("cannot unmount: {error}");
-    }
-    tracing::warn!("unmounting: this ends when the last file is closed, or on a second signal");
+    tokio::task::spawn_blocking(move || {
+        mount.unmount().inspect_err(|error| tracing::warn!("cannot unmount: {error}"))
+    });
+    tracing::warn!(
+        "unmounting: this ends when the last file is closed and all changes are safe, or on a second signal"
+    );
     stop.next().await;
     rankfs_admin::runtime::exit(1);
 }

@@ -1,6 +1,6 @@
 //! `rankfs server`: a server's process.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankfs_admin::runtime::{StopRequests, block_on};
@@ -65,7 +65,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     super::watchdog::start(server.activity(), metadata);
     block_on(async {
         let mut stop = StopRequests::new()?;
-        let driver = Driver::start_on(threads, server, credential, Some(listener));
+        let driver = Arc::new(Driver::start_on(threads, server, credential, Some(listener)));
+        let watched = driver.clone();
+        super::watchdog::watch_turns(move || watched.read(|_, _| ()));
         stop.next().await;
         select! {
             () = hand_over(&driver) => {}

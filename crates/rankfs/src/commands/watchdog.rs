@@ -1,6 +1,6 @@
-//! Tells a server's successors which background task it hung or panicked in: see `rankfs_rank::quarantine`.
+//! Ends a server that hangs, and tells a server's successors which background task it hung or panicked in: see `rankfs_rank::quarantine`.
 
-use std::{thread, time::Duration};
+use std::{sync::mpsc, thread, time::Duration};
 
 use futures::FutureExt;
 use rankfs_admin::runtime::{block_on, exit};
@@ -13,6 +13,31 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_BEFORE_REPORT: u32 = 10;
 /// A server that hangs is no use as a standby either, so it makes way for a fresh one.
 const LOOKS_BEFORE_EXIT: u32 = 50;
+/// For a hang anywhere else. Its rank has long had another holder by then, so there is no hurry.
+const LOOKS_AT_A_TURN: u32 = 300;
+
+/// Exits once `between_turns`, which waits for the machine to be free, no longer returns.
+pub fn watch_turns(between_turns: impl Fn() + Send + 'static) {
+    thread::spawn(|| {
+        until_stuck(between_turns, LOOK_EVERY);
+        tracing::error!("exiting, since this server has hung");
+        exit(1)
+    });
+}
+
+fn until_stuck(probe: impl Fn() + Send + 'static, look_every: Duration) {
+    let (returned, returns) = mpsc::sync_channel(0);
+    thread::spawn(move || {
+        while returned.send(()).is_ok() {
+            probe()
+        }
+    });
+    let mut looks = 0;
+    while looks < LOOKS_AT_A_TURN {
+        thread::sleep(look_every);
+        looks = if returns.try_recv().is_ok() { 0 } else { looks + 1 };
+    }
+}
 
 pub fn start(activity: Activity, metadata: SharedStore) {
     let (watched, die) = (activity.clone(), std::panic::take_hook());
@@ -46,4 +71,11 @@ fn watch(activity: &Activity, metadata: &SharedStore) -> ! {
             None => looks = 0,
         }
     }
+}
+
+#[test]
+fn a_machine_that_never_ends_its_turn_is_noticed() {
+    let (turn_ends, turns) = mpsc::channel::<()>();
+    until_stuck(move || _ = turns.recv(), Duration::from_micros(10));
+    drop(turn_ends);
 }

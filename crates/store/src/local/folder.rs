@@ -2,7 +2,10 @@
 
 use std::{
     fs, io,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -39,7 +42,8 @@ pub struct Folder {
 
 impl Folder {
     pub fn open(dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(dir)?;
+        // A journal holds names and small files in the clear.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let place = dir.canonicalize()?;
         let handle = fs::File::open(&place)?;
         let alias = PathBuf::from(format!("/proc/thread-self/fd/{}", handle.as_raw_fd()));

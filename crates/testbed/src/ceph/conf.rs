@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
 };
 
 use anyhow::{Result, anyhow};
@@ -23,6 +23,8 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
         return Err(anyhow!("Ceph cannot use a path with {character:?} in it: choose another than {dir}"));
     }
     fs::create_dir_all(&ceph.dir)?;
+    // Ceph's daemons keep their keys and their data in files that anyone may read.
+    fs::set_permissions(&ceph.dir, fs::Permissions::from_mode(0o700))?;
     for folder in ["keys", "log", "run"] {
         DirBuilder::new().recursive(true).mode(0o700).create(ceph.dir.join(folder))?;
     }

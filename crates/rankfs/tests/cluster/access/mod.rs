@@ -4,7 +4,7 @@ mod bounds;
 pub mod ceph_keys;
 mod paths;
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use rankfs_admin::Admin;
 use rankfs_client::{Error, Paths};
@@ -23,6 +23,8 @@ use crate::harness::{Harness, Load, Raw, connect, eventually, fails, make};
 on_the_local_store!(
     a_read_only_client_changes_nothing,
     a_squashed_root_cannot_touch_roots_files,
+    a_squashed_client_reads_nothing_that_only_root_could,
+    no_other_user_can_enter_the_local_store,
     a_revoked_client_is_cut_off_for_good,
     nobody_takes_anothers_session_or_role,
     a_flooding_client_starves_nobody,
@@ -108,6 +110,31 @@ async fn a_squashed_root_cannot_touch_roots_files(cluster: &mut Harness) {
         Answer::Error(Errno::Denied)
     );
     assert_eq!(raw.query(Query::Layouts { files: vec![file.ino] }).await, Answer::Layouts(Vec::new()));
+}
+
+async fn a_squashed_client_reads_nothing_that_only_root_could(cluster: &mut Harness) {
+    let root = cluster.client().await;
+    root.mkdir("/closed", 0o700).await.unwrap();
+    let below = root.mkdir("/closed/below", 0o755).await.unwrap().outcome.handle;
+    let squashed = connect(&cluster.issue("guest", "--root-squash")).await;
+    assert_eq!(squashed.stat("/closed").await.unwrap().core.mode, 0o700);
+    let (mut raw, denied) = (join(cluster, "guest").await, Answer::Error(Errno::Denied));
+    for (path, mode) in
+        [("/closed/f", 0o644), ("/closed/below/f", 0o644), ("/drop", 0o622), ("/run", 0o711), ("/all", 0o644)]
+    {
+        let file = root.create(path, mode).await.unwrap().outcome.handle.ino;
+        let is_denied = raw.query(Query::Extents { file, first_chunk: 0 }).await == denied;
+        assert_eq!(is_denied, path != "/all", "{path}");
+    }
+    assert_eq!(
+        raw.query(Query::Lookup { dir: below.ino, name: Name::new("f"), counts: false }).await,
+        denied
+    );
+}
+
+async fn no_other_user_can_enter_the_local_store(cluster: &mut Harness) {
+    let mode = fs::metadata(cluster.dir().join("store/metadata")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0);
 }
 
 async fn a_revoked_client_is_cut_off_for_good(cluster: &mut Harness) {

@@ -16,6 +16,7 @@ mod sealed;
 mod sizes;
 mod small_files;
 mod snapshots;
+mod unmounts;
 mod upgrade;
 mod users;
 mod waiting;

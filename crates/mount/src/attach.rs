@@ -1,0 +1,118 @@
+//! Attaching the mount to the machine's tree.
+//!
+//! The kernel tells an ordinary FUSE mount of neither `syncfs` nor `umount`, so both would succeed with nothing saved. It
+//! does tell one of the type `fuseblk`, and waits for its answer. That type is for file systems on a block device, so the
+//! mount is given an empty loop device, which it never reads. Only root can do this.
+
+use std::{
+    ffi::CString,
+    fs::File,
+    io,
+    os::{
+        fd::{AsRawFd, IntoRawFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
+    path::Path,
+};
+
+use fuser::{Config, MountOption, Session, SessionACL};
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::{filesystem::Filesystem, table};
+
+/// From Linux's `loop.h`.
+const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4c82;
+const LOOP_CONFIGURE: libc::Ioctl = 0x4c0a;
+const LO_FLAGS_AUTOCLEAR: u32 = 4;
+/// Others may take a free loop device first.
+const TRIES: usize = 1000;
+
+/// Linux's `struct loop_config`, with names only for the fields that are set.
+#[repr(C)]
+struct LoopConfig {
+    file: u32,
+    before_flags: [u32; 14],
+    flags: u32,
+    after_flags: [u64; 30],
+}
+
+pub fn attach(filesystem: Filesystem, path: &Path, config: Config) -> io::Result<Session<Filesystem>> {
+    if !config.mount_options.contains(&MountOption::RO) {
+        match mount_on_a_device(path, &config) {
+            Ok(connection) => {
+                let session = Session::from_fd(filesystem, connection, config.acl, config);
+                return session.inspect_err(|_| _ = table::unmount(path));
+            }
+            Err(error) => tracing::warn!(
+                "umount and syncfs will not wait for this mount's changes, as it cannot use a loop device: {error}"
+            ),
+        }
+    }
+    Session::new(filesystem, path, &config)
+}
+
+/// Returns the connection to the kernel.
+#[allow(unsafe_code, reason = "a call of the C library")]
+fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
+    let (device, _open_until_mounted) = empty_loop_device()?;
+    // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
+    // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
+    _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
+    let connection = open_to_write("/dev/fuse")?;
+    let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+    let mut words =
+        format!("fd={},rootmode=40000,user_id={uid},group_id={gid},blksize=4096", connection.as_raw_fd());
+    if config.acl != SessionACL::Owner {
+        words += ",allow_other";
+    }
+    let mut flags = libc::MS_NODEV | libc::MS_NOSUID;
+    for option in &config.mount_options {
+        match option {
+            MountOption::DefaultPermissions => words += ",default_permissions",
+            MountOption::Dev => flags &= !libc::MS_NODEV,
+            MountOption::Suid => flags &= !libc::MS_NOSUID,
+            MountOption::NoExec => flags |= libc::MS_NOEXEC,
+            MountOption::Sync => flags |= libc::MS_SYNCHRONOUS,
+            _ => {}
+        }
+    }
+    let (device, path, words) =
+        (CString::new(device)?, CString::new(path.as_os_str().as_bytes())?, CString::new(words)?);
+    // SAFETY: each pointer is to a string that outlives the call.
+    checked(unsafe {
+        libc::mount(device.as_ptr(), path.as_ptr(), c"fuseblk.rankfs".as_ptr(), flags, words.as_ptr().cast())
+    })?;
+    Ok(connection.into())
+}
+
+/// Its path. The kernel frees it once it is neither open nor mounted, however this process ends.
+#[allow(unsafe_code, reason = "calls of the C library")]
+fn empty_loop_device() -> io::Result<(String, File)> {
+    let (control, nothing) =
+        (open_to_write("/dev/loop-control")?, memfd_create("rankfs", MemfdFlags::CLOEXEC)?);
+    let file = nothing.as_raw_fd() as u32;
+    let config = LoopConfig { file, before_flags: [0; 14], flags: LO_FLAGS_AUTOCLEAR, after_flags: [0; 30] };
+    for _ in 0..TRIES {
+        // SAFETY: this request takes no argument.
+        let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) })?;
+        let path = format!("/dev/loop{number}");
+        let configured = open_to_write(&path).and_then(|device| {
+            // SAFETY: the kernel only reads the structure, which has the size and layout that it expects.
+            checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &raw const config) })
+                .map(|_| device)
+        });
+        match configured {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
+            configured => return Ok((path, configured?)),
+        }
+    }
+    Err(io::ErrorKind::ResourceBusy.into())
+}
+
+fn open_to_write(path: &str) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
+fn checked(result: libc::c_int) -> io::Result<libc::c_int> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}

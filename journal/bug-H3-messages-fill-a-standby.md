@@ -1,0 +1,13 @@
+# H3. Twenty messages take a standby past 3 GiB
+
+State: mended
+
+**How it showed.** A read-only, confined credential said hello for a later epoch, and then sent answers of four million empty names, which only a rank should send.
+
+**Cause.** A connection that waits for a rank keeps its messages. Those that are not requests were weighed by their size on the wire, and take some thirty times that in memory.
+
+**Mend.** A client's frame of over 8 KiB is refused before it is decoded, unless it is a request or plain bytes. A waiting connection may keep only what a rank would take, and that is weighed by what it holds.
+
+**Test.** `a_long_message_of_a_kind_that_no_client_sends_never_reaches_the_machine`, and `a_connection_that_waits_may_keep_no_message_that_the_rank_would_refuse`.
+
+**Cost.** None that was measured.
