@@ -11,7 +11,7 @@ State: partly mended
 The FUSE library passes DESTROY on only once no reader is inside a handler, where spare readers wait. So all go on duty when the mount leaves the table of mounts. Without that, `umount` hung.
 
 **Still open.** A mount that an ordinary user makes, or root in a container with no loop devices, cannot have that type: `fusermount3` allows `blkdev` only to root. It warns in its log, and its process ends only when all is safe, so wait for that.
-The kernel ignores errors from DESTROY, so a change that an eviction has lost shows only in the mount's log and exit status. `sync -f` before `umount` reports it.
+As with a disk, nothing waits while another namespace, such as a container's, still has a copy of the mount. The kernel ignores errors from DESTROY, so a change that an eviction has lost shows only in the mount's log and exit status. `sync -f` before `umount` reports it.
 
 **Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down` and `a_mount_that_is_the_last_in_its_namespace_can_be_killed`, in `mount/unmounts.rs`. `umount_without_a_loop_device_does_not_wait`, in `cases/`, is expected to fail.
 

@@ -13,7 +13,7 @@ use rustix::{
     fs::{major, minor},
 };
 
-const TABLE: &str = "/proc/self/mountinfo";
+const TABLE: &str = "/proc/thread-self/mountinfo";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mounted {

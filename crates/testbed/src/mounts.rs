@@ -73,7 +73,7 @@ impl LocalCluster {
                 (Ok(ended), _) => ended?,
                 (Err(_), None) => {}
                 (Err(_), Some(pid)) => bail!(
-                    "the mount on {} has changes that are not safe yet, so nothing was stopped. Try again once `rankfs status` \
+                    "the mount on {} has changes that are not safe yet, or a container still has it, so nothing was stopped. Try again once `rankfs status` \
                      is well, or give those changes up with `kill -9 {pid}`",
                     path.display()
                 ),

@@ -9,6 +9,8 @@ use tokio::process::Command;
 /// Tells the process inside where to keep its files.
 const FOLDER: &str = "RANKFS_CHAOS_SANDBOX";
 const ENTER: &str = "setpriv --pdeathsig KILL unshare --net --mount --pid --mount-proc --kill-child";
+/// A new namespace has copies of the machine's mounts, and those of rankfs could not end while it kept them.
+const LET_GO: &str = "umount --all --lazy --no-canonicalize --types fuse.rankfs,fuseblk.rankfs; exec \"$@\"";
 
 /// The run's folder, if this process is inside.
 pub fn folder() -> Option<std::path::PathBuf> {
@@ -26,7 +28,11 @@ pub async fn is_possible() -> bool {
 /// Runs this very command again inside.
 pub async fn run_inside(folder: &Path) -> Result<()> {
     let mut command = enter();
-    command.arg(env::current_exe()?).args(env::args_os().skip(1)).env(FOLDER, folder);
+    command
+        .args(["sh", "-c", LET_GO, "sh"])
+        .arg(env::current_exe()?)
+        .args(env::args_os().skip(1))
+        .env(FOLDER, folder);
     let status = command.status().await?;
     ensure!(status.success(), "the run could not be completed: {status}");
     Ok(())

@@ -63,7 +63,7 @@ pub fn parent(view: &mut View, dir: Ino) -> Step<Answer> {
 pub fn outermost(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?.handle();
     let mut handle = dir;
-    shadows::climb(view, dir, |ino, _| {
+    shadows::climb(view, dir, |ino, _, _| {
         handle.ino = if ino == Ino::ROOT { handle.ino } else { ino };
         true
     })?;

@@ -1,11 +1,12 @@
 //! `umount`, `syncfs` and `rankfs down` succeed only once all is safe.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
 use super::{Mounts, eventually};
 
 #[test]
 fn umount_and_syncfs_wait_for_a_rank_that_is_down() {
+    enter_a_mount_namespace();
     for command in ["umount a", "sync -f a"] {
         let mounts = Mounts::start();
         mounts.sh("for n in $(seq 200); do test -e a/one; done");
@@ -22,6 +23,7 @@ fn umount_and_syncfs_wait_for_a_rank_that_is_down() {
 
 #[test]
 fn down_fails_rather_than_drop_changes() {
+    enter_a_mount_namespace();
     let mounts = Mounts::start();
     mounts.leave_changes_unsafe();
     let down = mounts.shell("$RANKFS down").output().unwrap();
@@ -35,6 +37,7 @@ fn down_fails_rather_than_drop_changes() {
 
 #[test]
 fn a_mount_that_is_the_last_in_its_namespace_can_be_killed() {
+    enter_a_mount_namespace();
     let mounts = Mounts::start();
     let script = "mkdir c; exec unshare --mount sh -c 'umount a b; exec $RANKFS mount --foreground c'";
     let mut mount = mounts.shell(script).spawn().unwrap();
@@ -42,6 +45,15 @@ fn a_mount_that_is_the_last_in_its_namespace_can_be_killed() {
     eventually("it serves", || fs::exists(&root).unwrap_or(false));
     mount.kill().unwrap();
     eventually("it has gone", || mount.try_wait().unwrap().is_some());
+}
+
+/// For this thread and all that it starts. The kernel ends a mount only with its last copy, so no other test may copy ours.
+#[allow(unsafe_code, reason = "a call of the C library")]
+fn enter_a_mount_namespace() {
+    // SAFETY: the thread goes on sharing its descriptors with the others.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+    let script = "mount --make-rprivate / && { umount -alc -t fuse.rankfs,fuseblk.rankfs; true; }";
+    assert!(Command::new("sh").args(["-c", script]).status().unwrap().success());
 }
 
 impl Mounts {
