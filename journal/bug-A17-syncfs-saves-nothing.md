@@ -7,6 +7,7 @@ State: partly mended
 **Cause.** Up to Linux 7.3 at least, the kernel sends SYNCFS to no ordinary FUSE mount.
 
 **Mend.** Root's writable mounts now have the type `fuseblk`, which does get it: see [A14](bug-A14-umount-does-not-wait.md). That was tried only on Linux 7.3, and kernels before 6.18 may not send it.
+`sync` cannot return an error, so a loss that it meets stays on record for the next `syncfs` or `fsync`.
 
 **Still open.** On older kernels, and on mounts that cannot have a loop device, both calls still save nothing. There, call `fsync` on each file, or `sync FILE`.
 

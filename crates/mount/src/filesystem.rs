@@ -265,7 +265,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| async move { call.mount.files.sync_as(&call.caller, call.is_listening()).await });
+        self.0.serve(req, reply, |call| async move {
+            let hears = async { call.is_listening().await && !crate::process::syncs_the_machine(call.pid).await };
+            call.mount.files.sync_as(&call.caller, hears).await
+        });
     }
 
     fn getlk(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,

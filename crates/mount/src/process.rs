@@ -171,6 +171,12 @@ pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
     argument(words.next()?).zip(argument(words.next()?))
 }
 
+/// Whether it waits in `sync`, which tells its caller of no error.
+pub async fn syncs_the_machine(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
+}
+
 async fn waiting_call(pid: u32) -> Option<String> {
     for _ in 0..LOOKS_FOR_SLEEP {
         // It says "running" until the thread has gone to sleep for the answer.
