@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** A change always names its version. Instead, once the rank has refused one session four times in a row, it keeps the file's other writers waiting for that session's next try, for 200 ms at most (`rank/src/rank/overtaken.rs`).
 
-**Test.** `a_change_names_its_version_however_often_it_is_overtaken` in `client/tests/machine/contents.rs`, and `a_log_that_never_stops_growing_can_be_truncated` in the simulator.
+**Test.** `a_change_names_its_version_however_often_it_is_overtaken` in `client/tests/machine/contents.rs`, and `sim/tests/sim/overtaken.rs`.
 
 **Cost.** Those waits; not measured. A client that needs over 200 ms for two trips to its rank can still be starved, and so can a commit whose blocks were reserved at another rank than the file's.

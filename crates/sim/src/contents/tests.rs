@@ -3,9 +3,8 @@
 use rankfs_client::{Read, Value, contents::Settings};
 use rankfs_proto::{
     Caller, Errno, Handle, Kind,
-    content::{CHUNK_BYTES, Data, Extent, SMALL_FILE_BYTES, inline_bytes},
+    content::{CHUNK_BYTES, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
-    ops::{Change, Write, WriteKind},
     probe::Breach,
 };
 use rankfs_rank::Limits;
@@ -13,7 +12,7 @@ use rankfs_rank::Limits;
 use super::{record::Action, *};
 use crate::{
     check::history::ClientId,
-    cluster::{Fault, Shape, Ways, change},
+    cluster::{Fault, Shape, Ways},
     random::large::large_file,
     world::STORE,
 };
@@ -250,30 +249,4 @@ fn lost_writes_are_told_to_a_later_opening_and_to_a_later_sync_of_everything() {
     let later = script.open(script.ids[0], file);
     assert_eq!([(); 2].map(|()| script.outcome(later, Action::Fsync)), [Err(Errno::NoSpace), Ok(())]);
     assert_eq!([(); 2].map(|()| script.outcome(later, Action::Sync)), [Err(Errno::Io), Ok(())]);
-}
-
-#[test]
-fn a_log_that_never_stops_growing_can_be_truncated() {
-    let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 0) };
-    let mut script = Script::new(shape, Settings::default());
-    let (file, appender) = (script.own_file(script.ids[0]), script.cluster.add_client(0));
-    let rotator = script.open(script.ids[1], file);
-    let append = || {
-        let extents = vec![Extent { offset: 0, data: Data::Inline("x".into()) }];
-        change(Change::Write { file, write: Write { kind: WriteKind::Append, extents, ..Write::default() } })
-    };
-    // Several are always on their way, so the file changes during each of the rotator's trips.
-    let mut appends = [(); 8].map(|()| script.cluster.submit(appender, append()));
-    let truncation = script.clients.submit(&mut script.cluster, rotator, Action::Truncate(0));
-    while script.clients.record.calls[truncation].result.is_none() {
-        assert!(script.cluster.history.records.len() < 2000, "the truncation starves");
-        script.cluster.step(script.clients.next_time(&script.cluster));
-        script.clients.poll(&mut script.cluster);
-        for call in &mut appends {
-            if script.cluster.history.records[*call].reply.is_some() {
-                *call = script.cluster.submit(appender, append());
-            }
-        }
-    }
-    assert!(script.clients.record.calls[truncation].succeeded());
 }

@@ -22,6 +22,7 @@ mod health;
 mod lost_history;
 mod monitors;
 mod outages;
+mod overtaken;
 mod packs;
 mod regressions;
 mod scene;

@@ -1,0 +1,37 @@
+//! A writer that others keep overtaking gets a turn.
+
+use rankfs_proto::{
+    Errno, Handle, Kind,
+    ops::{Change, Outcome, SetAttr},
+};
+use rankfs_sim::{
+    cluster::{Cluster, Shape, change},
+    dice::{millis, seconds},
+    world::Trace,
+};
+
+#[test]
+fn others_wait_for_a_writer_that_keeps_being_refused_but_not_for_long() {
+    let mut cluster = Cluster::start(Shape::new(1, 0), 0, Trace::OFF);
+    let [loser, other] = [(); 2].map(|()| cluster.add_client(0));
+    let node = cluster.by(other).make(Handle::ROOT, "log", Kind::File);
+    let resize = |size, if_version| Change::SetAttr {
+        node,
+        set: SetAttr { size: Some(size), if_version, ..SetAttr::default() },
+    };
+    for comes_back in [true, false] {
+        let Outcome::Node(attr) = cluster.by(other).change(resize(1, None)) else { panic!() };
+        for _ in 0..4 {
+            let refused = cluster.by(loser).change(resize(0, Some(attr.core.version - 1)));
+            assert_eq!(refused, Outcome::Error(Errno::Again));
+        }
+        let waiting = cluster.submit(other, change(resize(2, None)));
+        cluster.run_for(millis(50));
+        if comes_back {
+            let outcome = cluster.by(loser).change(resize(0, Some(attr.core.version)));
+            assert!(matches!(outcome, Outcome::Node(_)), "it was overtaken again");
+        }
+        cluster.run_for(seconds(1));
+        assert!(cluster.history.records[waiting].is_finished());
+    }
+}
