@@ -381,6 +381,19 @@ def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
 
 
 @case("D4")
+@expected_to_fail
+def removed_tree_goes_from_under_a_job_that_was_moved_into_it(cluster, a, b):
+    """Another node moves a job's directory into a tree, which it then seals and removes. The tree should last until the job has left it."""
+    (a / "lib").mkdir(), (a / "lib/module").write_text("code"), (a / "tree").mkdir()
+    inside = os.open(b / "lib", os.O_RDONLY)
+    (a / "lib").rename(a / "tree/lib")
+    cluster.run("seal", a / "tree").check_returncode(), cluster.run("seal", "--remove", a / "tree").check_returncode()
+    time.sleep(30)
+    said = outcome(lambda: os.close(os.open("module", os.O_RDONLY, dir_fd=inside)))
+    return said == "success", f"30 s after the removal, opening a file in the job's directory gave {said}"
+
+
+@case("D4")
 def removed_tree_goes_from_under_a_job(cluster, a, b):
     """A job works in a directory of a tree, which another node then seals and removes. The tree should last until the job has left it. (promise S5)"""
     (a / "tree/lib").mkdir(parents=True), (a / "tree/lib/module").write_text("code")

@@ -59,8 +59,8 @@ pub(super) struct Known {
     pub attr: Attr,
     /// When a look-up last led here.
     pub found_at: Instant,
-    /// The directory and name of that look-up, for the log.
-    found_as: (INodeNo, Name),
+    /// The directory and name of that look-up.
+    pub found_as: (INodeNo, Name),
     pub pages: Pages,
     pub size: Size,
     pub truncations: Truncations,

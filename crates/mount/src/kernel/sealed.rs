@@ -146,11 +146,15 @@ impl Kernel {
         let Some(notifier) = self.notifier.get() else { return };
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
-        let own = self.inodes.places(|known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree)));
+        let is_own = |known: &Known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree));
+        let own = self.inodes.places(is_own);
         // Files from before the seal, which keep their directories even when they have been closed.
-        let is_ordinary = |known: &Known| known.tree.is_none() && known.attr.core.kind != Kind::Directory;
-        let mut files = self.inodes.last_found(is_ordinary);
-        files.retain(|(_, (dir, _))| self.tree_of(*dir).is_some_and(|it| Arc::ptr_eq(&it, tree)));
+        let inside: FxHashSet<_> = self.inodes.last_found(is_own).into_iter().map(|(id, _)| id).collect();
+        let files = self.inodes.last_found(|known| {
+            known.tree.is_none()
+                && known.attr.core.kind != Kind::Directory
+                && inside.contains(&known.found_as.0)
+        });
         for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(loose) {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
         }

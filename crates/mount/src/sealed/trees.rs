@@ -66,6 +66,10 @@ impl Call {
 impl Shared {
     /// Has the ranks keep whatever the kernel still uses of all that has lost its name.
     pub fn hold_what_the_kernel_has(self: &Arc<Self>, root: Handle) {
+        // Nothing is ever purged from a snapshot.
+        if self.client.snapshot().is_some() {
+            return;
+        }
         self.sealed.held_root.get_or_init(|| self.client.hold(root.ino));
         let mount = Arc::downgrade(self);
         self.client.also_hold(move |candidates| match mount.upgrade() {

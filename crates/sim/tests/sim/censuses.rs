@@ -103,12 +103,12 @@ fn an_heir_purges_while_the_drain_waits_for_a_lock() {
 #[test]
 fn a_drain_ends_although_readers_keep_coming() {
     let mut scene = Scene::new(2, 0);
+    let readers: Vec<_> = (0..16).map(|_| scene.add_client(0)).collect();
     scene.order(Action::Drain { rank: 1, heir: 0 });
-    let has_retired = (0..2000).any(|turn| {
-        scene.begin_read(turn % 3, Read::Usage);
-        scene.run_for(millis(10));
+    let has_retired = readers.into_iter().cycle().take(20_000).any(|reader| {
+        scene.begin_read(reader, Read::Usage);
+        scene.run_for(millis(1) / 2);
         !scene.live_ranks().contains(&1)
     });
     assert!(has_retired);
-    scene.end();
 }
