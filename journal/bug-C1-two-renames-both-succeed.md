@@ -8,8 +8,8 @@ State: mended
 
 **Mend.** `mount/src/kernel/lookups.rs` remembers each thread's last look-ups. If a thread finds an inode that it has just found at another name, with no other request in between, it gets a stand-in, unless the file really has both names. The kernel then sends the rename, and the rank decides. ESTALE would not do, since the kernel walks again only once and the race can recur. The table no longer lets two threads share a slot.
 
-**Test.** The cases `two_nodes_claim_one_task`, `two_mounts_both_win_one_rename` and `exchange_does_nothing`, and the tests in `lookups.rs`. `rankfs chaos` used to keep mounts to `RENAME_NOREPLACE` on shared names because of this, and now races every kind of rename.
+**Test.** The cases `two_nodes_claim_one_task`, `two_mounts_both_win_one_rename` and `exchange_does_nothing`, and the tests in `lookups.rs`. `rankfs chaos` used to keep mounts to `RENAME_NOREPLACE` on shared names because of this, and now races every kind of rename. With the cause put back, one run of 25 s with four mounts found calls that no order explains.
 
-**Cost.** One more table look-up for each GETATTR and OPEN; not measured.
+**Cost.** One more table look-up for each GETATTR and OPEN. Together with [A10](bug-A10-killed-jobs-rm-lands-late.md) and [H7](bug-H7-kernel-checks-nothing.md), 600 contested claims took 18 to 19 s in place of 13 to 14, in one pair of runs on an overloaded machine.
 
 **What is left.** The loser of a `RENAME_NOREPLACE` can get EEXIST where a disk gives ENOENT, since the kernel refuses that by itself. Callers in a PID namespace that the mount cannot see all have one number, so they are protected only while one of them calls at a time.
