@@ -21,6 +21,7 @@ static STANDARD_ERROR: OnceLock<Arc<Queue>> = OnceLock::new();
 pub fn start_queueing() -> io::Result<()> {
     let queue = Queue::start(io::stderr())?;
     STANDARD_ERROR.get_or_init(|| queue);
+    rankfs_proto::probe::FLUSH_LOG.get_or_init(|| flush);
     Ok(())
 }
 

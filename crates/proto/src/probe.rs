@@ -32,6 +32,9 @@ macro_rules! mark {
     }};
 }
 
+/// Set by a process whose log may lag, so that a planned crash comes last there.
+pub static FLUSH_LOG: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
+
 /// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT` and `RANKFS_HANG_AT` are alike.
 #[cfg(debug_assertions)]
 #[doc(hidden)]
@@ -41,6 +44,7 @@ pub fn die_if_asked(mark: &str) {
     });
     let [dies, panics, hangs] = FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
     if dies {
+        FLUSH_LOG.get().inspect(|flush| flush());
         eprintln!("dying, as asked, at: {mark}");
         std::process::abort();
     }
