@@ -125,10 +125,12 @@ impl Rank {
                     from: Ino(0),
                 };
                 let search = search.filter(|search| search.rank == self.cx.id).unwrap_or(afresh);
-                match self.background.writers_as_of(&mut self.cx, &self.sessions, search.census) {
-                    Ok(open) => Some((seal, search, open)),
-                    Err(stop) => return after(0, Err(stop)),
-                }
+                // Its error waits until the client is known to be allowed to ask.
+                Some((
+                    seal,
+                    search,
+                    self.background.writers_as_of(&mut self.cx, &self.sessions, search.census),
+                ))
             }
             _ => None,
         };
@@ -137,7 +139,7 @@ impl Rank {
         operate(parts, Actor::Reader(session, lessor), remote, |view| {
             confine::check_query(view, identity, caller, query)?;
             match writers {
-                Some((seal, search, open)) => queries::find_writer(view, seal, search, open.as_deref()),
+                Some((seal, search, open)) => queries::find_writer(view, seal, search, open?.as_deref()),
                 None => {
                     queries::run(view, &mut self.ready_pages, &Reader { identity, caller, client }, query)
                 }
