@@ -287,3 +287,19 @@ def snapshot_keeps_what_was_written_after_it(cluster, a, b):
     time.sleep(40)
     held = stored() - before
     return held < 40, f"40 s after their deletion, {held} MiB of the 400 are still stored"
+
+
+@case("F11")
+@expected_to_fail
+def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
+    """The same, but the files move to another rank before they are deleted."""
+    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    fill(a / "earlier", 300, 100_000)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    before = stored()
+    fill(a / "scratch", 20, 4 * MIB)
+    cluster.run("pin", "/scratch", 1).check_returncode()
+    shutil.rmtree(a / "scratch")
+    time.sleep(40)
+    held = stored() - before
+    return held < 8, f"40 s after their deletion, {held} MiB of the 80 are still stored"

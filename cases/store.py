@@ -1,5 +1,5 @@
 """The storage engine and the object store: pools that are full, and objects that are damaged, lost or old. One case needs `nft` and `ss`."""
-import errno, re, shutil, signal
+import errno, re, shutil, signal, threading
 
 from rig import *
 from outages import DATA, METADATA, ask, own_ceph, says, took, tool
@@ -113,7 +113,8 @@ def full_disk_cannot_be_emptied(cluster, a, b):
 def full_ceph_cannot_be_emptied(cluster, a, b):
     """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
     used = max(osd["utilization"] for osd in ask(cluster, "osd", "df")["nodes"]) / 100
-    tool(cluster, "ceph", "osd", "set-full-ratio", used + 0.1)  # so that 200 MiB fill it
+    for limit, more in ("nearfull", 0.05), ("backfillfull", 0.07), ("full", 0.1):  # so that 200 MiB fill it: an OSD goes by the highest
+        tool(cluster, "ceph", "osd", f"set-{limit}-ratio", used + more)
     file, block, end = create(a / "big"), os.urandom(4 * MIB), time.monotonic() + 60
     is_full = lambda: "full" in ask(cluster, "osd", "pool", "ls", "detail")[-1]["flags_names"].split(",")
 
@@ -126,7 +127,9 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
     while not is_full():
         assert time.monotonic() < end, "Ceph did not fill up"
         time.sleep(1)
-    time.sleep(6), job.kill(), took(lambda: os.close(file), 2)
+    time.sleep(6), job.kill()
+    closer = threading.Thread(target=fails, args=(os.close, file), daemon=True)  # an open file would rightly keep its blocks
+    closer.start(), closer.join(2)
     return way_out(cluster, a, b, lambda: ask(cluster, "df")["pools"][-1]["stats"]["max_avail"] >> 20)
 
 

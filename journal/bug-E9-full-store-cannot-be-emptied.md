@@ -20,3 +20,7 @@ left.
 full metadata pool a create now fails where it waited. Each rank sends Ceph's monitors a `df` a second. The rank's status has a
 new field. There is still no way out but more space if something other than rankfs uses the reserve up, or an OSD reaches Ceph's
 fail-safe limit.
+
+Two faults of the case `full_ceph_cannot_be_emptied` were corrected, and what it demands is unchanged. It closed the big file only in a
+child process, so the file stayed open and rightly kept its blocks. And it lowered only Ceph's full ratio, while an OSD goes by the highest
+of its three ratios, so it had to write gigabytes within its minute.

@@ -11,6 +11,6 @@ left: if such a file moves to another rank before it is deleted, that rank does 
 goes. Telling every rank would put each session's ranges into every catalog.
 
 **Test.** `a_snapshot_keeps_no_block_that_was_written_after_it_under_an_id_from_before` in
-`crates/rankfs/tests/cluster/mount/snapshots.rs`, and the case `snapshot_keeps_what_was_written_after_it`.
+`crates/rankfs/tests/cluster/mount/snapshots.rs`, and the case `snapshot_keeps_what_was_written_after_it`. The case `snapshot_keeps_what_was_written_after_it_and_moved` shows what is left.
 
 **Cost.** The ledger has a new field and a new edit. It grows by a few ranges for each writing session and snapshot.
