@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** The rank names 4,096 candidates at a time, and the answer lists only those: see [A25](bug-A25-purged-after-an-open.md).
 
-**Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's, and the case.
+**Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's. The case has not been seen to pass: on a busy machine it could not open its files in time, with or without the mend.
 
 **Cost.** As for A25.
