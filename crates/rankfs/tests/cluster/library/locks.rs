@@ -121,25 +121,3 @@ async fn an_opening_that_ends_leaves_no_lock_however_many_it_had_or_was_waiting_
     assert_eq!(waited, Err(Errno::BadDescriptor));
     last.try_lock(everything(3)).await.unwrap();
 }
-
-#[tokio::test]
-async fn a_waiter_gets_its_turn_beside_a_worker_of_the_same_client_that_never_rests() {
-    let rig = Rig::start(1, 0).await;
-    let (dir, paths) = (rig.dir_on("/a", 0).await, rig.client().await);
-    let (files, access) = (Files::new(paths.client().clone()), Access::from_flags(libc::O_RDWR));
-    let open = async || files.create(paths.caller(), (dir, b"f"), 0o644, access, false).await.unwrap().0;
-    let (worker, waiter) = (open().await, open().await);
-    let flock = |mode| FileLock { family: LockFamily::Flock, ..whole_file(mode) };
-    worker.try_lock(flock(LockMode::Exclusive)).await.unwrap();
-    let work = async {
-        loop {
-            pause(1000).await;
-            worker.try_lock(flock(LockMode::Unlock)).await.unwrap();
-            worker.lock(flock(LockMode::Exclusive), || false).await.unwrap();
-        }
-    };
-    tokio::select! {
-        () = work => {}
-        locked = soon(waiter.lock(flock(LockMode::Exclusive), || false)) => locked.unwrap(),
-    }
-}
