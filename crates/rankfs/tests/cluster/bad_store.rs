@@ -1,6 +1,7 @@
 //! A store that is full, out of reach or damaged.
 
 use std::{
+    cmp::Reverse,
     fs,
     io::{self, Write},
     os::unix::fs::FileExt,
@@ -9,6 +10,7 @@ use std::{
     thread,
 };
 
+use rankfs_database::inspect::Inspector;
 use rankfs_proto::{Errno, control::ClientWaits};
 use rankfs_store::{Guard, SharedStore, StoreConfig};
 use rankfs_testbed::{
@@ -304,13 +306,21 @@ pub async fn a_damaged_table_gives_eio_for_its_own_names_until_it_is_restored(cl
     for name in store.list("rank.0.table.").await.unwrap() {
         tables.push((store.load(&name).await.unwrap(), name));
     }
-    // A compaction may have left one that nothing needs, so each of the large ones gets a flaw.
-    let largest = tables.iter().map(|((sound, _), _)| sound.len()).max().unwrap();
-    tables.retain(|((sound, _), _)| sound.len() > largest / 2);
+    // A compaction that was cut short leaves a table that nothing needs, and that may be by far the largest. So they get
+    // a flaw each, from the largest down, until one of them matters and the rest are small beside it.
+    tables.sort_by_key(|((sound, _), _)| Reverse(sound.len()));
+    let inspector = Inspector::open(store.clone(), 0).await.unwrap().unwrap();
+    let mut largest_needed = 0;
     for ((sound, guard), name) in &tables {
+        if sound.len() <= largest_needed / 2 {
+            break;
+        }
         let mut flipped = sound.to_vec();
         flipped[sound.len() * 2 / 3] ^= 1;
         store.swap(name, *guard, flipped.into()).await.unwrap();
+        if largest_needed == 0 && inspector.tables(|_, _| {}).await.is_err() {
+            largest_needed = sound.len();
+        }
     }
     cluster.heal().await;
 
