@@ -108,14 +108,11 @@ def full_disk_cannot_be_emptied(cluster, a, b):
     return way_out(cluster, a, b, lambda: shutil.disk_usage(cluster.disk).free >> 20)
 
 
-@case("E9")
-@on(own_ceph())
-def full_ceph_cannot_be_emptied(cluster, a, b):
-    """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
+def fill_ceph(cluster, a, patience=60):
     used = max(osd["utilization"] for osd in ask(cluster, "osd", "df")["nodes"]) / 100
     for limit, more in ("nearfull", 0.05), ("backfillfull", 0.07), ("full", 0.1):  # so that 200 MiB fill it: an OSD goes by the highest
         tool(cluster, "ceph", "osd", f"set-{limit}-ratio", used + more)
-    file, block, end = create(a / "big"), os.urandom(4 * MIB), time.monotonic() + 60
+    file, block, end = create(a / "big"), os.urandom(4 * MIB), time.monotonic() + patience
     is_full = lambda: "full" in ask(cluster, "osd", "pool", "ls", "detail")[-1]["flags_names"].split(",")
 
     def fill():
@@ -130,6 +127,23 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
     time.sleep(6), job.kill()
     closer = threading.Thread(target=fails, args=(os.close, file), daemon=True)  # an open file would rightly keep its blocks
     closer.start(), closer.join(2)
+
+
+@case("E9")
+@on(own_ceph())
+def full_ceph_cannot_be_emptied(cluster, a, b):
+    """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
+    fill_ceph(cluster, a)
+    return way_out(cluster, a, b, lambda: ask(cluster, "df")["pools"][-1]["stats"]["max_avail"] >> 20)
+
+
+@case("E30")
+@on(own_ceph())
+def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
+    """The same, but there is a backup from before the job, and the tables grow a little once Ceph is full. The file should go, and the backup stay."""
+    (a / "old").mkdir(), cluster.run("backup", cluster.folder / "backup").check_returncode()
+    [(a / f"old/{n}").touch() for n in range(200)]
+    fill_ceph(cluster, a, 300), time.sleep(5), checkpoint(cluster)
     return way_out(cluster, a, b, lambda: ask(cluster, "df")["pools"][-1]["stats"]["max_avail"] >> 20)
 
 

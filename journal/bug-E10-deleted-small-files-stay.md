@@ -16,3 +16,5 @@ contents before its journal holds more than the pool has free.
 
 **Cost.** More compaction while the data pool has under 128 MiB free. Not measured. The sample sees about one deletion for each 8
 MiB, so less than that may wait for the next.
+
+**Review.** Both Rust tests of the data pool fail without their mends, and the case passes.

@@ -24,3 +24,10 @@ fail-safe limit.
 Two faults of the case `full_ceph_cannot_be_emptied` were corrected, and what it demands is unchanged. It closed the big file only in a
 child process, so the file stayed open and rightly kept its blocks. And it lowered only Ceph's full ratio, while an OSD goes by the highest
 of its three ratios, so it had to write gigabytes within its minute.
+
+**Review.** A takeover beside a backup on a full Ceph worked, and so did `rm -r` after it. By reading, no replay and no
+participant's commit is asked for room. Two faults were found, [E30](bug-E30-full-ceph-beside-a-backup.md) and
+[E31](bug-E31-full-store-refuses-a-hole.md). The corrections of the case are right: its file could never be freed, and with one
+ratio lowered a busy machine had filled 81% of the 90% after 106 s. Migrations are still not held back, the simulator's store has
+no reserve, and nobody tried to drive an OSD to its fail-safe limit. Chaos took a long write that a full store cut short for an
+error with no cause. It now writes the rest, and that must fail.

@@ -15,3 +15,6 @@ block from before the restore, whenever it was freed. It has a new id, so only t
 `crates/rankfs/tests/cluster/mount/backups.rs`, and the case `restoring_one_backup_destroys_the_one_before`.
 
 **Cost.** After a restore, older blocks are not freed until `restored` is removed by hand. The restore says so.
+
+**Review.** Backups were restored newer after older and older after newer, one of them twice running, and with ranks that had been
+added and drained. A newer backup had blocks under ids that were only reserved in the older one. Every file was whole.

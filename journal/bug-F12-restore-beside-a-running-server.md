@@ -18,3 +18,7 @@ had kept, finishes those deletions when it wakes.
 in `crates/database/tests/database/offline.rs`.
 
 **Cost.** A restore takes 2 s longer, and lists the pool twice more.
+
+**Review.** The test of the listing fails without the mend. What is left is now shown by
+`a_holder_that_wakes_amid_its_deletions_spares_what_a_restore_has_put_back` in `crates/database/tests/database/offline.rs`, which
+is expected to fail. A mend needs a deletion that names the object's epoch, which the store does not have, and was not tried.

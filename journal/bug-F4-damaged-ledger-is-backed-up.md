@@ -15,3 +15,5 @@ does the same again before it erases anything.
 
 **Cost.** A backup reads the store once where it read it twice, and the folder once more. Damage to a table that the folder
 already has no longer fails a backup. Not measured.
+
+**Review.** The Rust test fails without the mend.

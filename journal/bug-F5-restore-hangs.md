@@ -14,3 +14,6 @@ at most.
 `restore_hangs_after_erasing_the_pool` and `restore_hangs_after_deleting_the_rank_map`.
 
 **Cost.** None.
+
+**Review.** A restore was killed at five points, from the label's deletion to the new map's creation. Each time the cluster
+refused to start, and the next restore gave the whole tree.

@@ -18,3 +18,6 @@ thirty-second of the [reserve](bug-E9-full-store-cannot-be-emptied.md). Removing
 
 **Cost.** On such a store there are more layers and dead rows, so cold reads are slower. Not measured. A takeover starts that
 thirty-second afresh.
+
+**Review.** Its two Rust tests fail without the mend. The case gives a job of 10,000 rounds 30 s, and failed for that alone on an
+overloaded machine, with the store at 63% throughout. There the same job took 121 s on an empty cluster.

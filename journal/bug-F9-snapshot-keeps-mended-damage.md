@@ -13,3 +13,5 @@ never.
 and the case `snapshot_keeps_damage_that_was_mended`.
 
 **Cost.** None to speak of.
+
+**Review.** The Rust test fails without the mend.

@@ -36,6 +36,8 @@ pub struct Context {
     pub counters: RankCounters,
     /// For a snapshot. Rows change only as open transactions end.
     pub is_paused: bool,
+    /// On rank 0: the record of its last change to the catalog of snapshots, and the version that was durable then.
+    pub catalog_change: (Seq, u64),
 }
 
 /// A plan that nothing on this rank stands in the way of, with the rest of its record and the result that it will have.
@@ -103,6 +105,12 @@ impl Context {
     /// Journals a change to the ledger alone.
     pub fn edit_ledger(&mut self, edit: Edit) -> Seq {
         self.db.commit([], [edit])
+    }
+
+    /// The version of the catalog that a peer should wait for. It is never one that rank 0 could still lose.
+    pub fn newest_snapshots(&self) -> u64 {
+        let (seq, before) = self.catalog_change;
+        if seq > self.db.durable() { before } else { self.db.ledger().newest_snapshots }
     }
 
     pub fn heir(&self) -> Option<RankId> {

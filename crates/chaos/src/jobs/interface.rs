@@ -72,14 +72,20 @@ impl Descriptor<'_> {
         }
     }
 
-    /// One call, which appends if it has no offset. As on a disk, only an error may cut it short.
+    /// One call, which appends if it has no offset. As on a disk, only an error may cut it short, and the next call
+    /// must then give that error.
     pub fn write(&self, bytes: &[u8], at: Option<u64>) -> io::Result<()> {
-        let written = match (self, at) {
+        let write = |bytes: &[u8], at: Option<u64>| match (self, at) {
             (Descriptor::Kernel(file), Some(at)) => file.write_at(bytes, at),
             (Descriptor::Kernel(file), None) => (&*file).write(bytes),
             (Descriptor::Library(client, fd), _) => client.write(*fd, bytes, at),
-        }?;
-        if written == bytes.len() { Ok(()) } else { Err(io::Error::other("a short write")) }
+        };
+        let written = write(bytes, at)?;
+        if written == bytes.len() {
+            return Ok(());
+        }
+        write(&bytes[written..], at.map(|at| at + written as u64))?;
+        Err(io::Error::other("a short write"))
     }
 
     pub fn truncate(&self, length: u64) -> io::Result<()> {

@@ -125,6 +125,27 @@ fn a_snapshot_whose_ledger_is_damaged_makes_no_backup() {
     assert!(verify().unwrap_err().to_string().contains(&ledger));
 }
 
+/// This is what is left of F12.
+#[test]
+#[should_panic = "a restored table was deleted"]
+fn a_holder_that_wakes_amid_its_deletions_spares_what_a_restore_has_put_back() {
+    let mut world = World::new(1, Tuning::tiny());
+    let holder = world.cold_takeover();
+    world.hanging = Some(("delete", "table".into()));
+    let doomed = loop {
+        world.write(holder, 5);
+        let queue = world.queue.lock();
+        if let Some(deletion) = queue.iter().find(|it| it.verb == "delete" && it.name.contains("table")) {
+            break deletion.name.clone();
+        }
+    };
+    world.store.delete(&doomed).now_or_never().unwrap().unwrap();
+    world.store.create(&doomed, 1 << 26, "rows".into()).now_or_never().unwrap().unwrap();
+    world.hanging = Some(("append", String::new()));
+    world.run(200);
+    assert!(world.objects("table").contains(&doomed), "a restored table was deleted");
+}
+
 #[test]
 fn a_holder_that_wakes_during_a_restore_takes_nothing_that_it_finds_for_garbage() {
     let mut world = World::new(1, Tuning::tiny());

@@ -13,7 +13,7 @@ use rankfs_proto::{
     content::inline_bytes,
     lock::FileLock,
     mark,
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, WriteKind},
     seal::SealStep,
     session::{Proviso, Request},
 };
@@ -171,8 +171,22 @@ fn fits(change: &Change, room: ChangesRoom) -> bool {
         | Change::Seal { step: SealStep::Remove(_) | SealStep::OpenForWriting, .. } => {
             room != ChangesRoom::NoneBesideSnapshots
         }
+        Change::Write { write, .. } if matches!(write.kind, WriteKind::Erase(_)) => {
+            room != ChangesRoom::NoneBesideSnapshots
+        }
         Change::Write { write, .. } if room == ChangesRoom::Little => inline_bytes(&write.extents) == 0,
         _ => room == ChangesRoom::Any,
+    }
+}
+
+#[test]
+fn a_full_store_lets_a_hole_be_punched_whenever_it_lets_a_file_be_cut() {
+    use rankfs_proto::{Handle, ops::Write};
+    let write = Write { kind: WriteKind::Erase(0..1 << 30), ..Write::default() };
+    let hole = Change::Write { file: Handle::ROOT, write };
+    let cut = Change::SetAttr { node: Handle::ROOT, set: Default::default() };
+    for room in [ChangesRoom::Little, ChangesRoom::NoGrowth, ChangesRoom::NoneBesideSnapshots] {
+        assert_eq!(fits(&hole, room), fits(&cut, room), "{room:?}");
     }
 }
 

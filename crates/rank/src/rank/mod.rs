@@ -137,6 +137,7 @@ impl Rank {
             quarantine,
             counters: RankCounters::default(),
             is_paused: false,
+            catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);
         let sessions = Sessions::inherit(&mut cx, &mut coherence);

@@ -57,7 +57,9 @@ impl CatalogJournal {
         let mut catalog = Catalog::clone(&cx.db.ledger().snapshots);
         catalog.version += 1;
         change(&mut catalog);
+        let before = cx.newest_snapshots();
         self.store(cx, Arc::new(catalog));
+        cx.catalog_change = (self.last_edit, before);
     }
 
     fn is_durable(&self, cx: &Context) -> bool {

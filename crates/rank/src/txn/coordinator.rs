@@ -101,7 +101,7 @@ impl Transactions {
                         part: std::mem::take(part),
                         tombstones: std::mem::take(&mut proposal.tombstones),
                     }),
-                    snapshots: cx.db.ledger().newest_snapshots,
+                    snapshots: cx.newest_snapshots(),
                 },
             );
         }

@@ -5,7 +5,7 @@ use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
     Errno, Handle, Identity, Kind, Name, Role,
     control::{Action, Phase},
-    ops::Change,
+    ops::{Change, Query},
     snapshot::{Schedule, SnapshotRequest},
 };
 use rankfs_sim::{
@@ -175,6 +175,32 @@ pub fn a_new_rank_that_cannot_hear_rank_0_deletes_no_block_of_it() {
     scene.run_for(seconds(40));
     promise!(stored(&scene) == 1, "the block was deleted");
     end(scene, snapshotter);
+}
+
+#[test]
+fn a_rank_goes_on_freeing_blocks_though_rank_0_loses_a_change_of_the_catalog() {
+    let mut scene = Scene::new(2, 1);
+    let (here, there) = (scene.dirs[0], scene.dirs[1]);
+    make_file(&mut scene, there, "doomed", 1);
+    scene.by(A).make(here, "going", Kind::File);
+    scene.by(B).make(there, "coming", Kind::File);
+    scene.by(B).make(here, "first", Kind::File);
+    scene.by(C).make(here, "second", Kind::File);
+    scene.run_for(seconds(1));
+    scene.stall_journal(0);
+    let schedule = SnapshotRequest::Schedule(Some(Schedule { every_seconds: 1 << 30, keep: 1 }));
+    scene.begin_read(C, Read::Raw { rank: 0, query: Query::Snapshots(schedule) });
+    scene.run_for(millis(20));
+    // If it could ask again, the catalog would come to that version after all.
+    let administrator = scene.cut_off(C);
+    scene.begin(A, rename((here, "going"), (there, "gone")));
+    scene.begin(B, rename((there, "coming"), (here, "come")));
+    scene.run_for(millis(100));
+    scene.fail_over(0);
+    scene.by(A).change(unlink(there, "doomed"));
+    scene.run_for(seconds(100));
+    promise!(stored(&scene) == 0, "the block is still there");
+    scene.lift(administrator);
 }
 
 #[test]

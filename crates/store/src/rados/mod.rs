@@ -23,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use futures::{TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub use self::{
     cluster::{Cluster, Login, Service},
@@ -43,6 +43,9 @@ const FIRST_BUFFER_BYTES: usize = 16 << 20;
 
 /// About what Ceph's defaults leave between the full ratio and the fail-safe limit.
 const RESERVE_ONE_IN: u64 = 40;
+const USUAL_COPIES: u64 = 3;
+/// A pool may lie on only a few of the OSDs, so no more than this is counted on for the sake of the others.
+const MOST_SHARED_RESERVE_BYTES: u64 = 1 << 30;
 
 /// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
 #[derive(Clone, Copy)]
@@ -192,18 +195,7 @@ impl Store for RadosStore {
             off_thread(move || {
                 let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
                 let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
-                let mut pools = usage["pools"].as_array().into_iter().flatten();
-                let ours = pools.find(|entry| entry["name"] == pool.name).cloned().unwrap_or_default();
-                let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
-                let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
-                let total_bytes = quota.min(figure("stored") + figure("max_avail"));
-                if total_bytes == 0 {
-                    return Err(StoreError::Unknown(
-                        "Ceph has yet to measure the pool: is ceph-mgr running?".into(),
-                    ));
-                }
-                let free_bytes = total_bytes.saturating_sub(figure("stored"));
-                Ok(Space { total_bytes, free_bytes, reserve_bytes: total_bytes.div_ceil(RESERVE_ONE_IN) })
+                space_of(&pool.name, &usage)
             })
         })
     }
@@ -247,5 +239,39 @@ fn translate(error: io::Error) -> StoreError {
             StoreError::Unknown("permission denied: give this cephx user `allow rw` on the pool".into())
         }
         _ => StoreError::Unknown(format!("RADOS: {error}")),
+    }
+}
+
+/// `usage` is Ceph's answer to `df detail`.
+fn space_of(pool: &str, usage: &Value) -> Result<Space, StoreError> {
+    let mut pools = usage["pools"].as_array().into_iter().flatten();
+    let ours = pools.find(|entry| entry["name"] == pool).cloned().unwrap_or_default();
+    let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
+    let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
+    let total_bytes = quota.min(figure("stored") + figure("max_avail"));
+    if total_bytes == 0 {
+        return Err(StoreError::Unknown("Ceph has yet to measure the pool: is ceph-mgr running?".into()));
+    }
+    // Once another pool has filled the OSDs, this one's size is only what it holds. They have as much in reserve as ever.
+    let of_all_osds = usage["stats"]["total_bytes"].as_u64().unwrap_or(0) / USUAL_COPIES / RESERVE_ONE_IN;
+    let reserve_bytes = total_bytes.div_ceil(RESERVE_ONE_IN).max(of_all_osds.min(MOST_SHARED_RESERVE_BYTES));
+    Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")), reserve_bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_pool_has_a_reserve_on_osds_that_another_has_filled() {
+        let space = |of_all_osds: u64| {
+            let pool = json!({"name": "small", "stats": {"stored": 60_000, "max_avail": 0}});
+            space_of("small", &json!({"stats": {"total_bytes": of_all_osds}, "pools": [pool]})).unwrap()
+        };
+        assert_eq!(
+            space(6_000_000_000),
+            Space { total_bytes: 60_000, free_bytes: 0, reserve_bytes: 50_000_000 }
+        );
+        assert_eq!(space(1 << 50).reserve_bytes, 1 << 30);
     }
 }
