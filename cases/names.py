@@ -1,10 +1,10 @@
 """Names and attributes through a mount and the C library: what the kernel decides between a look-up and its change, and what it does after an error."""
-import collections, ctypes, errno, fcntl, signal
+import collections, ctypes, errno, fcntl, random, signal
 
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
-EXCHANGE = 2
+NO_REPLACE, EXCHANGE = 1, 2
 
 
 def start(work, *arguments):
@@ -25,9 +25,13 @@ def error_of(call, *arguments):
         return errno.errorcode[error.errno]
 
 
-def exchange(one, other):
-    if libc.renameat2(-100, bytes(one), -100, bytes(other), EXCHANGE):
+def rename_with(flags, one, other):
+    if libc.renameat2(-100, bytes(one), -100, bytes(other), flags):
         raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def exchange(one, other):
+    rename_with(EXCHANGE, one, other)
 
 
 def claim_all(a, b, make, tasks=1000):
@@ -232,3 +236,23 @@ def interrupt_in_a_debugger_fails_a_change_that_happens(cluster, a, b):
     os.waitpid(program, 0), libc.ptrace(CONTINUE, program, 0, 0), os.waitpid(program, 0)
     first, second = os.read(ready, 100).decode().split()
     return second == "None", f"the mkdir's error was {first}, and its repeat's {second}"
+
+
+@case("C34")
+def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
+    """Two nodes claim each job with `RENAME_NOREPLACE`. The job never has both names, so the loser must get ENOENT."""
+    jobs, gate, said = range(400), multiprocessing.Barrier(2), multiprocessing.SimpleQueue()
+    (a / "taken").mkdir(), [(Path.mkdir if job % 2 else Path.touch)(a / str(job)) for job in jobs]
+
+    def claim(mount):
+        seen = collections.Counter()
+        for job in jobs:
+            gate.wait(), time.sleep(random.random() / 1000)
+            seen[error_of(rename_with, NO_REPLACE, mount / str(job), mount / "taken" / str(job)) or "won"] += 1
+        said.put(seen)
+
+    workers = [start(claim, mount) for mount in (a, b)]
+    [worker.join(300) for worker in workers]
+    assert [worker.exitcode for worker in workers] == [0, 0], "the workers did not finish"
+    seen = said.get() + said.get()
+    return seen == {"won": len(jobs), "ENOENT": len(jobs)}, f"{dict(seen)}"

@@ -10,12 +10,23 @@ def kernel_judges_by_the_old_mode(cluster, a, b):
     """Another node opens up a file that this one is writing. Straight after that, a stranger here may read it."""
     a = mount_with(cluster, "checked", "default_permissions")
     (b / "log").write_text("x")
+    return open_after_chmod(a, b, a / "log")
+
+
+@case("H8")
+def kernel_judges_a_reopening_by_the_old_mode(cluster, a, b):
+    """The same through `/dev/fd`, which takes no look-up."""
+    (b / "log").write_text("x")
+    return open_after_chmod(a, b, f"/proc/self/fd/{os.open(a / 'log', os.O_PATH)}")
+
+
+def open_after_chmod(a, b, path):
     ours, theirs = multiprocessing.Pipe()
 
     def try_to_open():
         become(STRANGER)
         while theirs.recv():
-            theirs.send(not fails(lambda: os.close(os.open(a / "log", os.O_RDONLY))))
+            theirs.send(not fails(lambda: os.close(os.open(path, os.O_RDONLY))))
 
     def write():
         file = os.open(a / "log", os.O_WRONLY)
@@ -29,7 +40,7 @@ def kernel_judges_by_the_old_mode(cluster, a, b):
     processes = [multiprocessing.Process(target=work, daemon=True) for work in (try_to_open, write)]
     [process.start() for process in processes]
     rounds, end = [], time.monotonic() + 8
-    while time.monotonic() < end:
+    while time.monotonic() < end or len(rounds) < 20:
         rounds.append((not may_open(0o644), may_open(0o600)))
     [process.kill() for process in processes]
     refused, let_in = map(sum, zip(*rounds))
@@ -73,3 +84,15 @@ def access_allows_what_an_open_refuses(cluster, a, b):
     assert fails(os.open, a / "tree/file", os.O_WRONLY)
     said = os.access(a / "tree/file", os.W_OK)
     return not said, f"access said {'yes' if said else 'no'}, and the open was refused"
+
+
+@case("C33")
+@expected_to_fail
+def new_owner_cannot_fchmod(cluster, a, b):
+    """Another node gives a user a file that the user has open here. The user may now change its mode."""
+    (a / "file").touch()
+    file = os.open(a / "file", os.O_RDONLY)
+    os.chown(b / "file", 1234, 1234)
+    owner = as_user(lambda: os._exit(fails(os.fchmod, file, 0o600)))
+    owner.join()
+    return owner.exitcode == 0, f"fchmod {'failed' if owner.exitcode else 'succeeded'}"

@@ -13,3 +13,5 @@ State: mended
 **Cost.** The three messages are longer, which changes the protocol. Each name is looked up first: from the cache on a mount, unless the name is contended, and by one more request in the library if it is not cached. Not measured.
 
 **What is left.** A late change still applies if the rerun has left the name and its contents just as they were, as when it has made nothing yet in the directory that a late `rmdir` takes.
+
+**Review.** A file was renamed 100 times while another node appended to it and synced without pause, and each rename succeeded. By the code, the try without a condition is sent only after eight refusals that its caller has lived through; no run staged a kill at that moment.

@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** One more table look-up for each GETATTR and OPEN. Together with [A10](bug-A10-killed-jobs-rm-lands-late.md) and [H7](bug-H7-kernel-checks-nothing.md), 600 contested claims took 18 to 19 s in place of 13 to 14, in one pair of runs on an overloaded machine.
 
-**What is left.** The loser of a `RENAME_NOREPLACE` can get EEXIST where a disk gives ENOENT, since the kernel refuses that by itself. Callers in a PID namespace that the mount cannot see all have one number, so they are protected only while one of them calls at a time.
+**What is left.** Callers in a PID namespace that the mount cannot see all have one number, so they are protected only while one of them calls at a time.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The cases `published_directory_kills_the_old_one` and `living_directory_is_dead_on_one_mount`.
 
 **Cost.** One more walk and request when the race is lost.
+
+**Review.** Four threads on two mounts made, removed, renamed, listed and changed the modes of three directories at random, in about 1,400 calls. None gave ESTALE or another error that a disk would not.

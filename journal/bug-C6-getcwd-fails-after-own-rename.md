@@ -13,3 +13,5 @@ State: partly mended
 **Cost.** A reading of the stack for each such look-up. A call that asks for no attributes, such as `chmod` or an `open` with `O_PATH`, reaches the directory by its old name if it began before the rename returned.
 
 **What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. It does not cover an exchange, or an old name that is taken again at once.
+
+**Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. The call that began before the rename returned overlaps it, so that answer is one that a disk could give.

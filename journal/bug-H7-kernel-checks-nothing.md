@@ -11,3 +11,5 @@ State: mended
 **Test.** The five cases of H7. The mount's tests now run with the new default, as do two of the differential test's three mounts. Two tests check the old way on a mount of their own.
 
 **Cost.** One more trip out of the kernel for each step of a path and each `open`. A trial build took 1.6 to 2 times as long to run programs, or 1.1 to 1.3 times from a sealed tree; this one has not been timed. `access` no longer reaches the mount ([C30](bug-C30-access-allows-too-much.md)), and the kernel judges `fchmod` and `fchown` by the owner that it last heard of.
+
+**Review.** pjdfstest passes all 8,798 on a mount with `-o suid,dev`. Calls on a descriptor after another node's `chown` showed [C33](bug-C33-new-owner-cannot-fchmod.md).

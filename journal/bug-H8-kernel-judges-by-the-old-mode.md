@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** A touch after each such change of an open file. For a second after another node's `chmod` of a directory in use, each thread begins one walk twice.
 
-**What is left.** Reopening a file through `/proc/self/fd` has no look-up, so while that mount writes to it, it can still be judged by the old mode.
+**Review.** A reopening through `/proc/self/fd` has no look-up, and was still wrongly refused in 43 of 127 rounds. Now the kernel's check of an open file waits for the touch too, if the mount can read stacks. The case `kernel_judges_a_reopening_by_the_old_mode` fails without that. Both cases now make at least 20 rounds, since a loaded machine made as few as two.

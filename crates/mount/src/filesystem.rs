@@ -248,7 +248,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.fallocate(file, offset..offset.saturating_add(length), flags));
     }
 
-    fn flush(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.0.kernel.note_close(id, req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve(req, reply, |call| call.flush(file, owner.0));
     }

@@ -34,7 +34,10 @@ use std::{
 pub use kernel::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 use rankfs_client::Client;
-use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ};
+use rankfs_proto::{
+    Caller, Core, Errno, Handle, Kind,
+    access::{READ, WRITE},
+};
 pub use readers::Readers;
 pub use sealed::control::{remove_sealed, seal, seal_report};
 pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
@@ -93,7 +96,9 @@ impl Mount {
                 "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o nodefault_permissions"
             );
         }
-        let config = options.config();
+        // The kernel answers `access` by itself if it checks permissions, so it must know.
+        let writing = shared.client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
+        let config = options.config(writing == Err(Errno::ReadOnly));
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
         let session = attach::attach(Filesystem(shared.clone()), path, config)

@@ -79,12 +79,12 @@ impl Options {
         self.flags.contains(&MountOption::Sync)
     }
 
-    pub(crate) fn config(&self) -> fuser::Config {
+    pub(crate) fn config(&self, is_credential_read_only: bool) -> fuser::Config {
         let mut config = fuser::Config::default();
         config.mount_options =
             vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
         config.mount_options.extend(self.flags.iter().cloned());
-        if self.sealed || self.snapshot.is_some() {
+        if self.sealed || self.snapshot.is_some() || is_credential_read_only {
             config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
             config.mount_options.push(MountOption::RO);
         }

@@ -171,6 +171,14 @@ pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
     argument(words.next()?).zip(argument(words.next()?))
 }
 
+/// Whether it waits in a rename with `RENAME_NOREPLACE`, likewise.
+pub async fn renames_without_replacing(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    let mut words = call.split_whitespace();
+    words.next().is_some_and(|number| number.parse() == Ok(libc::SYS_renameat2))
+        && words.nth(4).and_then(argument) == Some(libc::RENAME_NOREPLACE as i32)
+}
+
 /// Whether it waits in `sync`, which tells its caller of no error.
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();

@@ -22,7 +22,7 @@ pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
 /// The directory, and when its rename ended.
 type Renamed = (INodeNo, Option<Instant>);
 
-/// It lasts as long as the rename.
+/// It lasts as long as the rename, and counts for nothing afterwards unless it is [completed](Departure::complete).
 pub struct Departure<'a> {
     departures: &'a Departures,
     place: (INodeNo, Name),
@@ -44,6 +44,15 @@ impl Kernel {
         Some(Departure { departures: &self.departures, place })
     }
 
+    /// A directory had this name at some time after `since`. If that is after a departure, the kernel's entry for the name is
+    /// a new one, which must hear the truth.
+    pub fn note_arrival(&self, place: &(INodeNo, Name), since: Instant) {
+        let mut departures = self.departures.0.lock();
+        if departures.get(place).is_some_and(|(_, ended_at)| ended_at.is_some_and(|at| at <= since)) {
+            departures.remove(place);
+        }
+    }
+
     /// The answer for a look-up that has found nothing, if it is one of a cached name.
     pub fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let (id, ended_at) = *self.departures.0.lock().get(&(dir, name.clone()))?;
@@ -52,10 +61,19 @@ impl Kernel {
     }
 }
 
-impl Drop for Departure<'_> {
-    fn drop(&mut self) {
+impl Departure<'_> {
+    pub fn complete(self) {
         if let Some((_, ended_at)) = self.departures.0.lock().get_mut(&self.place) {
             *ended_at = Some(Instant::now());
+        }
+    }
+}
+
+impl Drop for Departure<'_> {
+    fn drop(&mut self) {
+        let mut departures = self.departures.0.lock();
+        if let Some((_, None)) = departures.get(&self.place) {
+            departures.remove(&self.place);
         }
     }
 }

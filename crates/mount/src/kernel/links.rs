@@ -53,6 +53,11 @@ impl Kernel {
         Removal { kernel: self, pid, place, victim, directory, asked_at, is_second_walk }
     }
 
+    /// This spares most files a stand-in for their last write.
+    pub fn note_close(&self, id: INodeNo, pid: u32) {
+        self.inodes.with(id, |known| known.links.note_request(pid));
+    }
+
     /// For a `stat` that is about to show one link.
     pub(super) fn note_one_link(&self, id: INodeNo, pid: u32) {
         let uncounted = self.inodes.with(id, |known| {
@@ -112,6 +117,8 @@ pub(super) struct Links {
     /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
     latest: Option<(u32, Instant)>,
     latest_of_the_others: Option<Instant>,
+    /// The last write before that, until its thread is known to have run again. Only then does the kernel drop answers for it.
+    early_write: Option<(u32, Instant)>,
 }
 
 /// An unlink that the kernel may have yet to count.
@@ -122,8 +129,9 @@ struct Uncounted {
 }
 
 impl Links {
-    /// A thread that asks anything else has finished its unlink.
+    /// A thread that asks anything else has finished its unlink or its write.
     pub fn note_request(&mut self, pid: u32) {
+        self.early_write.take_if(|(writer, _)| *writer == pid && pid != UNSEEN);
         self.uncounted.take_if(|unlink| unlink.pid == pid && pid != UNSEEN);
     }
 
@@ -145,6 +153,8 @@ impl Links {
     pub fn note_write(&mut self, pid: u32) {
         if self.latest.is_some() {
             self.note_lowering(pid);
+        } else {
+            self.early_write = Some((pid, Instant::now()));
         }
     }
 
@@ -154,7 +164,8 @@ impl Links {
             Some((other, at)) if other != pid => Some(at),
             _ => self.latest_of_the_others,
         };
-        by_another.is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
+        let early_write = self.early_write.filter(|&(writer, _)| writer != pid && self.latest.is_some());
+        by_another.max(early_write.map(|(_, at)| at)).is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
     }
 }
 
@@ -181,9 +192,19 @@ mod tests {
     }
 
     #[test]
+    fn a_write_from_before_the_first_stat_can_still_spoil_a_lookup() {
+        let (mut links, before) = (Links::default(), Some(Instant::now()));
+        links.note_write(1);
+        assert!(!links.may_be_one(2, before));
+        links.note_lowering(2);
+        assert!(links.may_be_one(2, before));
+    }
+
+    #[test]
     fn only_another_threads_recent_answer_puts_a_lookup_in_doubt() {
         let (mut links, before) = (Links::default(), Some(Instant::now()));
         links.note_write(1);
+        links.note_request(1);
         links.note_lowering(2);
         assert!(!links.may_be_one(2, before) && links.may_be_one(1, before));
         links.note_write(1);

@@ -101,26 +101,26 @@ impl LastLookups {
 }
 
 impl Kernel {
-    /// The name at which the thread has just found the same inode, if the kernel would now take both for one.
+    /// The name at which the thread has just found the same inode.
     pub fn same_inode_at(&self, pid: u32, place: Place, found: Entry) -> Option<(INodeNo, Name)> {
         let (source, there) = self.last_lookups.shard(pid).by_thread.get(&pid)?.source_for(place)?;
-        // A directory has another node id under each parent.
-        let has_one_id = found.kind != Kind::Directory || source.0 == place.0;
-        (there.handle.ino == found.handle.ino && has_one_id).then_some(source)
+        (there.handle.ino == found.handle.ino).then_some(source)
     }
 
     /// Notes the outcome of a look-up that came at `asked_at`, and says which inode the name is to lead to.
-    /// `has_moved`: it has come here from the [name](Kernel::same_inode_at) that the thread looked up before.
+    /// `moved_from`: it has come here from the [name](Kernel::same_inode_at) that the thread looked up before, in that directory.
     pub fn answer_lookup(
         &self,
         pid: u32,
         place: (INodeNo, &Name),
         asked_at: Instant,
         found: Result<Entry, Errno>,
-        has_moved: bool,
+        moved_from: Option<INodeNo>,
     ) -> Result<Node, Errno> {
+        // A directory has another node id under each parent.
+        let is_at_both = |kind| moved_from.is_some_and(|dir| kind != Kind::Directory || dir == place.0);
         let node = found.map(|Entry { kind, .. }| match kind {
-            _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind) && !has_moved => Node::Shared,
+            _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind) && !is_at_both(kind) => Node::Shared,
             Kind::Directory => Node::Private,
             _ => Node::StandIn,
         });
@@ -188,8 +188,8 @@ mod tests {
     fn a_renames_old_name_is_remembered_through_two_lookups_of_the_new_and_through_nothing_else() {
         let kernel = Kernel::new(Handle::ROOT, "/".into());
         let look_up = |name: &str| {
-            let has_moved = kernel.same_inode_at(5, (DIR, name.as_bytes()), FILE).is_some();
-            kernel.answer_lookup(5, (DIR, &Name::new(name)), Instant::now(), Ok(FILE), has_moved)
+            let moved_from = kernel.same_inode_at(5, (DIR, name.as_bytes()), FILE).map(|(dir, _)| dir);
+            kernel.answer_lookup(5, (DIR, &Name::new(name)), Instant::now(), Ok(FILE), moved_from)
                 == Ok(Node::StandIn)
         };
         assert_eq!(["old", "old", "new", "new"].map(look_up), [false, false, true, true]);

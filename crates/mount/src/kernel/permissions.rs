@@ -52,7 +52,12 @@ impl Permissions {
 }
 
 impl Kernel {
-    /// Must come before the look-up of an open file is answered. Says whether that took a touch.
+    /// Whether the kernel may have dropped every answer with the latest.
+    pub fn has_new_permissions(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.permissions.told_others_at.is_some())
+    }
+
+    /// Must come before the look-up or the check of an open file is answered. Says whether that took a touch.
     pub async fn renew_permissions(&self, id: INodeNo, core: &Core) -> bool {
         let doubt = self.inodes.with(id, |known| {
             known.permissions.offer(core);

@@ -28,7 +28,16 @@ impl Call {
     pub async fn getattr_or_check(self, id: INodeNo, for_opening: bool) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
         let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
-            return self.getattr(id, for_opening).await.map(Some);
+            let attr = self.clone().getattr(id, for_opening).await?;
+            // A file that is reached through `/proc/self/fd` has had no look-up.
+            if self.mount.kernel_checks_permissions
+                && kernel.has_new_permissions(id)
+                && self.mount.files.is_open(attr.handle.ino)
+                && process::waits_in(pid, CHECK).await
+            {
+                kernel.renew_permissions(id, &attr.core).await;
+            }
+            return Ok(Some(attr));
         };
         kernel.check_not_misled(pid, id)?;
         if id == HELPER_DIRECTORY {

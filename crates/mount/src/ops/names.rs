@@ -32,13 +32,17 @@ impl Call {
         {
             step = Ok(obstacle);
         }
-        let entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
-        let has_moved = match entry.ok().and_then(|entry| kernel.same_inode_at(self.pid, (dir, &name), entry))
-        {
-            Some((other_dir, other_name)) => !self.are_links([(other_dir, &other_name), (dir, &name)]).await,
-            None => false,
-        };
-        let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, has_moved);
+        let mut entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
+        let moved_from =
+            match entry.ok().and_then(|entry| kernel.same_inode_at(self.pid, (dir, &name), entry)) {
+                Some((from, old)) if !self.are_links([(from, &old), (dir, &name)]).await => Some(from),
+                _ => None,
+            };
+        // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
+        if moved_from.is_some() && process::renames_without_replacing(self.pid).await {
+            entry = Err(Errno::NotFound);
+        }
+        let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, moved_from);
         if node == Err(Errno::NotFound)
             && self.mount.kernel_checks_permissions
             && let Some(found) = kernel.departed_from(dir, &name)
@@ -61,6 +65,7 @@ impl Call {
             Kind::Fifo | Kind::Socket if node == Node::Shared => {
                 node = self.clone().pipe_or_socket(&core).await?
             }
+            Kind::Directory => kernel.note_arrival(&(dir, name.clone()), asked_at),
             _ => {}
         }
         Ok(Found { dir, name, handle, core, counts: None, node })

@@ -1,5 +1,7 @@
 //! Removing and replacing names.
 
+use std::time::Instant;
+
 use fuser::{INodeNo, RenameFlags};
 use rankfs_proto::{
     Errno, Name,
@@ -49,7 +51,9 @@ impl Call {
         if mode == RenameMode::Exchange {
             self.mount.files.commit_named(&self.caller, target).await;
         }
-        let _departure = self.mount.kernel.begin_departure(from.clone());
+        // An exchange leaves neither name empty.
+        let leaves = mode != RenameMode::Exchange;
+        let departure = leaves.then(|| self.mount.kernel.begin_departure(from.clone())).flatten();
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
             from_name: from.1.clone(),
@@ -66,6 +70,10 @@ impl Call {
             }
         };
         if unlinked == Unlinked::Yes {
+            if let Some(departure) = departure {
+                departure.complete();
+            }
+            self.mount.kernel.note_arrival(&to, Instant::now());
             self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
         }
         Ok(unlinked)

@@ -240,9 +240,13 @@ impl Leader {
 
     fn finish(&mut self, cx: &mut Context, journal: &mut CatalogJournal) {
         let Some(Attempt { taken, .. }) = self.attempt.take() else { return };
+        (self.hindrance, self.failures) = (None, 0);
+        // To keep it would exceed the schedule's number, or replace one that the schedule was turned off to save.
+        if taken.snapshot.is_scheduled() && cx.db.ledger().snapshots.schedule.is_none() {
+            return journal.change(cx, |catalog| catalog.attempt = None);
+        }
         tracing::info!(name = taken.snapshot.name, "took a snapshot");
         self.wish.take_if(|wish| wish.name == taken.snapshot.name);
-        (self.hindrance, self.failures) = (None, 0);
         journal.change(cx, |catalog| add(catalog, taken));
     }
 

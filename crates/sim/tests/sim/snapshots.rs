@@ -234,6 +234,26 @@ fn the_schedule_outlasts_a_takeover_and_keeps_the_newest_and_those_taken_by_hand
 }
 
 #[test]
+fn a_schedule_that_is_turned_off_while_it_takes_a_snapshot_leaves_the_list_as_it_was() {
+    at_every_step(4, |step| {
+        let (mut scene, snapshotter) = with_snapshotter(2, 0);
+        let schedule = Schedule { every_seconds: 10, keep: 1 };
+        snapshotter.ask(&mut scene, SnapshotRequest::Schedule(Some(schedule)));
+        let is_step = |cue: &Cue| matches!(cue.kind, CueKind::PeerReceives | CueKind::Stored(Verb::Swap));
+        let (mut seen, limit) = (0, scene.now() + seconds(5));
+        while seen < step && scene.now() < limit {
+            scene.step(limit);
+            seen += usize::from(scene.cues().iter().any(is_step));
+        }
+        let at_the_end = snapshotter.ask(&mut scene, SnapshotRequest::Schedule(None)).snapshots;
+        scene.run_for(seconds(5));
+        assert_eq!(snapshotter.ask(&mut scene, SnapshotRequest::List).snapshots, at_the_end);
+        end(scene, snapshotter);
+        at_the_end.is_empty()
+    });
+}
+
+#[test]
 fn a_confined_credential_sees_its_path_as_it_was_and_its_tokens_do_not_cross_over() {
     let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
     let (inside, outside) = (scene.dirs[0], scene.dirs[1]);

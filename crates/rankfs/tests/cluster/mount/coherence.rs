@@ -4,6 +4,7 @@ use std::{
     fs::{self, File, Permissions},
     io::ErrorKind,
     os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -138,6 +139,27 @@ fn a_directory_that_another_client_has_removed_has_no_links() {
     let directory = File::open(mounts.a.join("d")).unwrap();
     fs::remove_dir(mounts.b.join("d")).unwrap();
     assert_eq!(directory.metadata().unwrap().nlink(), 0);
+}
+
+#[test]
+fn a_name_that_a_directory_has_kept_or_regained_is_free_as_soon_as_another_client_removes_it() {
+    let Mounts { a, b, .. } = &Mounts::start();
+    let rename = |mount: &Path, from, to| fs::rename(mount.join(from), mount.join(to));
+    fs::create_dir_all(a.join("full/inside")).unwrap();
+    fs::create_dir(a.join("name")).unwrap();
+    let ways: [&dyn Fn(); 3] = [
+        &|| assert_eq!(rename(a, "name", "full").unwrap_err().kind(), ErrorKind::DirectoryNotEmpty),
+        &|| rename(a, "name", "away").and_then(|()| rename(a, "away", "name")).unwrap(),
+        &|| {
+            rename(a, "name", "away").and_then(|()| rename(b, "away", "name")).unwrap();
+            assert!(a.join("name").exists());
+        },
+    ];
+    for (number, way) in ways.iter().enumerate() {
+        way();
+        fs::remove_dir(b.join("name")).unwrap();
+        fs::create_dir(a.join("name")).unwrap_or_else(|error| panic!("way {number}: {error}"));
+    }
 }
 
 #[test]

@@ -111,14 +111,7 @@ struct OwnMount(PathBuf);
 
 impl Drop for OwnMount {
     fn drop(&mut self) {
-        // Another test's child has a copy of each of our descriptors until it runs its program.
-        let start = Instant::now();
-        while rankfs_mount::unmount(&self.0).is_err()
-            && rankfs_mount::is_mounted(&self.0)
-            && start.elapsed() < PATIENCE
-        {
-            thread::sleep(Duration::from_millis(20));
-        }
+        _ = rankfs_mount::unmount(&self.0);
     }
 }
 

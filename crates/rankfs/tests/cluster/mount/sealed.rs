@@ -108,7 +108,7 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     // Only the top's name, once for each path.
     assert_eq!(warm_trips(&unchecked.0, || look(&unchecked.0.join("sw/env"))), 2);
     // With the kernel's checks, also the modes of the top and of the two directories above it, and the top's again for the link.
-    assert!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))) <= 9);
+    assert_eq!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))), 9);
     let read = || {
         look(&own.0);
         assert_eq!(fs::read(own.0.join("twin")).unwrap(), b"text\n");

@@ -175,7 +175,7 @@ fn open_heeds_the_limits_of_the_credential() {
         $RANKFS credential issue guest --root-squash --read-only --path /one
         mkdir c; $RANKFS --cluster guest mount c -o root=/one
         trap 'fusermount3 -uz c' EXIT
-        cat c/public
+        cat c/public; [[ ! -w c/public ]] || exit 1
         { cat c/private 2>&1 && exit 1; true; } | grep 'Permission denied'
         { sh -c 'exec 3>>c/public' 2>&1 && exit 1; true; } | grep Read-only
     "#);
