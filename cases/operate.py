@@ -384,10 +384,7 @@ def automount_deadlocks(cluster, a, b):
     return not has_left, f"the process that is to mount has {'left' if has_left else 'kept'} its caller's group"
 
 
-@case("G9")
-@on(ceph_of_its_own)
-def thread_limit_kills_the_servers(cluster, a, b):
-    """The servers' user is at its limit on threads for a while, as under `ulimit -u` or TasksMax. Work may wait, but no server should crash."""
+def at_the_limit_on_threads(cluster, a, wait):
     status, user = cluster.status(), {"user": 4321, "group": 4321}
     cluster.run("credential", "issue", "limited", "--role", "server", "--out", kit := cluster.folder / "kit").check_returncode()
     subprocess.run(["chown", "-R", "4321", kit], check=True)
@@ -397,6 +394,25 @@ def thread_limit_kills_the_servers(cluster, a, b):
     before = within(10, save, a / "before")
     time.sleep(12)  # Idle threads end.
     limit = lambda count: [subprocess.run(["prlimit", "--pid", str(it.pid), f"--nproc={count}:"], stderr=subprocess.DEVNULL, **user) for it in servers]
-    limit(1), time.sleep(30), limit(10000)
+    limit(1), wait(30), limit(10000)
     dead = sum(it.poll() is not None for it in servers)
-    return dead == 0, f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*', log.read_text()))}"
+    return dead == 0, f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*|pthread_create failed', log.read_text()))}"
+
+
+@case("G9")
+@on(ceph_of_its_own)
+def thread_limit_kills_the_servers(cluster, a, b):
+    """The servers' user is at its limit on threads for a while, as under `ulimit -u` or TasksMax. Work may wait, but no server should crash."""
+    return at_the_limit_on_threads(cluster, a, time.sleep)
+
+
+@case("G9")
+@on(ceph_of_its_own)
+def thread_limit_and_an_outage_kill_the_servers(cluster, a, b):
+    """The same, while the OSDs are silent, so that each server tries a new connection to Ceph."""
+    osds = [int(path.read_text()) for path in cluster.ceph.glob("run/osd.*.pid")]
+
+    def outage(seconds):
+        [os.kill(osd, signal.SIGSTOP) for osd in osds], time.sleep(seconds), [os.kill(osd, signal.SIGCONT) for osd in osds]
+
+    return at_the_limit_on_threads(cluster, a, outage)

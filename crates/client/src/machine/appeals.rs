@@ -34,7 +34,7 @@ impl Appeals {
         &mut self,
         links: impl Iterator<Item = (RankId, &'a Link)>,
         map: &RankMap,
-        monitors: &Monitors,
+        monitors: &mut Monitors,
         env: &mut Env,
     ) {
         // A holder that is merely silent may be swamped, and more handshakes would help nobody.
@@ -56,6 +56,8 @@ impl Appeals {
         env.wake_by(self.next_at);
         monitors.tell(&appeal(unreachable.iter().chain(&silent)), env);
         if !unreachable.is_empty() {
+            // Each monitor counts by itself, and would otherwise hear only its own share of the clients.
+            monitors.worry(env.now);
             self.tell_standbys(&appeal(unreachable.iter()), map, env);
         }
     }

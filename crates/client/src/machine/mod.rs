@@ -437,7 +437,7 @@ impl ClientMachine {
             self.review_waits();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let links = self.sessions.values().map(|session| (session.host, &session.link));
-            self.appeals.tick(links, &self.routes.map, &self.monitors, &mut self.env);
+            self.appeals.tick(links, &self.routes.map, &mut self.monitors, &mut self.env);
         }
         self.tick_reads();
         self.tick_changes();

@@ -222,7 +222,8 @@ impl Monitors {
         })
     }
 
-    fn worry(&mut self, now: Instant) {
+    /// Subscribes to them all for a while.
+    pub fn worry(&mut self, now: Instant) {
         if let Some(dropped_at) = self.all_until.filter(|until| *until <= now) {
             self.relapses = if now - dropped_at < LONGEST_LINGER { self.relapses + 1 } else { 0 };
         }

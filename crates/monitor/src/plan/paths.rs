@@ -32,14 +32,18 @@ impl<'a> Draft<'a> {
             _ => {
                 let lost =
                     self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
-                let doubtful =
-                    || self.other_holders(rank).filter(|peer| between(standby, peer) != Path::Steady);
+                // A server calls on the standbys only once it knows that it holds a rank.
+                let is_shown = |peer: &Beacon| {
+                    matches!(peer.standing.duty, Duty::Holding { .. }) && between(standby, peer) == Path::Steady
+                };
+                let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
                 lost > 0 && doubtful().count() < lost && !self.is_shunned(standby)
             }
         }
     }
 
-    /// One client's word counts only if servers bear it out.
+    /// One client's word counts only if servers bear it out. So does that of limited credentials, for a server that
+    /// clients have lately turned out, or liars could keep the rank moving.
     fn is_preferred_by_clients(&self, rank: RankId, holder: &Beacon, standby: &Beacon) -> bool {
         let Duty::Holding { epoch, active: true, .. } = holder.standing.duty else { return false };
         let Some(appeals) = standby.paths.appeals_against((rank, epoch)) else { return false };
@@ -49,7 +53,8 @@ impl<'a> Draft<'a> {
             others.all(misses_holder) && holder.paths.to(&standby.server.address) == Path::Steady
         };
         if appeals.nodes > holder.paths.audience {
-            !appeals.is_lone || misses_holder(standby)
+            let is_doubted = appeals.is_lone || (appeals.is_limited && self.is_shunned(standby));
+            !is_doubted || misses_holder(standby)
         } else {
             is_shut() && !self.is_shunned(standby)
         }

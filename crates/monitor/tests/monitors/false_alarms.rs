@@ -218,3 +218,14 @@ fn a_stray_monitor_that_is_a_majority_by_itself_leaves_the_map_alone() {
     world.run(10_000);
     assert_eq!(world.status().map_version, before);
 }
+
+#[test]
+#[should_panic(expected = "G16 is open")]
+fn a_stray_monitor_that_hears_one_standby_leaves_the_map_alone() {
+    let mut world = World::new(2, 4);
+    let (before, standby) = (world.status().map_version, world.followers(0)[0]);
+    world.start_monitor_among(7, &[7]);
+    world.further_monitors.insert(standby, 7);
+    world.run(10_000);
+    assert_eq!(world.status().map_version, before, "G16 is open");
+}

@@ -47,6 +47,8 @@ pub struct World {
     pub cut: BTreeSet<(Node, Node)>,
     /// These monitors' jobs wait.
     pub stalled: BTreeSet<usize>,
+    /// By server: a monitor that only it is configured to talk to.
+    pub further_monitors: BTreeMap<usize, usize>,
     /// What visitors were sent, and when. None is a close.
     pub inbox: Vec<(Instant, Conn, Option<Control>)>,
     pub now: Instant,
@@ -236,7 +238,7 @@ impl World {
         }
         let now = self.now;
         let Some(beacon) = self.server(index).beacon(now) else { return };
-        for monitor in MONITORS {
+        for monitor in MONITORS.into_iter().chain(self.further_monitors.get(&index).copied()) {
             if !self.dialed.contains_key(&(index, monitor)) {
                 let conn = Conn::Dialed(self.number());
                 self.dialed.insert((index, monitor), conn);

@@ -71,6 +71,8 @@ pub struct AppealCount {
     pub nodes: u32,
     /// They may all come from one client. Only a credential without limits is trusted to be several on one node.
     pub is_lone: bool,
+    /// All their credentials have limits, so one user with many addresses may be behind them all.
+    pub is_limited: bool,
 }
 
 /// The appeals that one standby or monitor has had.
@@ -83,6 +85,7 @@ pub struct Appeals {
 
 struct Appellant {
     node: Node,
+    credential: String,
     is_limited: bool,
     heard: Instant,
     /// With when each was first named.
@@ -100,6 +103,7 @@ impl Appeals {
             let (node, is_limited) = (peer.node(), peer.is_limited());
             self.appellants.entry(conn).or_insert(Appellant {
                 node,
+                credential: peer.name.clone(),
                 is_limited,
                 heard: now,
                 seats: Vec::new(),
@@ -123,15 +127,15 @@ impl Appeals {
         self.appellants.remove(&conn);
     }
 
-    /// Counts afresh, if it is time to. Returns the connections that have stopped appealing.
+    /// Counts afresh, if it is time to. Returns the connections that have stopped appealing, or whose credential is revoked.
     pub fn review(&mut self, now: Instant, map: &RankMap) -> Vec<Conn> {
         if now < self.next_count {
             return Vec::new();
         }
         self.next_count = now + COUNT_EVERY;
-        let quiet = self.appellants.iter().filter(|(_, it)| now - it.heard >= FORGET_AFTER);
-        let quiet: Vec<_> = quiet.map(|(conn, _)| *conn).collect();
-        quiet.iter().for_each(|conn| self.forget(*conn));
+        let is_over = |it: &Appellant| now - it.heard >= FORGET_AFTER || map.revoked.contains(&it.credential);
+        let over: Vec<_> = self.appellants.iter().filter(|(_, it)| is_over(it)).map(|(conn, _)| *conn).collect();
+        over.iter().for_each(|conn| self.forget(*conn));
 
         let mut tallies = BTreeMap::<Seat, (BTreeSet<Node>, usize)>::new();
         for appellant in self.appellants.values() {
@@ -148,11 +152,12 @@ impl Appeals {
             seat,
             nodes: nodes.len() as u32,
             is_lone: nodes.len().max(trusted) < 2,
+            is_limited: trusted == 0,
         };
         self.counts = tallies.into_iter().map(count).collect();
         self.counts.sort_by_key(|count| std::cmp::Reverse(count.nodes));
         self.counts.truncate(MAX_COUNTED);
-        quiet
+        over
     }
 
     /// As of the last review.

@@ -227,3 +227,20 @@ fn ending_a_session_costs_the_same_however_many_blocks_it_reserved() {
     let (few, most) = (journaled(1), journaled(MAX_RESERVED_BLOCKS as u32));
     assert!(most < few + 1000, "{most} bytes against {few}");
 }
+
+#[test]
+fn a_standby_stops_counting_the_appeals_of_a_credential_that_is_revoked() {
+    let mut rig = Rig::new("new", &MemoryStore::new());
+    rig.order("old", 1, |_| {});
+    let conn = rig.accept(Role::Client);
+    let appeal = |rig: &mut Rig| {
+        for _ in 0..8 {
+            rig.say(conn, Control::Appeal(vec![(0, 1)]));
+            rig.run(1000);
+        }
+        (rig.beacons.last().unwrap().paths.appeals.len(), rig.closed.contains(&conn))
+    };
+    assert_eq!(appeal(&mut rig), (1, false));
+    rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.extend(["client".to_owned()]));
+    assert_eq!(appeal(&mut rig), (0, true));
+}

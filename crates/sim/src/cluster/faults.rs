@@ -121,7 +121,7 @@ impl Fault {
             }
             Fault::Isolate { node, .. } | Fault::Shut { node, .. } | Fault::Reset { node, .. } => vec![*node],
             Fault::StoreStall(
-                Objects::JournalsFrom(node) | Objects::PacksFrom(node) | Objects::WritesFrom(node),
+                Objects::JournalsFrom(node) | Objects::PacksFrom(node) | Objects::WritesFrom(node) | Objects::BytesFrom(node),
             ) => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
             Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFills(_) | Fault::StoreFull => {
@@ -342,11 +342,13 @@ impl Cluster {
         self.faults.harm.contains_key(&server) && self.monitors.iter().chain(&[server, STORE]).any(lately)
     }
 
-    /// A cut between two servers looks the same from both ends. So the other end may be moved in the victim's place, if the
+    /// A cut between two holders looks the same from both ends. So the other end may be moved in the victim's place, if the
     /// cut was long, and some server still reached the victim.
-    pub(super) fn shares_a_cut(&self, server: NodeId) -> bool {
+    pub(super) fn shares_a_cut(&self, server: NodeId, holders: &[NodeId]) -> bool {
         self.faults.estrangements.values().any(|cut| {
             cut.from.contains(&server)
+                && cut.node != server
+                && holders.contains(&cut.node)
                 && self.servers.iter().any(|other| *other != cut.node && !cut.from.contains(other))
                 && cut.ended.min(self.now()) - cut.began >= LONG_CUT
                 && self.now() - cut.ended < FORGIVEN_AFTER

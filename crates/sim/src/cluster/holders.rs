@@ -175,6 +175,8 @@ impl Cluster {
             return;
         }
         let old = std::mem::replace(&mut self.holders.checked, self.world.watcher.map.clone());
+        let holders: Vec<_> =
+            old.ranks.iter().filter_map(|slot| self.server_named(&slot.holder.as_ref()?.name)).collect();
         for ((rank, before), after) in (0..).zip(&old.ranks).zip(&self.map().ranks) {
             promise!(after.epoch >= before.epoch, "rank {rank} went back from {before:?} to {after:?}");
             let Some(holder) = &before.holder else { continue };
@@ -184,7 +186,7 @@ impl Cluster {
                 || self.holders.stopping.contains(holder);
             let troubled = self.server_named(&holder.name).is_some_and(|node| {
                 let lives = self.world.machine(node).is_some_and(|it: &Server| it.status().server == *holder);
-                !lives || self.may_depose(node) || self.shares_a_cut(node)
+                !lives || self.may_depose(node) || self.shares_a_cut(node, &holders)
             });
             promise!(stays || planned || troubled, "{} was healthy, but lost rank {rank}", holder.name);
         }

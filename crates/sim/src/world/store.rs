@@ -53,6 +53,8 @@ pub enum Objects {
     PacksFrom(NodeId),
     /// All of them, but only as this node writes them.
     WritesFrom(NodeId),
+    /// The same, but only the writes that carry bytes, as on a path that loses large packets.
+    BytesFrom(NodeId),
     /// The one whose name has this hash, while all the others answer. See [`Objects::only`].
     One(u64),
     /// Journal segments, but only their creation. No journal can roll over, and each can be appended to.
@@ -74,6 +76,7 @@ impl Objects {
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
             Objects::PacksFrom(node) => node == from && name.contains("pack"),
             Objects::WritesFrom(node) => node == from && verb.writes(),
+            Objects::BytesFrom(node) => node == from && matches!(verb, Verb::Create | Verb::Append | Verb::Swap),
         }
     }
 }

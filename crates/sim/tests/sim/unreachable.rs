@@ -196,3 +196,67 @@ fn a_standby_that_nobody_reaches_is_reported_and_passed_over() {
     }
     scene.end();
 }
+
+/// Until a standby has heard of a new holder, neither calls on the other, so neither has a complaint.
+#[test]
+fn a_sound_holder_stays_when_its_peer_is_succeeded_by_one_of_two_standbys_that_nobody_reaches() {
+    let mut scene = settled(2, 2);
+    for node in standbys(&scene) {
+        let from = [scene.clients.clone(), scene.servers.clone()].concat();
+        scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+    }
+    scene.run_for(seconds(15));
+    scene.kill(1);
+    scene.run_for(seconds(60));
+    assert_eq!(scene.epoch(0), 1);
+    scene.end();
+}
+
+#[test]
+fn a_holder_with_no_standby_does_not_evict_a_majority_that_is_spread_over_the_monitors() {
+    let mut scene = settled(1, 0);
+    let (dir, node) = (scene.dirs[0], scene.server(0));
+    let more: Vec<_> = (0..30).map(|_| scene.add_client(0)).collect();
+    more.iter().for_each(|&client| _ = scene.exists(client, dir, "absent"));
+    let from = nodes(&scene, &more[..18]);
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+    scene.run_for(seconds(100));
+    assert_eq!(evictions(&scene), 0);
+    scene.end();
+}
+
+/// One read-only credential, at more addresses than the rank has other nodes.
+fn add_hecklers(scene: &mut Scene) -> Vec<NodeId> {
+    let (dir, reader) = (scene.dirs[0], Identity::unrestricted(Role::Client, "heckler"));
+    let at = |host| Identity { read_only: true, host: Some([10, 0, 0, host].into()), ..reader.clone() };
+    let hecklers: Vec<_> = (0..5).map(|host| scene.add_client_as(at(host), 0)).collect();
+    hecklers.iter().for_each(|&client| _ = scene.exists(client, dir, "absent"));
+    nodes(scene, &hecklers)
+}
+
+/// They shut themselves off from whichever server has the rank.
+#[test]
+fn limited_credentials_cannot_keep_a_rank_moving() {
+    let mut scene = settled(1, 2);
+    let from = add_hecklers(&mut scene);
+    for _ in 0..10 {
+        let node = scene.server(0);
+        let shut = scene.inflict(Fault::Shut { node, from: from.clone(), barrier: Barrier::Refuses });
+        scene.run_for(seconds(20));
+        scene.lift(shut);
+    }
+    assert_eq!(scene.epoch(0), 3, "each standby may have one turn");
+    scene.end();
+}
+
+#[test]
+#[should_panic(expected = "G22 is open")]
+fn limited_credentials_cannot_keep_a_dead_clients_session_alive() {
+    let mut scene = settled(1, 0);
+    let (node, from) = (scene.server(0), add_hecklers(&mut scene));
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Refuses });
+    let dead = scene.clients[A];
+    scene.inflict(Fault::Death(dead));
+    scene.run_for(seconds(700));
+    assert!(evictions(&scene) > 0, "G22 is open");
+}

@@ -42,6 +42,8 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const HEAD_START: Duration = Duration::from_secs(1);
 /// The pause between experiments doubles up to this, so that an outage does not bring a storm of connections.
 const LONGEST_REST: Duration = Duration::from_secs(60);
+/// More than librados starts for a connection.
+const THREADS: usize = 24;
 
 pub struct Connection {
     login: Login,
@@ -133,10 +135,20 @@ async fn within(patience: Duration, answered: impl Future<Output = bool> + Unpin
     matches!(select(answered, sleep(patience)).await, Either::Left((true, _)))
 }
 
+/// librados aborts the process if it cannot start a thread, so find out first whether there is room for them all.
+fn try_threads() -> io::Result<()> {
+    let gate = RwLock::new(());
+    thread::scope(|scope| {
+        let _shut = gate.write();
+        (0..THREADS).try_for_each(|_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
+    })
+}
+
 /// It reads the configuration and the keyring afresh.
 fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
     let conf = login.ceph_conf.display();
     let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
+    try_threads().map_err(|error| SetupError::Silent(format!("cannot start the threads for Ceph: {error}")))?;
     Pool::open(Cluster::connect(login)?, pool).map_err(|error| {
         let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
         match error.kind() {
