@@ -18,3 +18,5 @@ Each move leaves fewer nodes or fewer pairs cut off, so the moves end. Where the
 **Cost.** Three new messages, and new fields in beacons and orders. Each server keeps a connection to each holder, and renews it every 10 s. While no monitor is up, a dead client keeps its locks, so one test of an eviction had to be given a monitor that keeps speaking.
 A cut between exactly two holders looks the same from both ends, so either may be moved. Half of the nodes or fewer count as having broken links of their own, and are evicted as before.
 Clients that share a credential and an address, as on loopback or behind NAT, are one node. The processor time was not measured.
+
+**Review.** Scenes in the simulator found five defects: a majority evicted when there is no standby ([G18](bug-G18-a-majority-is-evicted.md)), a sound holder deposed ([G19](bug-G19-a-sound-holder-is-deposed.md)), moves that need not end if clients lie ([G20](bug-G20-false-appeals-keep-a-rank-moving.md)), appeals that outlive a revocation ([G21](bug-G21-a-revoked-credential-still-appeals.md)), and evictions that appeals can stop for ever ([G22](bug-G22-false-appeals-stop-evictions.md), open).

@@ -11,5 +11,6 @@ State: partly mended
 What is left: a stray that some server is configured to talk to still quarrels with the real leader, and `status` does not name it. The store's fencing keeps that safe.
 
 **Test.** `false_alarms::a_stray_monitor_that_is_a_majority_by_itself_leaves_the_map_alone` in `monitor`.
+`a_stray_monitor_that_hears_one_standby_leaves_the_map_alone` shows what is left, and is expected to fail.
 
 **Cost.** While every server is down, the map still lists the last standbys.

@@ -8,8 +8,12 @@ State: partly mended
 
 **Mend.** The store's pools start with a thread and keep those that they gain. A daemon starts its pools when it starts. A look-up of a name, the end of a connection to Ceph and a mount's supervisor do without a thread that they cannot have.
 
-What is left: librados starts threads of its own for a new connection, and was not tried at the limit. Nor was a mount, which opens its data pool only when it needs it.
+librados aborts if it cannot start a thread, so before each new connection the process tries whether it can start 24, and otherwise waits as in an outage.
 
-**Test.** The case `thread_limit_kills_the_servers`.
+What is left: another process may take that room in the moment between. No case stages that, and a mount was not tried at the limit.
+
+**Test.** The cases `thread_limit_kills_the_servers` and `thread_limit_and_an_outage_kill_the_servers`.
 
 **Cost.** A process on the local store keeps up to 96 idle threads after a burst. A mount starts its threads for heavy jobs at once. Memory was not measured.
+
+**Review.** With the OSDs silent for 30 s at the limit, every server tried a new connection, and all four aborted. The trial of threads and the second case came of that.

@@ -14,3 +14,5 @@ This entry does not cover the rest of I6: the judge's excuse for A12, and the se
 **Test.** The seeds themselves.
 
 **Cost.** Not measured.
+
+**Review.** The new excuse also covered a holder that was cut only from a standby, which nothing should depose. It now needs both ends to hold ranks. `Shun` is drawn only in seeds of outages, but the change to long cuts draws differently in all kinds, and so do the servers' calls. So the seeds that `seeds.rs` names for old bugs can no longer be assumed to stage them.

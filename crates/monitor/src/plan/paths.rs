@@ -34,7 +34,8 @@ impl<'a> Draft<'a> {
                     self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
                 // A server calls on the standbys only once it knows that it holds a rank.
                 let is_shown = |peer: &Beacon| {
-                    matches!(peer.standing.duty, Duty::Holding { .. }) && between(standby, peer) == Path::Steady
+                    matches!(peer.standing.duty, Duty::Holding { .. })
+                        && between(standby, peer) == Path::Steady
                 };
                 let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
                 lost > 0 && doubtful().count() < lost && !self.is_shunned(standby)

@@ -134,7 +134,8 @@ impl Appeals {
         }
         self.next_count = now + COUNT_EVERY;
         let is_over = |it: &Appellant| now - it.heard >= FORGET_AFTER || map.revoked.contains(&it.credential);
-        let over: Vec<_> = self.appellants.iter().filter(|(_, it)| is_over(it)).map(|(conn, _)| *conn).collect();
+        let over: Vec<_> =
+            self.appellants.iter().filter(|(_, it)| is_over(it)).map(|(conn, _)| *conn).collect();
         over.iter().for_each(|conn| self.forget(*conn));
 
         let mut tallies = BTreeMap::<Seat, (BTreeSet<Node>, usize)>::new();

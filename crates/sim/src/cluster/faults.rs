@@ -121,7 +121,10 @@ impl Fault {
             }
             Fault::Isolate { node, .. } | Fault::Shut { node, .. } | Fault::Reset { node, .. } => vec![*node],
             Fault::StoreStall(
-                Objects::JournalsFrom(node) | Objects::PacksFrom(node) | Objects::WritesFrom(node) | Objects::BytesFrom(node),
+                Objects::JournalsFrom(node)
+                | Objects::PacksFrom(node)
+                | Objects::WritesFrom(node)
+                | Objects::BytesFrom(node),
             ) => vec![*node],
             Fault::Partition(one, other, _) => [&one[..], other].concat(),
             Fault::StorePause(_) | Fault::StoreStall(_) | Fault::StoreFills(_) | Fault::StoreFull => {

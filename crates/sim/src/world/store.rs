@@ -76,7 +76,9 @@ impl Objects {
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
             Objects::PacksFrom(node) => node == from && name.contains("pack"),
             Objects::WritesFrom(node) => node == from && verb.writes(),
-            Objects::BytesFrom(node) => node == from && matches!(verb, Verb::Create | Verb::Append | Verb::Swap),
+            Objects::BytesFrom(node) => {
+                node == from && matches!(verb, Verb::Create | Verb::Append | Verb::Swap)
+            }
         }
     }
 }

@@ -140,7 +140,8 @@ fn try_threads() -> io::Result<()> {
     let gate = RwLock::new(());
     thread::scope(|scope| {
         let _shut = gate.write();
-        (0..THREADS).try_for_each(|_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
+        (0..THREADS)
+            .try_for_each(|_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
     })
 }
 
@@ -148,7 +149,8 @@ fn try_threads() -> io::Result<()> {
 fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
     let conf = login.ceph_conf.display();
     let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
-    try_threads().map_err(|error| SetupError::Silent(format!("cannot start the threads for Ceph: {error}")))?;
+    try_threads()
+        .map_err(|error| SetupError::Silent(format!("cannot start the threads for Ceph: {error}")))?;
     Pool::open(Cluster::connect(login)?, pool).map_err(|error| {
         let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
         match error.kind() {
