@@ -538,7 +538,6 @@ def larger_table_takes_the_files_between_its_own(cluster, a, b):
 
 
 @case("E19")
-@expected_to_fail
 def older_rank_map_after_every_daemon_has_stopped(cluster, a, b):
     """A rank is added. While all daemons are down, the rank map is replaced by a copy from before that. The monitors should say so, or the rank's files be there."""
     put_back = save_objects(cluster, "rank-map*")

@@ -12,6 +12,7 @@ use rankfs_store::{SharedStore, create_exactly};
 use crate::{
     map_store::{FIRST_EPOCH, load},
     record::{RankDetails, Record},
+    second_copy,
 };
 
 /// As it is stored, which is with the revoked credentials.
@@ -31,6 +32,8 @@ pub async fn restore_map(
     (map.version, map.standbys) = (generation.first_version(), Vec::new());
     let notes = vec![RankDetails::default(); map.ranks.len()];
     let record = Record { version: map.version, map: Arc::new(map), key, notes, ..Record::default() };
+    let deleted = store.delete(second_copy::OBJECT).await;
+    deleted.map_err(|error| format!("cannot delete `{}`: {error}", second_copy::OBJECT))?;
     let created =
         create_exactly(store, MAP_OBJECT, FIRST_EPOCH + generation.first_version(), record.encode()).await;
     created.map_err(|error| format!("cannot create the rank map: {error}"))

@@ -15,6 +15,7 @@ mod plan;
 mod quorum;
 mod record;
 mod requests;
+mod second_copy;
 mod status;
 mod subscribers;
 mod survey;

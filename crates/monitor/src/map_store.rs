@@ -4,7 +4,8 @@
 //! a read shows that it has moved, so at most one of the two takes effect, however late.
 //!
 //! The store may also go back, if the object is restored from a copy. Epochs that have been issued must not be issued
-//! again, so whoever knows of a newer record than it then reads puts that one back.
+//! again, so whoever knows of a newer record than it then reads puts that one back. A monitor that has just started
+//! knows of the [`second_copy`].
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,7 +18,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Guard, SharedStore, StoreError};
 
-use crate::{Out, record::Record};
+use crate::{Out, record::Record, second_copy};
 
 pub const FIRST_EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -138,7 +139,12 @@ impl MapStore {
         let expected = Guard { epoch, position };
         (next.version, next.guard) = (next.version + 1, (epoch, position + 1));
         let swap = self.store.swap(MAP_OBJECT, expected, next.encode());
-        out.push(Effect::Run(Job::light(async move { Done(Outcome::Wrote(swap.await.map(|()| next))) })));
+        let (store, earlier) = (self.store.clone(), self.record.clone());
+        let write = async move {
+            swap.await?;
+            second_copy::keep(&store, earlier.as_deref(), &next).await.map(|()| next)
+        };
+        out.push(Effect::Run(Job::light(write).map(|result| Done(Outcome::Wrote(result)))));
         self.writing_since = Some(now);
     }
 
@@ -232,11 +238,17 @@ async fn read(
         }
         Err(error) => return Err(unreadable(error)),
     }
-    let stored = load(&store).await?;
-    match known.filter(|known| known.version > stored.version) {
-        Some(newer) => put_back(&store, &newer, stored.guard.0).await.map(Some),
-        None => Ok(Some(stored)),
+    let copy_failed = |error| format!("cannot use `{}`: {error}", second_copy::OBJECT);
+    let known = match known {
+        None => second_copy::load(&store).await.map_err(copy_failed)?.map(Arc::new),
+        known => known,
+    };
+    let mut stored = load(&store).await?;
+    if let Some(newer) = known.as_ref().filter(|known| known.version > stored.version) {
+        stored = put_back(&store, newer, stored.guard.0).await?;
     }
+    second_copy::keep(&store, known.as_deref(), &stored).await.map_err(copy_failed)?;
+    Ok(Some(stored))
 }
 
 /// No rank stores anything before a map has given it a holder.

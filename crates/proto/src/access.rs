@@ -94,6 +94,11 @@ pub fn rights_under_squash(core: &Core) -> u16 {
     }
 }
 
+/// Whether only root may search this directory.
+pub fn is_closed_under_squash(core: &Core) -> bool {
+    rights_under_squash(core) & EXECUTE == 0
+}
+
 /// The user on whose behalf a client asks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {

@@ -5,7 +5,7 @@
 
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Ino, Kind,
-    access::{EXECUTE, rights_under_squash},
+    access::is_closed_under_squash,
     ops::{Change, Query},
     seal::Span,
 };
@@ -59,7 +59,10 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::ListXattrs { node }
         | Query::Extents { file: node, .. }
         | Query::TestLock { file: node, .. } => {
-            let node = view.home(node)?.handle();
+            let node = view.home(node)?;
+            view.plan.earns_no_tokens =
+                identity.root_squash && node.is_directory() && is_closed_under_squash(node.core());
+            let node = node.handle();
             if has_token(view, caller, node)? { Ok(()) } else { require_inside(view, identity, node) }
         }
         Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
@@ -170,14 +173,10 @@ fn position<'a>(
     dir: Handle,
     target: Option<Ino>,
 ) -> Step<Position<'a>> {
-    let mut is_closed = false;
-    let names = shadows::path_past(view, dir, |ino, core| {
-        is_closed |= identity.root_squash && Some(ino) != target && rights_under_squash(core) & EXECUTE == 0;
-    });
-    let mut names = match names {
+    let mut names = match shadows::path(view, dir, target) {
         Err(Stop::Fail(_)) => return Ok(Position::Outside),
-        Ok(_) if is_closed => return Ok(Position::Outside),
-        names => names?.into_iter(),
+        Ok((_, is_closed)) if is_closed && identity.root_squash => return Ok(Position::Outside),
+        path => path?.0.into_iter(),
     };
     let path = identity.path.as_deref().unwrap_or_default();
     for wanted in path.split('/').filter(|part| !part.is_empty()) {

@@ -154,9 +154,9 @@ fn remove(view: &mut View, caller: &Caller, dir: &Node, name: &Name) -> Step<()>
     let is_sealer = view.marks(&top)?.pop().is_some_and(|mark| mark.seal.sealer == caller.uid);
     require(is_sealer || caller.is_root(), Errno::NotPermitted)?;
 
-    let mut path = shadows::path(view, dir.handle())?;
+    let (mut path, is_closed) = shadows::path(view, dir.handle(), None)?;
     path.push(name.clone());
-    let hidden = hidden_name(top.ino, &path);
+    let hidden = hidden_name(top.ino, &path, is_closed);
     shadows::unname(view, &top)?;
     view.set_entry(dir, name, None)?;
     view.count_entries(dir, -1, -1)?;

@@ -14,7 +14,7 @@ pub use self::{
     contents::{Chunk, Cuts, Origin, Outline},
     garbage::{BlockIds, Garbage, LateUpload},
     key::{Key, Table},
-    seals::{Dismantle, Mark, Stage, hidden_name, is_hidden, past_hidden, steps_of},
+    seals::{Dismantle, Mark, Stage, hidden_name, is_hidden, past_hidden, steps_of, was_closed},
 };
 
 /// Numbers a rank's sessions. It is never reused.

@@ -41,9 +41,10 @@ impl Dismantle {
 /// The name that a removed tree has in the root. No request can name it, and no listing shows it.
 ///
 /// It ends in the tree's old `path`, so that a confined credential can go on reading what it could. If that does not
-/// fit, it ends in a name that no path has.
-pub fn hidden_name(top: Ino, path: &[Name]) -> Name {
+/// fit, it ends in a name that no path has. It also says whether only root could search a directory on that path.
+pub fn hidden_name(top: Ino, path: &[Name], was_closed: bool) -> Name {
     let mut hidden = format!("/{top}").into_bytes();
+    hidden.extend(was_closed.then_some(CLOSED));
     for name in path {
         hidden.push(b'/');
         if hidden.len() + name.len() + 2 > MAX_NAME {
@@ -53,6 +54,13 @@ pub fn hidden_name(top: Ino, path: &[Name]) -> Name {
         hidden.extend_from_slice(name);
     }
     Name::new(hidden)
+}
+
+const CLOSED: u8 = b'!';
+
+/// Whether it is the hidden name of a tree that only root could reach.
+pub fn was_closed(name: &[u8]) -> bool {
+    name.split(|&byte| byte == b'/').nth(1).is_some_and(|top| top.ends_with(&[CLOSED]))
 }
 
 pub fn is_hidden(name: &[u8]) -> bool {
@@ -77,7 +85,7 @@ mod tests {
     #[test]
     fn a_hidden_name_stands_for_the_old_path_or_for_none_at_all() {
         let [short, long] = [Name::new("a"), Name::new([b'x'; 250])];
-        let steps = |path: &[Name]| steps_of(&hidden_name(Ino(7), path)).collect::<Vec<_>>();
+        let steps = |path: &[Name]| steps_of(&hidden_name(Ino(7), path, true)).collect::<Vec<_>>();
         assert_eq!(steps(&[short.clone(), short.clone()]), [short.clone(), short.clone()]);
         assert_eq!(steps(&[short.clone(), long, short.clone()]), [short, Name::new([0])]);
     }

@@ -31,6 +31,8 @@ pub struct Plan {
     pub safe_only: bool,
     /// Its author has no business in one of the directories that it touches.
     pub earns_no_intent: bool,
+    /// It lists a directory that none of the credential's users may search.
+    pub earns_no_tokens: bool,
     /// A directory that leaves the rank with this plan.
     pub vacates: Option<Ino>,
     /// The other rank on which a file gains or loses a link. No operation does that to two files.

@@ -2,7 +2,7 @@
 //! paths, rules out cycles and confines a credential while the owners of those directories are down.
 //! A shadow changes in the same transaction as its directory, so it is never out of date.
 
-use rankfs_proto::{Core, Errno, Handle, Ino, Name, RankId, mark};
+use rankfs_proto::{Core, Errno, Handle, Ino, Name, RankId, access::is_closed_under_squash, mark};
 
 use super::{Node, View};
 use crate::{
@@ -118,16 +118,12 @@ pub fn settle(view: &mut View, dir: &mut Node, parent: Handle) -> Step<()> {
     cast(view, parent, ranks(dir))
 }
 
-/// The names that lead from the root to a directory, or that did before its sealed tree was removed.
-pub fn path(view: &mut View, dir: Handle) -> Step<Vec<Name>> {
-    path_past(view, dir, |_, _| {})
-}
-
-/// The same, and it shows `visit` each directory on the way.
-pub fn path_past(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Core)) -> Step<Vec<Name>> {
-    let mut names = Vec::new();
+/// The names that lead from the root to a directory, or that did before its sealed tree was removed. It also says
+/// whether only root may search one of the directories on the way, apart from `target`.
+pub fn path(view: &mut View, dir: Handle, target: Option<Ino>) -> Step<(Vec<Name>, bool)> {
+    let (mut names, mut is_closed) = (Vec::new(), false);
     climb(view, dir, |ino, name, core| {
-        visit(ino, core);
+        is_closed |= rows::was_closed(name) || Some(ino) != target && is_closed_under_squash(core);
         match ino {
             Ino::ROOT => {}
             _ if rows::is_hidden(name) => names.extend(rows::steps_of(name).rev()),
@@ -136,7 +132,7 @@ pub fn path_past(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Core)
         true
     })?;
     names.reverse();
-    Ok(names)
+    Ok((names, is_closed))
 }
 
 /// Shows `visit` each directory from `dir` up to the root, with its name and core, until it returns false.

@@ -84,7 +84,7 @@ impl Rank {
             depends_on,
             task.conn,
             (&task.identity, task.snapshot),
-            tokens::shown_by_answer(&task.query, &answer),
+            tokens::shown_by_answer(&task.query, &answer).filter(|_| !plan.earns_no_tokens),
         );
         cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.coherence.grant_reads(cx, lessor);
@@ -101,7 +101,11 @@ impl Rank {
         let QueryTask { session, ref identity, ref caller, ref query, .. } = *task;
         let after = |depends_on, answer| (answer, Plan { depends_on, ..Plan::default() });
         if let Some(id) = task.snapshot.filter(|_| !matches!(query, Query::Usage)) {
-            return after(0, read_snapshot(&mut self.cx, id, remote, |view| run_in_snapshot(view, task)));
+            let mut plan = Plan::default();
+            let answer = read_snapshot(&mut self.cx, id, remote, |view| {
+                run_in_snapshot(view, task).inspect(|_| plan.earns_no_tokens = view.plan.earns_no_tokens)
+            });
+            return (answer, plan);
         }
         let is_confined = identity.path.is_some();
         let writers = match *query {

@@ -154,6 +154,57 @@ fn a_lost_rank_map_is_not_made_afresh() {
     assert!(status.monitors[0].trouble.as_ref().is_some_and(|it| it.contains("`rank-map` is missing")));
 }
 
+/// Runs `change`, stops every daemon, and puts back the rank map from before.
+fn put_back_an_older_map(scene: &mut Scene, change: impl FnOnce(&mut Scene)) {
+    let store = scene.metadata.clone();
+    let (older, guard) = store.load(MAP_OBJECT).now_or_never().unwrap().unwrap();
+    change(scene);
+    let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
+    let killed = kill_all(scene, everybody);
+    scene.run_for(seconds(1));
+    store.delete(MAP_OBJECT).now_or_never().unwrap().unwrap();
+    store.create(MAP_OBJECT, guard.epoch, older).now_or_never().unwrap().unwrap();
+    restart(scene, killed);
+    scene.run_for(seconds(10));
+}
+
+#[test]
+fn an_older_rank_map_undoes_no_change_of_ranks_and_no_revocation() {
+    let mut scene = Scene::new(1, 2);
+    put_back_an_older_map(&mut scene, |scene| {
+        scene.order(Action::Grow { serving: 2 });
+        scene.run_for(seconds(2));
+    });
+    assert_eq!(scene.status().ranks.len(), 2);
+    put_back_an_older_map(&mut scene, |scene| {
+        scene.order(Action::Revoke { credential: "thief".into() });
+        scene.run_for(seconds(1));
+    });
+    assert_eq!(scene.status().revoked, ["thief"]);
+    put_back_an_older_map(&mut scene, |scene| {
+        scene.order(Action::Drain { rank: 1, heir: 0 });
+        scene.run_for(seconds(60));
+    });
+    assert!(scene.status().ranks[1].service.is_retired());
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "afterwards", Kind::File);
+}
+
+#[test]
+fn a_second_copy_of_the_rank_map_that_is_lost_or_damaged_is_made_again() {
+    let mut scene = Scene::new(1, 1);
+    let copy = |scene: &Scene| scene.copy_of("map-copy").expect("it is there").0;
+    lose_while_down(&mut scene, "map-copy");
+    scene.run_for(seconds(10));
+    assert!(copy(&scene).len() > 5);
+    scene.metadata.tamper("map-copy", |bytes| bytes.truncate(5)).unwrap();
+    lose_while_down(&mut scene, "nothing");
+    scene.run_for(seconds(10));
+    assert!(copy(&scene).len() > 5);
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "afterwards", Kind::File);
+}
+
 /// The tail, which takes a lock and reserves blocks, is given up. The monitors have heard of it, and so has a witness.
 #[test]
 fn after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again() {

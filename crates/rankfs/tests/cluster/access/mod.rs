@@ -24,6 +24,8 @@ on_the_local_store!(
     a_read_only_client_changes_nothing,
     a_squashed_root_cannot_touch_roots_files,
     a_squashed_client_reads_nothing_that_only_root_could,
+    a_squashed_client_gets_no_token_from_a_directory_that_it_may_only_list,
+    a_removed_sealed_tree_stays_closed_or_open_to_a_squashed_client,
     no_other_user_can_enter_the_local_store,
     a_revoked_client_is_cut_off_for_good,
     nobody_takes_anothers_session_or_role,
@@ -130,6 +132,44 @@ async fn a_squashed_client_reads_nothing_that_only_root_could(cluster: &mut Harn
         raw.query(Query::Lookup { dir: below.ino, name: Name::new("f"), counts: false }).await,
         denied
     );
+}
+
+async fn a_squashed_client_gets_no_token_from_a_directory_that_it_may_only_list(cluster: &mut Harness) {
+    let root = cluster.client().await;
+    cluster.issue("guest", "--root-squash");
+    let mut raw = join(cluster, "guest").await;
+    for (path, mode, tokens) in [("/open", 0o755, 1), ("/closed", 0o744, 0)] {
+        let dir = root.mkdir(path, mode).await.unwrap().outcome.handle.ino;
+        root.create(format!("{path}/f"), 0o644).await.unwrap();
+        let query = Query::List { dir, after: Name::default(), limit: 10, attrs: false };
+        raw.send(ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
+        let mut given = 0;
+        let answer = raw.until(|message| {
+            given += usize::from(matches!(message, ToClient::Tokens(_)));
+            if let ToClient::Answer { answer, .. } = message { Some(answer) } else { None }
+        });
+        assert!(matches!(answer.await, Some(Answer::Page { .. } | Answer::Directory(Some(_)))));
+        assert_eq!(given, tokens, "{path}");
+    }
+}
+
+async fn a_removed_sealed_tree_stays_closed_or_open_to_a_squashed_client(cluster: &mut Harness) {
+    let root = cluster.client().await;
+    for (path, mode, is_denied) in [("/open", 0o755, false), ("/closed", 0o700, true)] {
+        let dir = root.mkdir(path, mode).await.unwrap().outcome.handle;
+        let top = root.mkdir(format!("{path}/tree"), 0o755).await.unwrap().outcome.handle;
+        let file = root.create(format!("{path}/tree/f"), 0o644).await.unwrap().outcome.handle.ino;
+        root.client().seal(&Caller::root(), top, &Default::default()).await.unwrap();
+        let _held = root.client().hold(top.ino);
+        root.client().remove_sealed(&Caller::root(), dir, b"tree").await.unwrap();
+        // A session that ignores the census would hold up the next seal, so each one leaves.
+        let name = format!("guest{mode}");
+        cluster.issue(&name, "--root-squash");
+        let mut raw = Raw::hello(cluster, &name, 0, mode.into(), 0).await.ready().await;
+        let answer = raw.query(Query::Extents { file, first_chunk: 0 }).await;
+        assert_eq!(answer == Answer::Error(Errno::Denied), is_denied, "{path}: {answer:?}");
+        raw.leave().await;
+    }
 }
 
 async fn no_other_user_can_enter_the_local_store(cluster: &mut Harness) {
