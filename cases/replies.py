@@ -267,6 +267,7 @@ def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     with open(a / "job/log", "ab") as file:
         file.write(b"one more line\n")
     signal_all(doomed, signal.SIGKILL), time.sleep(0.5), mend(), start_again(cluster)
-    waits = [took(lambda: (a / "other/new").touch(), 70), took(lambda: os.listdir(b / "job"), 10)]
+    # As another job, since the one that has lost a change can make no other until it has heard.
+    waits = [took(lambda: (os.setpgid(0, 0), (a / "other/new").touch()), 70), took(lambda: os.listdir(b / "job"), 10)]
     said = [f"took {wait:.1f} s" if wait else "hung" for wait in waits]
     return all(waits), f"on that node a create in another directory {said[0]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"
