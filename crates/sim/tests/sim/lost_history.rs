@@ -231,6 +231,13 @@ fn after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again() {
     };
     let lost = issue(&mut scene, B, "lost");
     scene.run_for(seconds(1));
+    // A standby that had read all of it would lose nothing, so the damage comes just after one more append.
+    let length = |scene: &Scene| scene.copy_of(&name).unwrap().0.len();
+    let read = length(&scene);
+    while length(&scene) == read {
+        let limit = scene.now() + seconds(1);
+        scene.step(limit);
+    }
 
     let servers = scene.servers.clone();
     let readers = scene.inflict(Fault::Rot { object: String::new(), readers: servers });
