@@ -12,3 +12,5 @@ The other limits that a change can meet were read for the same fault. Those on a
 **Test.** `cases/run PROGRAM A13`.
 
 **Cost.** None that was measured. A refusal at the limit now waits for the journal.
+
+**Review.** Somebody else read each refusal in `namespace/src/changes` and in the rank's admission, with those for a full store and for lost locks, and found no other limit that only a replay meets. One doubt was not staged: swept cuts are merged, so what a write is taken to overlap can depend on how far the sweep has come.

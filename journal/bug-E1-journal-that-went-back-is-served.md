@@ -20,3 +20,5 @@ restored.
 
 **Cost.** A few bytes in each beacon and in the rank map, whose format is now 2, and at most one more write of the map when a rank
 first serves. A rank whose journal has gone back, with no good copy, stays down until a backup is restored.
+
+**Review.** Somebody else read it for a false stop: after a first start that dies, a deposed holder's beacon, a standby that had read a tail which is then cut, a restore, and a witness's tail that begins late. None was found, and no client's word reaches this check.

@@ -14,3 +14,5 @@ promise that only an evicted client loses an early reply.
 **Test.** `a_replay_that_meets_damage_is_lost_with_all_after_it_and_locks_nothing` in `crates/sim/tests/sim/damaged_rows.rs`.
 
 **Cost.** The node's other jobs lose their locks, and their changes that were not yet safe, at that rank.
+
+**Review.** Beside [A7](bug-A7-second-half-of-a-lost-sequence.md)'s mend, the case `replay_that_meets_damage_hangs_its_mount` failed: its bystander was in the process group that had lost the append, and so rightly got EIO. It now has a group of its own, and must succeed as before.

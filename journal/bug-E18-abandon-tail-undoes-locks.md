@@ -15,3 +15,5 @@ are told.
 The case now passes `--any-length`, and fails if the tail is not abandoned. Otherwise it would pass by the refusal of E7 alone.
 
 **Cost.** Every client of the rank loses its locks there, and its changes that were not yet safe.
+
+**Review.** The changed case fails when the record that follows the loss is left out.

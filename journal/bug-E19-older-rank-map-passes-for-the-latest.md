@@ -1,16 +1,19 @@
 # E19. An older rank map passes for the latest if no daemon remembers better
 
-State: open
+State: mended
 
 **How it showed.** A rank was added. With every daemon down, `rank-map` was replaced by a copy from before that. The cluster came
-up `healthy`, and the added rank's directory gave ESTALE. That rank's objects stay in the store.
+up `healthy`, and the added rank's directory gave ESTALE. A revocation or a drain was undone in the same way.
 
-**Cause.** Only a running monitor or server can tell that the map has gone back. Nothing compares it with what the ranks have
-stored.
+**Cause.** Only a running monitor or server could tell that the map had gone back.
 
-**Mend.** None yet. A monitor could look for the manifest of the first rank that its map lacks. It must then still hear the
-servers, since one that is running can put the newer map back, and today they send theirs only in answer to orders.
+**Mend.** The monitors keep a second copy, `map-copy`, and none takes up a change of ranks, of revocations or of the key until that
+has it (`monitor/src/second_copy.rs`). A monitor that starts reads it, and puts it back if it is the newer, as it would a record
+that a server remembers. So the cluster does not even stop. A second copy that is lost or damaged is made again from the first,
+and a restore from a backup deletes it. If both objects go back together while every daemon is down, that is still not noticed.
 
-**Test.** The case `older_rank_map_after_every_daemon_has_stopped`, which is expected to fail.
+**Test.** `an_older_rank_map_undoes_no_change_of_ranks_and_no_revocation` in `crates/sim/tests/sim/lost_history.rs`, and the case
+`older_rank_map_after_every_daemon_has_stopped`.
 
-**Cost.** None.
+**Cost.** One more read when a monitor starts, and a read and a write for each such change. Those wait while that object is out of
+reach, and takeovers wait behind them. Otherwise a takeover does not touch it. Not measured.

@@ -19,3 +19,5 @@ Clients know better, but one that could stop a rank by its word could stop it at
 The case `older_segment_after_every_daemon_has_died` shows what is left, and is expected to fail.
 
 **Cost.** One write of the manifest in each planned handover, beside the last append. Not measured.
+
+**Review.** The test of a holder that stops fails when the manifest is not written at a handover. No mend was found for what is left.

@@ -15,3 +15,5 @@ verify` takes its ranks from a listing, and so reports one that has lost its man
 `a_rank_that_has_served_is_not_formatted_even_if_nothing_of_it_is_left` in `crates/sim/tests/sim/lost_history.rs`.
 
 **Cost.** A new rank lists the metadata pool once before it serves. Not measured.
+
+**Review.** Read for a false stop after a death at each step of formatting, and after a restore. None was found.

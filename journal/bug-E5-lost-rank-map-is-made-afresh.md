@@ -13,3 +13,5 @@ map must be restored.
 **Test.** `a_lost_rank_map_is_not_made_afresh` in `crates/sim/tests/sim/lost_history.rs`.
 
 **Cost.** One listing of an empty pool when a cluster is made.
+
+**Review.** The case `missing_rank_map` failed on this mend. It deletes whichever of the object's two files the disk lists first, and without one of them the map is not lost but older. That was [E19](bug-E19-older-rank-map-passes-for-the-latest.md).

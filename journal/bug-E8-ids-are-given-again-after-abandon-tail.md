@@ -16,3 +16,5 @@ and `an_abandoned_tail_is_remembered_until_a_record_follows_it` in `crates/datab
 The case now passes `--any-length`, and fails if the tail is not abandoned. Otherwise it would pass by the refusal of E7 alone.
 
 **Cost.** One byte in each frame. Blocks that sessions had reserved, or stored under lost ids, are never freed.
+
+**Review.** The changed case fails when the record that follows the loss is left out. The jumps fit the counters, even for a whole segment. The simulator's test needed its standby to lag by one append, which it did by luck. Now the test waits for such an append.

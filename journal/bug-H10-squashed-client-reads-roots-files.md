@@ -12,3 +12,5 @@ State: mended
 
 **Cost.** On a squashed mount, root's files of mode 0711 or 0622 give EACCES. A machine that may run a file can read it. A writer that may not read could not compact, and would lose its writes once a chunk was crowded, so a refusal at the `open` is safer.
 A job loses its working directory once root closes a directory above that. Each request without a token walks up to the root, which was not measured.
+
+**Review.** Two ways round it were found and mended: [H14](bug-H14-removed-tree-leaves-its-closed-directory.md) and [H15](bug-H15-listing-gives-tokens-without-search.md). On a squashed mount, hard links out of a closed directory and across ranks, a removed working directory, and work on rank 1 while rank 0 was down gave what they gave before. The test fails without the mend.
