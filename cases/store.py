@@ -539,13 +539,11 @@ def larger_table_takes_the_files_between_its_own(cluster, a, b):
 
 @case("E19")
 def older_rank_map_after_every_daemon_has_stopped(cluster, a, b):
-    """A rank is added. While all daemons are down, the rank map is replaced by a copy from before that. The monitors should say so, or the rank's files be there."""
+    """A rank is added. While all daemons are down, the rank map is replaced by a copy from before that. The rank's files should be there."""
     put_back = save_objects(cluster, "rank-map*")
     cluster.run("rank", "add").check_returncode()
     (a / "p").mkdir(), (a / "p/f").write_bytes(b"safe"), cluster.run("pin", "/p", 2).check_returncode(), sync(a / "p/f")
     [subprocess.run(["umount", path]) for path in cluster.mounts], time.sleep(1), stop_daemons(cluster), put_back()
-    if not start_daemons(cluster):
-        return True, "the cluster does not serve"
-    time.sleep(3)
-    health, (code, listing) = says(cluster), command(cluster, "fs", "ls", "/p")
-    return health != "healthy" or listing == "f", f"status: {health}; `ls /p`, which is on rank 2, exits with {code} and gives '{listing}'"
+    start_daemons(cluster), time.sleep(3)
+    health, (code, listing) = says(cluster), command(cluster, "fs", "ls", "/p", timeout=70)
+    return listing == "f", f"status: {health}; `ls /p`, which is on rank 2, exits with {code} and gives '{listing}'"

@@ -13,7 +13,7 @@ that a server remembers. So the cluster does not even stop. A second copy that i
 and a restore from a backup deletes it. If both objects go back together while every daemon is down, that is still not noticed.
 
 **Test.** `an_older_rank_map_undoes_no_change_of_ranks_and_no_revocation` in `crates/sim/tests/sim/lost_history.rs`, and the case
-`older_rank_map_after_every_daemon_has_stopped`.
+`older_rank_map_after_every_daemon_has_stopped`. That case used to pass on any warning at all, and now wants the file.
 
 **Cost.** One more read when a monitor starts, and a read and a write for each such change. Those wait while that object is out of
 reach, and takeovers wait behind them. Otherwise a takeover does not touch it. Not measured.
