@@ -100,6 +100,148 @@ def a_read_into_a_mapping_is_lost(cluster, a, b):
     return not lost, f"{lost} of {16 * MIB} bytes were lost"
 
 
+def mount_under(cluster, *wrapper):
+    """A third mount, whose process is started by that command."""
+    command, cluster.command = cluster.command, [*wrapper, *cluster.command]
+    try:
+        return cluster.mount("c")
+    finally:
+        cluster.command = command
+
+
+OWN_PROCESSES = ["unshare", "--pid", "--fork", "--kill-child"]
+
+
+def ring():
+    assert libc.syscall(206, ctypes.c_long(1), ctypes.byref(context := ctypes.c_ulong())) == 0
+    return context
+
+
+def read_by_ring(context, file, view, offset):
+    address, event, one = ctypes.addressof(ctypes.c_char.from_buffer(view)), (ctypes.c_int64 * 4)(), ctypes.c_long(1)
+    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, READ, 0, file, address, len(view), offset, 0, 0, 0))
+    assert libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1 and libc.syscall(208, context, one, one, event, None) == 1
+    return event[2]
+
+
+def read_plainly(file, view, offset):
+    return os.preadv(file, [view], offset)
+
+
+def read_into_output(other, output, open_input, read):
+    """Reads an input into the mapped output, which a neighbour maps again and again. `other` is a mount that does neither."""
+    (other / "input").write_bytes(b"i" * 8 * MIB), (other / "output").write_bytes(bytes(8 * MIB))
+
+    def map_again():
+        while True:
+            with open(output, "r+b") as file:
+                mmap.mmap(file.fileno(), 0).close()
+
+    neighbour = start(map_again)
+    with mmap.mmap(create(output), 0) as mapping, memoryview(mapping) as view:
+        source = open_input()
+        for at in range(0, 8 * MIB, 256 << 10):
+            assert read(source, view[at:at + (256 << 10)], at) == 256 << 10
+    neighbour.kill(), neighbour.join()
+    lost = (other / "output").read_bytes().count(0)
+    return not lost, f"{lost} of {8 * MIB} bytes were lost"
+
+
+@case("B21")
+def an_unseen_read_into_a_mapping_is_lost(cluster, a, b):
+    """The same on a mount in a container, which cannot see its callers."""
+    c = mount_under(cluster, *OWN_PROCESSES)
+    return read_into_output(b, c / "output", lambda: os.open(c / "input", os.O_RDONLY), read_plainly)
+
+
+@case("B21")
+def an_untraceable_read_into_a_mapping_is_lost(cluster, a, b):
+    """The same on a mount that may not trace its callers."""
+    c = mount_under(cluster, "setpriv", "--bounding-set", "-sys_ptrace")
+    return read_into_output(b, c / "output", lambda: os.open(c / "input", os.O_RDONLY), read_plainly)
+
+
+@case("B21")
+def an_asynchronous_read_into_a_mapping_is_lost(cluster, a, b):
+    """The same by io_submit."""
+    context = ring()
+    return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: read_by_ring(context, *call))
+
+
+@case("B21")
+def a_read_into_another_mounts_mapping_is_lost(cluster, a, b):
+    """The same with the input on one of a node's mounts, and the output on another."""
+    c = cluster.mount("c")
+    return read_into_output(b, a / "output", lambda: os.open(c / "input", os.O_RDONLY), read_plainly)
+
+
+@case("B21")
+@expected_to_fail
+def a_read_into_a_mapping_by_a_later_ring_is_lost(cluster, a, b):
+    """The same by io_submit, in a program that opens its input before it sets its ring up."""
+    def read(opened, view, offset):
+        return read_by_ring(opened[1], opened[0], view, offset)
+
+    return read_into_output(b, a / "output", lambda: (os.open(a / "input", os.O_RDONLY), ring()), read)
+
+
+@case("B22")
+def asynchronous_followers_of_an_empty_log_get_nothing(cluster, a, b):
+    """A program opens an empty log, sets a ring up, and opens another. Another node writes to both. The program must get that, with no stat or lock."""
+    (a / "0").touch(), (a / "1").touch()
+    first, context, second = os.open(a / "0", os.O_RDONLY), ring(), os.open(a / "1", os.O_RDONLY)
+    (b / "0").write_bytes(b"b" * 10), (b / "1").write_bytes(b"b" * 10)
+    at_once, end = read_by_ring(context, second, bytearray(100), 0), time.monotonic() + 30
+    while not (later := read_by_ring(context, first, bytearray(100), 0)) and time.monotonic() < end:
+        time.sleep(0.1)
+    return (later, at_once) == (10, 10), f"it got {later} and {at_once} of their 10 bytes"
+
+
+@case("B23")
+def unseen_truncations_are_refused(cluster, a, b):
+    """On a mount in a container, one process truncates a file, twice to each size, while another sets its mode. No truncation may fail."""
+    file = create(mount_under(cluster, *OWN_PROCESSES) / "f")
+
+    def set_modes():
+        while True:
+            os.fchmod(file, 0o644)
+
+    neighbour = start(set_modes)
+    refused = sum(fails(os.ftruncate, file, size) for size in range(1, 151) for _ in range(2))
+    neighbour.kill(), neighbour.join()
+    return not refused, f"{refused} of 300 truncations were refused"
+
+
+@case("B2")
+@expected_to_fail
+def dense_stores_at_one_moment_undo_each_other(cluster, a, b):
+    """Two nodes store to every other byte of a page, and write it back at the same moment. In 50 rounds no byte should be undone."""
+    (a / "f").write_bytes(bytes(4096))
+    for value in range(1, 51):
+        maps = [mmap.mmap(create(mount / "f"), 4096) for mount in (a, b)]
+        for node, mapping in enumerate(maps):
+            mapping[node::2] = bytes([value]) * 2048
+        threads = [threading.Thread(target=mapping.close) for mapping in maps]
+        [thread.start() for thread in threads], [thread.join() for thread in threads]
+        if undone := 4096 - (b / "f").read_bytes().count(value):
+            return False, f"{undone} bytes were undone in round {value}"
+    return True, "no byte was undone"
+
+
+@case("B24")
+@expected_to_fail
+def a_store_of_a_stale_pages_own_value_is_lost(cluster, a, b):
+    """One node has a flag mapped. Another sets it and syncs. With no lock or open, the first clears it and syncs. It should be clear."""
+    (a / "f").write_bytes(b"0")
+    with mmap.mmap(create(a / "f"), 1) as mapping:
+        assert mapping[:] == b"0"
+        os.pwrite(other := create(b / "f"), b"1", 0), os.fsync(other)
+        mapping[:] = b"0"
+        mapping.flush()
+    flag = (b / "f").read_bytes()
+    return flag == b"0", f"the flag is {flag}"
+
+
 @case("B8")
 @expected_to_fail
 def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
@@ -116,7 +258,6 @@ def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
 
 
 @case("B22")
-@expected_to_fail
 def an_asynchronous_follower_stops_at_the_old_end(cluster, a, b):
     """A program reads a log to its end by io_submit, and another node adds to it. Within 7 s the program should get that, with no stat or lock."""
     (a / "f").write_bytes(b"a" * 10)

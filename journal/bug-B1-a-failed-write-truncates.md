@@ -17,3 +17,7 @@ thread's last call on the file was that very `getxattr`.
 **Test.** The five cases of B1.
 
 **Cost.** One more trip out of the kernel for each truncation, `fallocate` and `chown`, and before Linux 6.6 for each write. Not measured.
+
+**Review.** Someone who did not write it ran fsx, `truncate`, `dd`, `cp --sparse`, `rsync --inplace`, `strip`, sqlite and a core dump on a `fuseblk` mount. No truncation was
+refused. Overlayfs does not take the mount as an upper layer, and io_uring was not tried. Callers that the mount cannot see were refused:
+[B23](bug-B23-unseen-truncations-are-refused.md).

@@ -15,3 +15,5 @@ ms, or for the next write, `fsync` or `close`.
 **Test.** The two cases of B12. The one with a bad address only guards the mend, and passed before it.
 
 **Cost.** A read of `/proc` for each such append. 5,000 appends of 4 KiB took 0.58 s before and 1.58 s after (medians of three, on an overloaded machine).
+
+**Review.** Someone who did not write it read it for ways to lose parts that were acknowledged, and found none. They ran its cases, and staged nothing new.

@@ -1,6 +1,6 @@
 # B2. One dirty mapped byte undoes other nodes' bytes in its page
 
-State: mended
+State: partly mended
 
 **How it showed.** A job stored one byte in a mapped header. Another node appended 50 bytes and synced them. They became zeros.
 
@@ -10,10 +10,14 @@ State: mended
 (`mount/src/kernel/originals.rs`). Beyond 256 MiB it has the kernel drop the oldest pages. A write-back with over 64 separate changes joins those that are within 1 KiB of
 each other, with what the file has between them just then.
 
-**What is left.** Another node's write into such a gap is still undone if it commits in the moment between that read and our commit. A store of the value that a stale
-page has already cannot be seen, and so does not replace another node's byte: a lock or an `open` renews the page first.
+**What is left.** Another node's write into such a gap is still undone if it commits in the moment between that read and our commit. Nodes that store to
+many interleaved places need a lock. The mend brought [B24](bug-B24-a-store-of-a-stale-value-is-lost.md) with it.
 
 **Test.** The cases of B2, of which the one with a model only guards the mend, and the unit tests beside the code.
+`dense_stores_at_one_moment_undo_each_other` is expected to fail.
 
 **Cost.** Up to 256 MiB for a mount, which is also all that the kernel may cache of files that are open for reading and writing. Such an `open` drops the file's pages. A
 dense write-back reads its range first. Filling 64 MiB through a mapping took 1.35 s before and 2.65 s after (medians of three, on an overloaded machine).
+
+**Review.** Someone who did not write it ran five kinds of fsx with mapped reads and writes, for 21,900 operations, and three writers of one sqlite database with `mmap` and a
+write-ahead log. Nothing differed. But two nodes that wrote interleaved bytes back at once lost one node's share in the first round, so the state is no longer `mended`.

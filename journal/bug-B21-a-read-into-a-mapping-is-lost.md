@@ -9,12 +9,18 @@ mapped output, while another process mapped that too. Whole pages stayed zeros.
 that belong to no file.
 
 **Mend.** If a reader's user has pages here that could be stored to, the mount looks in `/proc` for where the bytes will land. Those for a shared mapping of its own files
-it also writes itself, before it answers (`mount/src/ops/mappings.rs`).
+it also writes itself, before it answers (`mount/src/ops/mappings.rs`). Where that could not work, the opening goes through the cache as it used to: if the mount cannot
+trace the opener, if that has a ring for asynchronous calls, or if it has a writable shared mapping on another mount (`mount/src/process/reading.rs`).
 
-**What is left.** It cannot see that for an asynchronous read, for a thread that it could not trace, or for a mapping of another mount's file. Read into a buffer, and
-copy.
+**What is left.** The kernel fixes an opening's way at the `open`. So such a program can still lose a read if it opened its input before it made its ring or the other
+mount's mapping, inherited the descriptor, opened it with `O_DIRECT` or `O_APPEND`, or opened it while the file was open only for writing on that mount. Read into a buffer,
+and copy. B6's mend stays, since its zeros came to any follower of a log, and this needs all of the above.
 
-**Test.** The case of B21.
+**Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_ring_is_lost` is expected to fail.
 
 **Cost.** Such a read waits for a commit. Any read by a process with a shared mapping of this mount takes a look at `/proc`, and so does the first by any process of that
-user after a new page has been mapped. Not measured.
+user after a new page has been mapped. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. Not measured. Openings that go through the
+cache have B6 to B9 and B11 again.
+
+**Review.** Someone who did not write the first mend staged its three gaps. Each lost 90 to 320 KB of 8 MiB. The rule for openings is theirs. They found no way to hold a
+drop back: the pages are picked before the mount hears of the read.

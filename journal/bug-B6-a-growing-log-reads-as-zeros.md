@@ -11,7 +11,7 @@ logs. Older kernels could not map such an opening, and keep the cache. It brough
 [B22](bug-B22-asynchronous-followers-stop.md) with it.
 
 **What is left.** Mappings, `splice`, `sendfile` and `copy_file_range` use the cache whatever the mount says, and can still show these zeros while the size is changing.
-So can every read before Linux 6.6.
+So can every read before Linux 6.6, and those of the openings that B21 sends through the cache.
 
 **Test.** The three cases of B6. What is left has a case under B8.
 
@@ -21,3 +21,6 @@ So can every read before Linux 6.6.
 **Tried and failed.** Keeping the cache, and dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
 attributes that it has asked for, so followers saw the log grow only 2 to 13 times in a run. And B8 stayed, in 21 of 6,686 reads: the kernel ignores a short read if
 anything else has touched the inode meanwhile, and then only an error is not zeros.
+
+**Review.** Someone who did not write it ran fsx, `git clone`, `repack` and `fsck`, rsync, tar, and two linkers whose programs were run at once on the other mount. All were
+right. They narrowed the mend for B21's sake.

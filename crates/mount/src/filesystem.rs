@@ -10,7 +10,7 @@ use fuser::{
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
-use rankfs_proto::{Attr, Errno, Kind, Name, lock::LockFamily, ops::NewNode};
+use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answered, Fail},
@@ -176,9 +176,10 @@ impl fuser::Filesystem for Filesystem {
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
                reply: ReplyAttr) {
         let set = convert::set_attr(set, file.is_some());
-        if !self.0.kernel.use_look_for_capabilities(id, req.pid()) && set.size.is_some() && file.is_some() {
-            // Not a caller's truncation, but the kernel's after a write that failed.
-            return self.0.serve(req, reply, |_| ready(Err::<Attr, _>(Errno::Invalid)));
+        let (kernel, pid) = (&self.0.kernel, req.pid());
+        if !kernel.use_look_for_capabilities(id, pid) && file.is_some()
+            && let Some(size) = set.size && !kernel.may_have_lost_its_look(id, pid, size) {
+            return self.0.serve(req, reply, |call| call.refuse_truncation(id, size));
         }
         self.0.serve_checked(req, reply, Groups::to_set(&set), move |call| call.setattr(id, set));
     }

@@ -4,6 +4,7 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
+mod reading;
 mod transfers;
 
 use std::{
@@ -22,7 +23,10 @@ use rustix::{
 };
 use tokio::{sync::Semaphore, time::sleep};
 
-pub use self::transfers::{Mapping, Transfer, shared_mappings};
+pub use self::{
+    reading::{Reading, Readings},
+    transfers::{Mapping, Transfer, shared_mappings},
+};
 use crate::readers::spawn_blocking;
 
 /// The number of every thread that is in a namespace which the mount cannot see.

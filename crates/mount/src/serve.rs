@@ -29,7 +29,7 @@ use crate::{
     kernel::Kernel,
     kills::Kills,
     ops::{ListingShares, LockWaits, Mappers, OpenDirectory, OpenFile},
-    process,
+    process::{self, Readings},
     readers::Readers,
     sealed::Sealed,
 };
@@ -65,6 +65,7 @@ pub struct Shared {
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
     pub mappers: Mappers,
+    pub readings: Readings,
     pub sealed: Sealed,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
@@ -118,6 +119,7 @@ impl Shared {
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
             mappers: Mappers::default(),
+            readings: Readings::default(),
             sealed,
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),

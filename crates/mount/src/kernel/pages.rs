@@ -2,7 +2,8 @@
 //!
 //! It fills a file's last page up with zeros, takes a new size before it drops that page, and may ignore that a read
 //! was short. No order of our answers stops a `read` from showing those zeros. So from Linux 6.6 on, programs read and
-//! write round the cache, and it serves only mappings, `splice` and programs that are being run.
+//! write round the cache, and it serves only mappings, `splice`, programs that are being run, and those whose reads
+//! the mount [could not see](crate::process::Reading).
 
 use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
@@ -58,6 +59,10 @@ impl Kernel {
 
     pub fn has_readers(&self, id: INodeNo) -> bool {
         self.inodes.with(id, |known| known.pages.readers > 0)
+    }
+
+    pub fn is_open_only_to_write(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.pages.openings > known.pages.readers)
     }
 
     pub fn has_only_pages_of(&self, id: INodeNo, version: Version) -> bool {

@@ -41,6 +41,12 @@ impl Kernel {
         self.inodes.with(id, |known| known.truncations.take(pid, Note::HasLooked))
     }
 
+    /// Whether a truncation by descriptor that has no look is a caller's all the same. Threads that the mount cannot see use
+    /// up each other's looks, but the kernel only ever cuts a file to its own size.
+    pub fn may_have_lost_its_look(&self, id: INodeNo, pid: u32, size: u64) -> bool {
+        pid == UNSEEN && !self.possible_sizes(id).contains(&size)
+    }
+
     /// Once the `open` has returned. It may have failed before the look, and then the next one is for something else.
     pub fn end_open_that_truncates(&self, id: INodeNo, pid: u32) {
         self.inodes.with(id, |known| known.truncations.take(pid, Note::IsEmptying));

@@ -53,6 +53,17 @@ impl Call {
         Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
     }
 
+    /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, a caller whose
+    /// look was used up by another has what it asked for.
+    pub async fn refuse_truncation(self, id: INodeNo, size: u64) -> Result<Attr> {
+        let attr = self.mount.files.getattr(&self.caller, self.handle(id)?).await?;
+        if attr.core.size == size {
+            Ok(self.mount.kernel.answer_setattr(id, attr))
+        } else {
+            Err(Errno::Invalid)
+        }
+    }
+
     pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
         if let Some(node) = self.mount.kernel.sealed(id) {
             return self.access_sealed(&node, wanted);

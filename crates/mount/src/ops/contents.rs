@@ -15,9 +15,10 @@ use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFla
 use rankfs_client::file::{Access, File};
 use rankfs_proto::{Errno, Name};
 
-use super::{handover::Locking, writes::Writes};
+use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
     kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
+    process::Reading,
     serve::{Call, Result, Shared},
 };
 
@@ -63,10 +64,11 @@ pub struct OpenFile {
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
     pub(super) is_sealed: bool,
     pub(super) locking: Locking,
+    pub(super) following: Following,
 }
 
 impl OpenFile {
-    fn new(call: &Call, file: File, version: Version, flags: i32) -> OpenFile {
+    fn new(call: &Call, file: File, version: Version, flags: i32, is_direct: bool) -> OpenFile {
         let kernel = &call.mount.kernel;
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         OpenFile {
@@ -74,8 +76,7 @@ impl OpenFile {
             file,
             version,
             access,
-            // Older kernels could not map it, which only an appender can do without.
-            is_direct: flags & libc::O_APPEND != 0 || (kernel.maps_direct_files() && !access.execute),
+            is_direct,
             writes: Writes::new(flags).into(),
             has_appended: false.into(),
             is_emptying: false.into(),
@@ -83,6 +84,7 @@ impl OpenFile {
             program: None,
             is_sealed: false,
             locking: Locking::new(call, access),
+            following: Following::default(),
         }
     }
 
@@ -104,6 +106,10 @@ impl OpenFile {
         flags
     }
 
+    pub(super) fn reads_directly(&self) -> bool {
+        self.access.read && self.is_direct
+    }
+
     /// Whether it can have a mapping whose stores go to the file.
     pub(super) fn may_store(&self) -> bool {
         self.access.read && self.access.write
@@ -119,13 +125,32 @@ impl OpenFile {
 }
 
 impl Call {
+    /// Whether a new opening is to go round the page cache. `id` is None for a file that is being made.
+    async fn goes_round_cache(&self, id: Option<INodeNo>, flags: i32) -> bool {
+        let kernel = &self.mount.kernel;
+        if flags & libc::O_APPEND != 0 {
+            return true;
+        }
+        // Older kernels could not map it, which only an appender can do without.
+        if !kernel.maps_direct_files() || flags & FMODE_EXEC != 0 {
+            return false;
+        }
+        // Through the cache a file that grows can show zeros, but round it a read that we cannot see can be lost.
+        !Access::from_flags(flags).read
+            || flags & libc::O_DIRECT != 0
+            || id.is_some_and(|id| kernel.is_open_only_to_write(id))
+            || self.mount.reading(self.pid).await == Reading::Plain
+    }
+
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
         self.check_job()?;
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
+        let is_direct = self.goes_round_cache(None, flags).await;
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
             Ok((file, attr)) => {
-                let open = OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags);
+                let open =
+                    OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags, is_direct);
                 Ok((Found::new(dir, name, attr), open))
             }
             Err(errno) => Err(errno),
@@ -142,10 +167,11 @@ impl Call {
         if let Some(node) = self.mount.kernel.sealed(id) {
             let (file, version) =
                 (self.open_sealed(&node, access)?, Version { losses, file: node.attr.core.version });
-            return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, version, flags) });
+            return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, version, flags, false) });
         }
+        let is_direct = self.goes_round_cache(Some(id), flags).await;
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags);
+        let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;
@@ -174,6 +200,9 @@ impl Call {
         } else {
             let bytes = self.read_file(open.id, &open.file, offset, length).await?;
             self.store_if_read_into_mappings(offset, &bytes).await?;
+            if (1..length as usize).contains(&bytes.len()) {
+                self.note_read_to_the_end(&open).await;
+            }
             Ok(bytes)
         }
     }

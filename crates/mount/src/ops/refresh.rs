@@ -1,14 +1,89 @@
 //! Renewing what the kernel has of a file, so that whoever opens or locks it reads what other clients wrote.
 
-use rankfs_proto::{Core, Handle};
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rankfs_proto::{Caller, Core, Handle};
+use rustc_hash::FxHashSet;
 
 use super::OpenFile;
 use crate::{
     kernel::Version,
-    serve::{Call, Result},
+    process::{Reading, UNSEEN},
+    serve::{Call, Result, Shared},
 };
 
+const FOLLOW_SIZES_EVERY: Duration = Duration::from_secs(1);
+
+/// An asynchronous read round the cache ends at the kernel's size, with no request. So for an opening that may be read in
+/// that way, the mount keeps that size fresh.
+#[derive(Default)]
+pub(super) struct Following {
+    is_needed: AtomicBool,
+    is_asking: AtomicBool,
+}
+
+impl Shared {
+    pub(super) async fn reading(&self, pid: u32) -> Reading {
+        self.readings.of(pid, self.kernel.device()).await
+    }
+
+    /// Each program and each file has its own task, since either may wait for a rank that is down.
+    pub async fn follow_sizes(mount: Weak<Shared>) {
+        let looked_at = Arc::new(Mutex::new(FxHashSet::default()));
+        loop {
+            tokio::time::sleep(FOLLOW_SIZES_EVERY).await;
+            let Some(mount) = mount.upgrade() else { return };
+            let (followed, mut others): (Vec<_>, Vec<_>) =
+                (mount.open_files.filter(OpenFile::reads_directly))
+                    .into_iter()
+                    .partition(|open| open.following.is_needed.load(Relaxed));
+            for open in followed.into_iter().filter(|open| !open.following.is_asking.swap(true, Relaxed)) {
+                tokio::spawn(mount.clone().follow_size(open));
+            }
+            others.sort_unstable_by_key(|open| open.locking.opener_thread);
+            for openings in
+                others.chunk_by(|one, next| one.locking.opener_thread == next.locking.opener_thread)
+            {
+                let pid = openings[0].locking.opener_thread;
+                if looked_at.lock().insert(pid) {
+                    let (mount, looked_at) = (mount.clone(), looked_at.clone());
+                    let openings: Vec<_> = openings.iter().map(Arc::downgrade).collect();
+                    tokio::spawn(async move {
+                        if mount.reading(pid).await == Reading::Asynchronous {
+                            let still_open = openings.iter().filter_map(Weak::upgrade);
+                            still_open.for_each(|open| open.following.is_needed.store(true, Relaxed));
+                        }
+                        looked_at.lock().remove(&pid);
+                    });
+                }
+            }
+        }
+    }
+
+    async fn follow_size(self: Arc<Self>, open: Arc<OpenFile>) {
+        let call = Call { mount: self, caller: Caller::root(), pid: UNSEEN };
+        if let Ok(core) = call.mount.client.core(&call.caller, open.file.handle()).await {
+            call.refresh_size(&open, core).await;
+        }
+        open.following.is_asking.store(false, Relaxed);
+    }
+}
+
 impl Call {
+    /// The reader may be another than the opener, and may have its ring only while it reads.
+    pub(super) async fn note_read_to_the_end(&self, open: &OpenFile) {
+        if self.mount.reading(self.pid).await == Reading::Asynchronous {
+            open.following.is_needed.store(true, Relaxed);
+        }
+    }
+
     /// For a lock.
     pub(super) async fn refresh(&self, open: &OpenFile) -> Result<()> {
         let kernel = &self.mount.kernel;

@@ -100,7 +100,7 @@ fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
     words.as_chunks().0.iter().map(|&[start, length]| Some(start..start.checked_add(length)?)).collect()
 }
 
-fn parse_mapping(line: &str) -> Option<Mapping> {
+pub(super) fn parse_mapping(line: &str) -> Option<Mapping> {
     let mut words = line.split_whitespace();
     let (start, end) = words.next()?.split_once('-')?;
     let rights = words.next().filter(|rights| rights.ends_with('s'))?;

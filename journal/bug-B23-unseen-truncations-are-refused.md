@@ -1,0 +1,17 @@
+# B23. A mount that cannot see its callers refuses their truncations
+
+State: mended
+
+**How it showed.** It came with the mend of [B1](bug-B1-a-failed-write-truncates.md). On a mount with its own PID namespace, one process truncated a file while another set
+its mode. Of 300 calls of `ftruncate`, 244 failed with EINVAL.
+
+**Cause.** All such callers have one number, so another's change used up the look that marks a truncation as a caller's.
+
+**Mend.** The kernel only ever cuts a file to its own size, so an unseen caller's truncation to any other needs no look. One to the size that the file has succeeds and
+changes nothing (`mount/src/kernel/truncations.rs`).
+
+**What is left.** An unseen caller is still refused if it loses its look in that way and asks for the kernel's size just when that is out of date. It can try again.
+
+**Test.** The case of B23.
+
+**Cost.** None.
