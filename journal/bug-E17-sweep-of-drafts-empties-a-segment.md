@@ -12,3 +12,5 @@ remove the draft and was stopped too. Both went on, and the removal emptied what
 **Test.** The case `sweep_of_drafts_empties_a_live_segment`, which stops both processes at those calls.
 
 **Cost.** None.
+
+**Review.** The case fails on the program from before the mend. Where the disk is very slow it cannot set its stage in time.
