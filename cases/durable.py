@@ -1,5 +1,5 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
-import ctypes, fcntl, signal, threading
+import ctypes, fcntl, signal, threading, types
 
 from rig import *
 
@@ -437,3 +437,46 @@ def mount_without_loop_devices(cluster):
 @expected_to_fail
 def umount_without_a_loop_device_does_not_wait(cluster, a, b):
     return umount_returns_before_anything_is_safe(cluster, mount_without_loop_devices(cluster), b)
+
+
+@case("A35")
+def down_is_silent_about_a_loss(cluster, a, b):
+    """An eviction loses a closed file of the mount that `up` has made, and nobody syncs. `rankfs down` must stop everything, and say so."""
+    start_again(cluster, "--mount", node := cluster.folder / "node")
+    pid = int((cluster.folder / "cluster/run/mount0.pid").read_text().split()[0])
+    cluster.mounts[node] = types.SimpleNamespace(pid=pid, send_signal=lambda number: os.kill(pid, number))
+    try:
+        earn_early_replies(node)
+        lose_early_replies(cluster, node, lambda: (node / "result").write_text("data"))
+    finally:
+        del cluster.mounts[node]
+    assert read(b / "result") != b"data", "nothing was lost"
+    down = cluster.run("down")
+    return down.returncode != 0 and "were lost" in down.stderr and not node.is_mount(), f"`down` ended with {down.returncode} and said {down.stderr!r}"
+
+
+@case("A36")
+@expected_to_fail
+def waiting_sync_of_a_directory_holds_up_its_neighbours(cluster, a, b):
+    """The journal of rank 1 stalls with a job's new directory in it, and that job syncs a directory on rank 0. Another job must still be able to make a file there."""
+    (a / "one").mkdir(), (a / "shared").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
+    mend = jam(cluster, 1)
+    user = subprocess.Popen(["sh", "-ec", "mkdir one/made; sync shared"], cwd=a, process_group=0)
+    time.sleep(2)
+    bystander = shell("echo data > shared/other", a)
+    mend(), user.wait(60)
+    return bystander == 0, f"the bystander ended with {bystander}"
+
+
+@case("A37")
+@expected_to_fail
+def waiting_umount_cannot_be_killed(cluster, a, b):
+    """While the journal stalls, `umount` waits for a closed file. It should end when it is killed."""
+    earn_early_replies(a)
+    mend = jam(cluster, 0)
+    (a / "result").write_text("data")
+    unmount = subprocess.Popen(["umount", a])
+    time.sleep(3), unmount.kill()
+    said = outcome(unmount.wait, within=5)
+    mend(), unmount.wait(60)
+    return said == "ok", f"the killed umount {'ended' if said == 'ok' else 'stayed'}"

@@ -16,3 +16,5 @@ and a job that never used a dead rank does not wait for it.
 The commands of an interactive shell are separate jobs.
 
 **Tried and failed.** Rejected on paper: waiting for every rank, or for all of a user's changes, lets a dead rank stop jobs that never used it. Going by process leaves a script's `sync` blind.
+
+**Review.** The original cases pass, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. A job that waits in a directory's sync now holds up its neighbours: that is [A36](bug-A36-waiting-sync-holds-its-directory.md). From reading only: a commit that carries two jobs' writes to one file counts as the first one's, so the other's sync of a *different* file need not wait for it.

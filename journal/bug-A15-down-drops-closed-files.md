@@ -11,3 +11,5 @@ State: mended
 **Test.** `down_fails_rather_than_drop_changes`, in `mount/unmounts.rs`.
 
 **Cost.** `down` can fail where it used to succeed.
+
+**Review.** The original case passes. `down` still exited 0 after an eviction had lost a file: that is [A35](bug-A35-down-is-silent-about-a-loss.md).

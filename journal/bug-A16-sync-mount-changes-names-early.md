@@ -11,3 +11,5 @@ State: mended
 **Test.** The cases `sync_mount_changes_names_early` and `fallocate_under_o_sync_waits`.
 
 **Cost.** A write to the journal for each change on such a mount; not measured.
+
+**Review.** The original case passes, and reading found nothing.

@@ -14,3 +14,5 @@ State: partly mended
 **Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`. `syncfs_without_a_loop_device_saves_nothing`, in `cases/`, is expected to fail.
 
 **Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS.
+
+**Review.** The original case passes. With every daemon dead, `syncfs` of an idle mount does not wait.

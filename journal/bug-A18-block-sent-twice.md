@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_block_that_the_stores_own_library_has_sent_twice_is_stored` in `blocks`, and the case `block_resent_by_librados_fails_the_write`.
 
 **Cost.** One read of the block, only then.
+
+**Review.** Its test in `blocks` was seen to fail with the mend taken out.

@@ -14,3 +14,5 @@ has covered, and `breaches::forgotten_writes` shows that it notices the old beha
 
 **Cost.** A failed `close` does not count as hearing, since nothing says that anybody looked. So a program that did look may be told twice, and cannot rename that file for a minute unless it syncs or empties it.
 Beyond 262,144 records, inodes share 4,096 more. A shared record refuses nothing, and goes a minute after any of its inodes has heard it.
+
+**Review.** The original cases pass, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. From reading only: the refusal ends a minute after it is first given, and a program that copies when a rename fails, as Python's `shutil.move` does, still publishes the short file. Only a sync is sure. Emptying the file on another mount does not clear the record.

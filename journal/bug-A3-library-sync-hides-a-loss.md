@@ -11,3 +11,5 @@ State: mended
 **Test.** `lost_writes_are_told_to_a_later_opening_and_to_a_later_sync_of_everything` in the simulator, and the case `library_sync_hides_a_loss`.
 
 **Cost.** None.
+
+**Review.** The original case passes, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out.

@@ -6,8 +6,10 @@ State: mended
 
 **Cause.** Dropping the condition was all that kept a busy file from starving a writer.
 
-**Mend.** A change always names its version. Instead, once the rank has refused one session four times in a row, it keeps the file's other writers waiting for that session's next try, for 200 ms at most (`rank/src/rank/overtaken.rs`).
+**Mend.** A change always names its version. Instead, once the rank has refused one session four times in a row, it keeps the file's other writers waiting for that session's next try, for 200 ms at first (`rank/src/rank/overtaken.rs`).
 
 **Test.** `a_change_names_its_version_however_often_it_is_overtaken` in `client/tests/machine/contents.rs`, and `sim/tests/sim/overtaken.rs`.
 
-**Cost.** Those waits; not measured. A client that needs over 200 ms for two trips to its rank can still be starved, and so can a commit whose blocks were reserved at another rank than the file's.
+**Cost.** Those waits; not measured. A client that needs over 6.4 s for two trips to its rank can still be starved, and so can a commit whose blocks were reserved at another rank than the file's.
+
+**Review.** A slow client did starve: that is [A38](bug-A38-slow-writer-starves.md), which makes the turn grow.

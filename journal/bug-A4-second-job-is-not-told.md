@@ -12,3 +12,5 @@ The minute remains, for jobs that cannot be told apart.
 **Test.** `each_job_and_each_user_hears_of_its_own_loss_however_late` and `a_descriptor_that_was_open_hears_of_a_loss_whoever_else_has` in `client/tests/machine/syncs.rs`, and the case `second_jobs_fsync_hides_a_lost_file`.
 
 **Cost.** Three records where there was one. Every 2 s a mount drops those of jobs that have ended, since their numbers come round again.
+
+**Review.** The original case passes, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out.

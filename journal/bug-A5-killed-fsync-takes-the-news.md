@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_sync_whose_caller_has_gone_takes_no_news_with_it` in `client/tests/machine/syncs.rs`, and the case `killed_fsync_takes_the_news_of_a_loss`.
 
 **Cost.** One read of `/proc` for each sync that fails.
+
+**Review.** The original case passes, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_lost_rename_is_told_to_its_file_and_keeps_that_from_being_overwritten` in `client/tests/machine/syncs.rs`, and the case `lost_rename_is_not_told_to_its_file`.
 
 **Cost.** A look in the cache for each name that is removed or moved; not measured.
+
+**Review.** The original case passes, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out.

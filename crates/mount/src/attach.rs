@@ -6,17 +6,22 @@
 
 use std::{
     ffi::CString,
-    fs::File,
+    fs::{self, File},
     io,
     os::{
-        fd::{AsRawFd, IntoRawFd, OwnedFd},
-        unix::ffi::OsStrExt,
+        fd::{AsRawFd, FromRawFd, IntoRawFd, OwnedFd},
+        unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::Path,
+    ptr::null,
+    thread,
 };
 
 use fuser::{Config, MountOption, Session, SessionACL};
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{CWD, FileType, MemfdFlags, Mode, OFlags, memfd_create, mknodat},
+    process::{chroot, fchdir},
+};
 
 use crate::{filesystem::Filesystem, table};
 
@@ -24,6 +29,9 @@ use crate::{filesystem::Filesystem, table};
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4c82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4c0a;
 const LO_FLAGS_AUTOCLEAR: u32 = 4;
+/// From its `mount.h`.
+const CLOSE_ON_EXEC: libc::c_long = 1;
+const FSCONFIG_CMD_CREATE: libc::c_long = 6;
 /// Others may take a free loop device first.
 const TRIES: usize = 1000;
 
@@ -52,9 +60,8 @@ pub fn attach(filesystem: Filesystem, path: &Path, config: Config) -> io::Result
 }
 
 /// Returns the connection to the kernel.
-#[allow(unsafe_code, reason = "a call of the C library")]
 fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
-    let (device, _open_until_mounted) = empty_loop_device()?;
+    let (device, open_until_mounted) = empty_loop_device()?;
     // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
     // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
     _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
@@ -65,10 +72,11 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
     if config.acl != SessionACL::Owner {
         words += ",allow_other";
     }
-    let mut flags = libc::MS_NODEV | libc::MS_NOSUID;
+    let (mut flags, mut source) = (libc::MS_NODEV | libc::MS_NOSUID, "");
     for option in &config.mount_options {
         match option {
             MountOption::DefaultPermissions => words += ",default_permissions",
+            MountOption::FSName(name) => source = name,
             MountOption::Dev => flags &= !libc::MS_NODEV,
             MountOption::Suid => flags &= !libc::MS_NOSUID,
             MountOption::NoExec => flags |= libc::MS_NOEXEC,
@@ -76,13 +84,52 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
             _ => {}
         }
     }
+    let number = open_until_mounted.metadata()?.rdev();
+    let under_its_name = || {
+        let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        enter_a_root_with(Path::new(source), number)?;
+        fchdir(place)?;
+        mount(source, Path::new("."), flags, &words)
+    };
+    // The table of mounts shows the path by which the device was found. `mount -a` and others look for the cluster's folder
+    // there, so that path is made to lead to the device, for one thread.
+    let named =
+        thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, under_its_name).map(|it| it.join()));
+    if !matches!(named, Ok(Ok(Ok(())))) {
+        mount(&device, path, flags, &words)?;
+    }
+    Ok(connection.into())
+}
+
+#[allow(unsafe_code, reason = "a call of the C library")]
+fn mount(device: &str, path: &Path, flags: libc::c_ulong, words: &str) -> io::Result<()> {
     let (device, path, words) =
         (CString::new(device)?, CString::new(path.as_os_str().as_bytes())?, CString::new(words)?);
     // SAFETY: each pointer is to a string that outlives the call.
     checked(unsafe {
         libc::mount(device.as_ptr(), path.as_ptr(), c"fuseblk.rankfs".as_ptr(), flags, words.as_ptr().cast())
-    })?;
-    Ok(connection.into())
+    })
+    .map(drop)
+}
+
+/// Gives this thread a root directory of its own, which holds only that block device, and goes when the thread does.
+#[allow(unsafe_code, reason = "calls of the C library")]
+fn enter_a_root_with(path: &Path, device: u64) -> io::Result<()> {
+    // SAFETY: each result is a new descriptor, or is checked and dropped. The kernel only reads the one string, and the
+    // thread goes on sharing its descriptors with the others.
+    let root = unsafe {
+        let own = |result| checked(result as libc::c_int).map(|number| OwnedFd::from_raw_fd(number));
+        let tmpfs = own(libc::syscall(libc::SYS_fsopen, c"tmpfs".as_ptr(), CLOSE_ON_EXEC))?;
+        let (number, nothing) = (tmpfs.as_raw_fd(), null::<u8>());
+        checked(libc::syscall(libc::SYS_fsconfig, number, FSCONFIG_CMD_CREATE, nothing, nothing, 0)
+            as libc::c_int)?;
+        checked(libc::unshare(libc::CLONE_FS))?;
+        own(libc::syscall(libc::SYS_fsmount, number, CLOSE_ON_EXEC, 0))?
+    };
+    fchdir(root)?;
+    chroot(".")?;
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    Ok(mknodat(CWD, path, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device)?)
 }
 
 /// Its path. The kernel frees it once it is neither open nor mounted, however this process ends.

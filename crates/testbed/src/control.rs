@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 
 use super::{LocalCluster, MONITORS, Signal, free_address, server_name, start_ceph};
@@ -89,12 +89,14 @@ impl LocalCluster {
 
     /// Unmounts, and stops everything. The monitors go first, so that no holder waits for a successor.
     pub async fn stop(&self) -> Result<()> {
-        self.unmount_all().await?;
+        let errors = self.unmount_all().await?;
         join_all(MONITORS.map(|name| self.kill(name))).await;
         let servers = self.servers();
         _ = tokio::time::timeout(STOP_PATIENCE, join_all(servers.iter().map(|name| self.terminate(name))))
             .await;
         self.kill_all().await;
-        self.ceph().map_or(Ok(()), |ceph| ceph.stop())
+        self.ceph().map_or(Ok(()), |ceph| ceph.stop())?;
+        ensure!(errors.is_empty(), "all has stopped, but on {}", errors.join(", and on "));
+        Ok(())
     }
 }

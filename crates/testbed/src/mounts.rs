@@ -56,10 +56,12 @@ impl LocalCluster {
     }
 
     /// Waits for each mount to make its last changes safe. It fails if a mount is in use, or if that takes too long.
-    pub async fn unmount_all(&self) -> Result<()> {
-        let mounts = self.layout.lock().mounts.clone();
+    /// Returns the errors with which any have ended, as one does that has lost changes.
+    pub async fn unmount_all(&self) -> Result<Vec<String>> {
+        let (mounts, mut errors) = (self.layout.lock().mounts.clone(), Vec::new());
         for (name, path) in mounts {
             let node = self.node(&name);
+            let logged = node.log_length();
             let ending = async {
                 match node.pid() {
                     _ if !is_mounted(&path) => {}
@@ -78,9 +80,10 @@ impl LocalCluster {
                     path.display()
                 ),
             }
+            errors.extend(node.error_since(logged).map(|error| format!("{}: {error}", path.display())));
             self.forget_mount(&path)?;
         }
-        Ok(())
+        Ok(errors)
     }
 
     pub(super) fn abandon_mounts(&self) {

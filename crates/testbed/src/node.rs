@@ -73,6 +73,17 @@ impl Node<'_> {
         }
     }
 
+    pub fn log_length(&self) -> usize {
+        fs::metadata(self.log()).map_or(0, |log| log.len() as usize)
+    }
+
+    /// The error with which it has exited, if that was after its log had this length. Only its parent gets its status.
+    pub fn error_since(&self, length: usize) -> Option<String> {
+        let log = fs::read(self.log()).ok()?;
+        let log = String::from_utf8_lossy(log.get(length..)?);
+        log.lines().rev().find_map(|line| line.strip_prefix("rankfs: ")).map(str::to_owned)
+    }
+
     /// Says that the process has exited, with its last words.
     pub fn obituary(&self) -> anyhow::Error {
         let log = fs::read(self.log()).unwrap_or_default();

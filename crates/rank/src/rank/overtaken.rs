@@ -22,6 +22,8 @@ use crate::{
 const REFUSALS_FOR_A_TURN: u32 = 4;
 /// How long others wait for a try that may never come, once its client can have heard of the refusal.
 const TURN: Duration = Duration::from_millis(200);
+/// A client may be slower than that, so each further refusal doubles its turn, this many times at most.
+const MAX_DOUBLINGS: u32 = 5;
 /// Long enough for another try behind a slow store.
 const REMEMBERED_FOR: Duration = Duration::from_secs(20);
 const MAX_FILES: usize = 4096;
@@ -35,6 +37,12 @@ struct Loser {
     refusals: u32,
     /// The record of the last refusal, and the last time at which that was not known to be durable.
     refused: (Seq, Instant),
+}
+
+impl Loser {
+    fn turn_ends(&self) -> Instant {
+        self.refused.1 + TURN * (1 << self.refusals.saturating_sub(REFUSALS_FOR_A_TURN).min(MAX_DOUBLINGS))
+    }
 }
 
 impl Overtaken {
@@ -54,7 +62,7 @@ impl Overtaken {
             return;
         }
         if self.0.len() >= MAX_FILES {
-            self.0.retain(|_, loser| now < loser.refused.1 + TURN);
+            self.0.retain(|_, loser| now < loser.turn_ends());
         }
         let first = Loser { session, refusals: 1, refused: (seq, now) };
         match self.0.get_mut(&file) {
@@ -76,7 +84,7 @@ impl Overtaken {
         if loser.refused.0 > cx.db.durable() {
             loser.refused.1 = cx.now.instant;
         }
-        let (until, wait) = (loser.refused.1 + TURN, Wait::Unlock(Resource::core(file)));
+        let (until, wait) = (loser.turn_ends(), Wait::Unlock(Resource::core(file)));
         if loser.session == session || loser.refusals < REFUSALS_FOR_A_TURN || cx.now.instant >= until {
             return Ok(());
         }

@@ -349,6 +349,9 @@ impl Clients {
         match (&call.action, call.failed()) {
             (Action::Sync, true) => cluster.hear(id, caller, None),
             (Action::Fsync, true) => {
+                if cluster.map().ranks.len() == 1 {
+                    self.record.failures_at_the_only_rank.push(call.ended);
+                }
                 self.client(id)
                     .input(cluster, id, |contents, machine, _| contents.hear(machine, opening, &caller));
                 cluster.history.note_hearing(cluster.now(), id, caller, Some(file));

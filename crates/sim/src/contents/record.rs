@@ -92,6 +92,8 @@ pub struct Record {
     pub lost_replies: Vec<LostReply>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
     pub settlings: BTreeMap<(ClientId, Ino), Vec<Tick>>,
+    /// The ticks at which an `fsync` failed while there was only one rank.
+    pub failures_at_the_only_rank: Vec<Tick>,
     ticks: Tick,
 }
 
@@ -173,9 +175,12 @@ impl Record {
             // Syncs of the file itself go on failing for a minute.
             let told = syncs.iter().find(|sync| is_of_file(sync) && sync.1.job == lost.job);
             let is_recent = told.is_none_or(|(told, _)| fsync.time < told.ended_at + A_SLOW_MINUTE);
-            // Whoever syncs first on its rank hears too, and the record does not say where files are.
-            let is_first =
-                !syncs.iter().any(|sync| is_own(sync) && sync.0.action == Action::Sync || is_of_file(sync));
+            // Whoever syncs first on its rank hears too. With several ranks, the record does not say where files are.
+            let is_first = !syncs.iter().any(|sync| {
+                is_own(sync) && sync.0.action == Action::Sync
+                    || is_of_file(sync)
+                    || self.failures_at_the_only_rank.contains(&sync.0.ended)
+            });
             (lost.ino == opening.ino && is_recent)
                 || (lost.job == opening.job && !syncs.iter().any(is_own))
                 || is_first

@@ -35,3 +35,25 @@ fn others_wait_for_a_writer_that_keeps_being_refused_but_not_for_long() {
         assert!(cluster.history.records[waiting].is_finished());
     }
 }
+
+#[test]
+fn a_writer_that_takes_a_second_for_each_try_gets_through() {
+    let mut cluster = Cluster::start(Shape::new(1, 0), 0, Trace::OFF);
+    let [slow, other] = [(); 2].map(|()| cluster.add_client(0));
+    let node = cluster.by(other).make(Handle::ROOT, "log", Kind::File);
+    let resize = |size, if_version| Change::SetAttr {
+        node,
+        set: SetAttr { size: Some(size), if_version, ..SetAttr::default() },
+    };
+    let Outcome::Node(mut seen) = cluster.by(other).change(resize(1, None)) else { panic!() };
+    let gets_through = (2..12).any(|size| {
+        let rival = cluster.submit(other, change(resize(size, None)));
+        cluster.run_for(seconds(1));
+        let outcome = cluster.by(slow).change(resize(0, Some(seen.core.version)));
+        if let Some(Outcome::Node(attr)) = cluster.history.records[rival].outcome() {
+            seen = attr;
+        }
+        matches!(outcome, Outcome::Node(_))
+    });
+    assert!(gets_through, "it was overtaken every time");
+}

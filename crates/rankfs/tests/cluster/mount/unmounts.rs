@@ -47,6 +47,18 @@ fn a_mount_that_is_the_last_in_its_namespace_can_be_killed() {
     eventually("it has gone", || mount.try_wait().unwrap().is_some());
 }
 
+/// `mount -a` goes by the source in the table of mounts, and would fail if it tried again.
+#[test]
+fn a_line_of_fstab_is_known_to_be_mounted() {
+    enter_a_mount_namespace();
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        echo "$RANKFS_CLUSTER $PWD/a rankfs _netdev 0 0" > fstab
+        [[ $(findmnt --noheadings --output FSTYPE "$PWD/a") == fuseblk.rankfs ]]
+        mount --all --verbose --fstab fstab | grep 'already mounted'
+    "#);
+}
+
 /// For this thread and all that it starts. The kernel ends a mount only with its last copy, so no other test may copy ours.
 #[allow(unsafe_code, reason = "a call of the C library")]
 fn enter_a_mount_namespace() {
