@@ -325,7 +325,6 @@ def own_ranges_are_in_the_way(cluster, a, b):
 
 
 @case("C25")
-@expected_to_fail
 def sealed_mount_ignores_others_flocks(cluster, a, b):
     """A file of a sealed tree is locked through an ordinary mount. The tree's own mount must not grant the same exclusive lock."""
     (a / "env").mkdir(), (a / "env/lock").touch(), cluster.run("seal", "/env").check_returncode()

@@ -205,7 +205,6 @@ def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
 
 
 @case("C14")
-@expected_to_fail
 def directory_lock_fails_on_its_own_mount(cluster, a, b):
     """A job holds flock on a directory, which is promised to exclude processes on the same mount. Another node moves a directory above it.
     A second job on the first mount must still be refused."""

@@ -13,3 +13,5 @@ State: mended
 **Cost.** One more change, which can be answered early, for each opening that writes into an existing file. It makes other clients drop their cached pages a little sooner, and costs each of their pending commits two more trips. Inodes have a new field. Speed was not measured.
 
 **What is left.** A rerun that writes through a descriptor which it had before the first job was killed, and is killed too, has nothing to order it. That would take a trip for every write.
+
+**Review.** Twelve writers on four mounts opened, wrote and closed one file without a pause, to starve a fifth mount's commits. The slowest of its twenty took 0.34 s. The judge's change only adds to what it demands.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** Such a job cannot write its log either, if that is on the same mount.
 
 **What is left.** Only the locked file itself is guarded by its rank. A job whose mount has yet to hear of the eviction can still change files on other ranks, and a program that uses the C library can change any other file. Both are told when they unlock.
+
+**Review.** Stores through a mapping were not refused: [A42](bug-A42-stores-under-a-lost-lock-land.md). From reading, neither are the changes of a daemon that has inherited the lock and outlived its taker. And a stranger's are refused, if it gets the process number of a taker that has exited.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_job_that_has_lost_its_lock_changes_nothing_and_is_told_when_it_unlocks`, and the case `evicted_job_reads_old_bytes_under_its_lock`.
 
 **Cost.** A program that has such a file mapped gets SIGBUS, where it read old bytes.
+
+**Review.** Since `read` goes round the cache, that test and that case no longer need this mend. `a_mapping_shows_no_old_page_under_a_lost_lock` does.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `an_unlock_passes_on_stores_through_a_mapping`, `an_exec_that_closes_a_locked_file_does_not_wait_for_itself`, and the case `unlock_leaves_mapped_pages_behind`.
 
 **Cost.** A mapped file that is open for writing is read again after each of its job's unlocks. Not measured.
+
+**Review.** A child's mapping of an inherited descriptor was missed: [A41](bug-A41-unlock-misses-a-childs-mapping.md).

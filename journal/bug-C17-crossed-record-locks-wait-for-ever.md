@@ -13,3 +13,5 @@ State: partly mended
 **Cost.** Not measured.
 
 **What is left.** A circle through several mounts is not found, which POSIX allows.
+
+**Review.** The scene of that test hangs on the program from before the mend. From reading, a circle through a waiting `F_OFD_SETLKW` gives another caller EDEADLK, where Linux lets it wait.

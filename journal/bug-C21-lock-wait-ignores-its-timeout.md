@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_dead_rank_holds_up_no_lock_of_a_job_that_never_used_it_and_a_signal_ends_a_wait_for_one_there`, and the case `lock_wait_ignores_its_timeout_while_its_rank_is_down`.
 
 **Cost.** None. A call that gives up a lock, or makes an exclusive one shared, still waits for the rank.
+
+**Review.** From reading: if every answer takes over 200 ms, a caller whose timer keeps firing gives up each request in turn, and so does not get even a free lock. That was not staged.

@@ -78,10 +78,12 @@ impl fuser::Filesystem for Filesystem {
         }
         self.0.kernel.note_capabilities(config.capabilities());
         config.remove_capabilities(BACKGROUND_READS);
-        if self.0.sealed.kernel_decides || self.0.client.snapshot().is_some() {
-            // On a tree's own mount we hear of no openings, so we could not end their locks, and a snapshot can
-            // store none. The kernel keeps them, for this machine.
+        // The kernel keeps these, for this machine. A snapshot can store no locks. A sealed file's record locks are all
+        // shared, since nobody can open it for writing.
+        if self.0.client.snapshot().is_some() {
             config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        } else if self.0.sealed.kernel_decides {
+            config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS);
         }
         _ = config.set_max_write(MAX_WRITE_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
@@ -222,19 +224,15 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.kernel.note_no_rename(req.pid());
-        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
-    fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             owner: Option<LockOwner>, reply: ReplyData) {
         // Only a read that goes round the cache names its owner.
         let fills_cache = owner.is_none();
         let runtime = self.0.runtime_for(length);
-        match file {
-            NO_OPENING => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read_unopened(id, offset, length)),
-            _ => self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, fills_cache)),
-        }
+        self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, fills_cache));
     }
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
@@ -318,7 +316,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.fsyncdir(id, dir));
     }
 
-    fn releasedir(&self, req: &Request, _: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| async move { _ = call.mount.open_directories.remove(dir); Ok(()) });
+    fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.0.serve(req, reply, |call| call.releasedir(id, dir));
     }
 }

@@ -38,6 +38,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A wait is given up in the middle of a request only after this long, since a lock that is free should be had.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(200);
+/// How long a request waits for an opening that has ended to give up a lock that is in its way.
+const ENDING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Those whose writes a lock may guard.
 pub trait Job: Clone + Send + Sync + 'static {
@@ -75,6 +77,8 @@ struct Table {
     owners_turns: FxHashMap<(LockFamily, u64), Weak<Turn>>,
     /// The locks that callers are waiting for, and since when.
     waits: Vec<Weak<(FileLock, Instant)>>,
+    /// The openings that have ended, and have yet to give up their locks.
+    endings: Vec<Weak<u64>>,
 }
 
 /// An opening's part in locking.
@@ -125,6 +129,11 @@ impl File {
             // The lock goes whatever became of the writes, but its holder must not think that it has passed them on.
             self.unlock(job, Selection::Range(lock)).await?;
             return self.flush().await;
+        }
+        // The `close` of such an opening has returned already.
+        let began = Instant::now();
+        while self.inode.locks.table.lock().is_ending_in_the_way(lock) && began.elapsed() < ENDING_PATIENCE {
+            sleep(FIRST_PAUSE).await;
         }
         let owners_turn = self.inode.owners_turn(lock).await;
         if self.inode.locks.table.lock().is_downgrade(lock) {
@@ -202,6 +211,12 @@ impl File {
 
     pub async fn unlock_opening_for(&self, job: &impl Job) -> Result<()> {
         self.locker.ended.store(true, Ordering::SeqCst);
+        let ending = Arc::new(self.locker.id);
+        {
+            let endings = &mut self.inode.locks.table.lock().endings;
+            endings.retain(|ending| ending.strong_count() > 0);
+            endings.push(Arc::downgrade(&ending));
+        }
         self.unlock(job, Selection::Opening(self.locker.id)).await
     }
 
@@ -404,6 +419,11 @@ impl Table {
                 && clash(lock, wanted)
                 && !self.held.iter().any(|(held, _)| clash(held, wanted))
         })
+    }
+
+    fn is_ending_in_the_way(&self, lock: FileLock) -> bool {
+        let mut endings = self.endings.iter().filter_map(Weak::upgrade);
+        endings.any(|ending| self.held.iter().any(|(held, by)| by == *ending && clash(held, lock)))
     }
 
     fn is_downgrade(&self, lock: FileLock) -> bool {

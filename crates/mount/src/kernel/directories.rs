@@ -4,16 +4,24 @@
 //! moved it, the kernel must move its own entry. It only tries the locks for that, and fails with ESTALE if one
 //! is taken, as it always is during a `rename` between directories. So a directory gets a node id for each
 //! parent under which the kernel finds it. `stat` still shows its one inode number.
+//!
+//! The kernel keeps a directory's `flock` by itself, with the node id. So a locked one keeps its id, at that risk.
+
+use std::fs;
 
 use fuser::INodeNo;
 use rankfs_proto::{Ino, Name};
 use rustc_hash::FxHashMap;
+
+use super::Kernel;
 
 #[derive(Default)]
 pub struct Directories {
     positions: FxHashMap<INodeNo, Position>,
     by_inode: FxHashMap<(INodeNo, Ino), INodeNo>,
     by_name: FxHashMap<(INodeNo, Name), INodeNo>,
+    /// The id of each opening.
+    openings: FxHashMap<Ino, Vec<INodeNo>>,
     spare_ids_used: u64,
 }
 
@@ -24,16 +32,53 @@ pub struct Position {
     pub ino: Ino,
 }
 
+impl Kernel {
+    pub fn note_directory_opening(&self, id: INodeNo) {
+        self.inodes.directories.lock().note_opening(id);
+    }
+
+    pub fn note_directory_release(&self, id: INodeNo) {
+        self.inodes.directories.lock().note_release(id);
+    }
+
+    /// Whether the directory that shows this inode number has an `flock`. It can take some milliseconds.
+    pub(super) fn has_flock(&self, shown: INodeNo) -> bool {
+        let numbers = self.device().split(':').filter_map(|it| it.parse::<u32>().ok());
+        let name: String = numbers.map(|it| format!("{it:02x}:")).chain([shown.0.to_string()]).collect();
+        let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
+        locks.lines().any(|line| line.contains("FLOCK") && line.split_whitespace().any(|word| word == name))
+    }
+}
+
 impl Directories {
     /// The id for a directory that was found here: `usual`, unless the kernel has that under another parent.
-    pub fn enter(&mut self, position: Position, usual: INodeNo) -> INodeNo {
-        let id = match self.by_inode.get(&(position.parent, position.ino)) {
+    pub fn enter(&mut self, position: Position, usual: INodeNo, is_locked: impl Fn() -> bool) -> INodeNo {
+        let known = self.by_inode.get(&(position.parent, position.ino));
+        let id = match known.or_else(|| self.openings.get(&position.ino)?.first().filter(|_| is_locked())) {
             Some(&id) => id,
             None if !self.positions.contains_key(&usual) => usual,
             None => self.spare_id(),
         };
         self.put(id, position);
         id
+    }
+
+    pub fn note_opening(&mut self, id: INodeNo) {
+        if let Some(position) = self.positions.get(&id) {
+            self.openings.entry(position.ino).or_default().push(id);
+        }
+    }
+
+    pub fn note_release(&mut self, id: INodeNo) {
+        if let Some(&Position { ino, .. }) = self.positions.get(&id)
+            && let Some(ids) = self.openings.get_mut(&ino)
+            && let Some(at) = ids.iter().rposition(|&other| other == id)
+        {
+            ids.remove(at);
+            if ids.is_empty() {
+                self.openings.remove(&ino);
+            }
+        }
     }
 
     /// The id for a file's name in a sealed tree.

@@ -30,7 +30,7 @@ pub(super) struct Inodes {
     root: Ino,
     shards: [Mutex<Shard>; SHARDS],
     /// Locked before a shard.
-    directories: Mutex<Directories>,
+    pub directories: Mutex<Directories>,
 }
 
 #[derive(Default)]
@@ -111,7 +111,9 @@ impl Kernel {
             Node::Departed(id) => id,
             Node::HelperDirectory => helper::DIRECTORY,
             Node::Shared if core.kind == Kind::Directory => {
-                directories.enter(Position { parent: dir, name, ino: handle.ino }, self.id(handle.ino))
+                let usual = self.id(handle.ino);
+                directories
+                    .enter(Position { parent: dir, name, ino: handle.ino }, usual, || self.has_flock(usual))
             }
             Node::Sealed => directories.enter_sealed(Position { parent: dir, name, ino: handle.ino }),
             Node::Shared | Node::Private | Node::StandIn => {

@@ -298,7 +298,11 @@ impl Call {
             };
             (settled, self.flush_writes(&open).await)
         };
-        let (unlocked, (settled, flushed)) = futures::join!(self.unlock_owner(&open, lock_owner), flushing);
+        let (unlocked, (settled, flushed), ()) = futures::join!(
+            self.unlock_owner(&open, lock_owner),
+            flushing,
+            self.pass_on_before_the_end(file, &open, lock_owner)
+        );
         self.follow_commit(&open).await;
         settled.and(flushed).and(unlocked)
     }

@@ -30,7 +30,15 @@ impl Call {
     pub async fn opendir(self, id: INodeNo) -> Result<OpenDirectory> {
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
+        self.mount.kernel.note_directory_opening(id);
         Ok(OpenDirectory::new(directory.sharing(self.mount.listing_shares.of(self.caller.uid))))
+    }
+
+    pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
+        if self.mount.open_directories.remove(dir).is_ok() {
+            self.mount.kernel.note_directory_release(id);
+        }
+        Ok(())
     }
 
     pub async fn readdir(self, dir: FileHandle, offset: u64, attrs: bool) -> Result<Listing> {

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use fuser::INodeNo;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rankfs_client::file::{Access, Job};
@@ -58,22 +59,52 @@ impl Locking {
     }
 }
 
-/// The job that gives up these tenures' locks.
+/// The job that gives up some locks.
 #[derive(Clone)]
 pub(super) struct Leaving {
     pub call: Call,
+    pub locks: Arc<Tenures>,
+}
+
+/// Some of one file's tenures.
+pub(super) struct Tenures {
+    pub open: Arc<OpenFile>,
     pub tenures: Vec<Tenure>,
+}
+
+/// Those that a `close` has ended, for as long as their jobs are passing on.
+#[derive(Default)]
+pub struct Closings(Mutex<Vec<Weak<Tenures>>>);
+
+impl Closings {
+    pub(super) fn note(&self, locks: &Arc<Tenures>) {
+        if !locks.tenures.is_empty() {
+            let mut closings = self.0.lock();
+            closings.retain(|it| it.strong_count() > 0);
+            closings.push(Arc::downgrade(locks));
+        }
+    }
+
+    fn holders_of_lost_locks(&self) -> Vec<Process> {
+        let closings: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        let lost = closings.iter().flat_map(|it| {
+            it.tenures.iter().filter(|tenure| it.open.file.owner_has_lost_exclusive(tenure.lock))
+        });
+        lost.flat_map(|tenure| tenure.holders.clone()).collect()
+    }
 }
 
 impl Job for Leaving {
     async fn pass_on(&self) -> Result<()> {
-        let mount = &self.call.mount;
-        let mut holders: Vec<_> = self.tenures.iter().flat_map(|it| it.holders.iter().cloned()).collect();
+        let (mount, tenures) = (&self.call.mount, &self.locks.tenures);
+        let mut holders: Vec<_> = tenures.iter().flat_map(|it| it.holders.iter().cloned()).collect();
         // The kernel tells of an opening's end in nobody's name.
         holders.extend(Some(self.call.process()).filter(|caller| caller.id().is_some()));
-        let written_back = self.write_back_pages(&holders).await;
+        // Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
+        let drops = mount.mapped_by(&holders).await.into_iter().map(|id| mount.kernel.drop_all_pages(id));
+        let written_back: Result<()> = join_all(drops).await.into_iter().collect();
 
-        let since = self.tenures.iter().map(|tenure| tenure.since).min();
+        let since = tenures.iter().map(|tenure| tenure.since).min();
         let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);
         // A scheduler with a lock of its own must not wait for what its tasks wrote before.
         let writings = mount.jobs.writings(|writing| {
@@ -89,36 +120,6 @@ impl Job for Leaving {
                 }
             }));
         committed.await.into_iter().collect::<Result<()>>().and(written_back)
-    }
-}
-
-impl Leaving {
-    /// Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
-    async fn write_back_pages(&self, holders: &[Process]) -> Result<()> {
-        let mount = &self.call.mount;
-        let mut files = mount.open_files.filter(|open| open.locking.mapper.is_some());
-        files.retain(|open| mount.kernel.may_have_pages(open.id));
-        if files.is_empty() {
-            return Ok(());
-        }
-        let mappers = files.iter().filter_map(|open| open.locking.mapper.as_ref());
-        let of_job = mappers.filter(|it| holders.iter().any(|holder| it.is_or_descends_from(holder)));
-        let processes: FxHashSet<_> = holders.iter().chain(of_job).map(Process::id).collect();
-        let (mut mapped, mut is_unsure) = (FxHashSet::default(), false);
-        for id in processes {
-            match timeout(PROC_PATIENCE, process::shared_mappings(id)).await {
-                Ok(Some(mappings)) => mapped.extend(mappings.iter().map(|mapping| mapping.ino)),
-                _ => is_unsure = true,
-            }
-        }
-        let is_users = |open: &OpenFile| holders.iter().any(|holder| holder.uid == open.locking.opener_uid);
-        files.retain(|open| {
-            mapped.contains(&open.file.handle().ino.0)
-                || mapped.contains(&open.id.0)
-                || (is_unsure && is_users(open))
-        });
-        let ids: FxHashSet<_> = files.iter().map(|open| open.id).collect();
-        join_all(ids.into_iter().map(|id| mount.kernel.drop_all_pages(id))).await.into_iter().collect()
     }
 }
 
@@ -144,21 +145,19 @@ impl Call {
 
     /// Refuses a change by a job that believes in an exclusive lock which has gone, whatever file that lock is on.
     pub fn check_job(&self) -> Result<()> {
-        let mount = &self.mount;
-        for file in mount.files.with_lost_locks() {
-            let caller = self.process();
-            let is_callers = |tenure: &Tenure| tenure.holders.iter().any(|it| caller.is_or_descends_from(it));
-            let is_lost = |tenure: &Tenure| {
-                mount
-                    .open_files
-                    .get(tenure.opening)
-                    .is_ok_and(|open| open.file.owner_has_lost_exclusive(tenure.lock))
-            };
-            if mount.jobs.tenures(file, is_callers).iter().any(is_lost) {
-                return Err(Errno::Io);
-            }
+        let is_callers = |holder| self.process().is_or_descends_from(holder);
+        if self.mount.holders_of_lost_locks().iter().any(is_callers) { Err(Errno::Io) } else { Ok(()) }
+    }
+
+    /// The same for a write-back, which comes in nobody's name.
+    pub(super) async fn check_mappers(&self, open: &OpenFile) -> Result<()> {
+        let holders =
+            [self.mount.holders_of_lost_locks(), self.mount.closings.holders_of_lost_locks()].concat();
+        if holders.is_empty() || !self.mount.mapped_by(&holders).await.contains(&open.id) {
+            return Ok(());
         }
-        Ok(())
+        tracing::warn!(ino = %open.file.handle().ino, "stores through a mapping were lost with their job's lock");
+        Err(Errno::Io)
     }
 
     /// For a grant. The job may go on to read any file that it has open, and it may have inherited that from its
@@ -202,6 +201,46 @@ impl Call {
 }
 
 impl Shared {
+    /// Those who believe in an exclusive lock that has gone.
+    fn holders_of_lost_locks(&self) -> Vec<Process> {
+        let is_lost = |tenure: &Tenure| {
+            self.open_files
+                .get(tenure.opening)
+                .is_ok_and(|open| open.file.owner_has_lost_exclusive(tenure.lock))
+        };
+        let tenures =
+            self.files.with_lost_locks().into_iter().flat_map(|file| self.jobs.tenures(file, |_| true));
+        tenures.filter(is_lost).flat_map(|tenure| tenure.holders).collect()
+    }
+
+    /// The files that these holders' job may have stored to: those that it opened, which any of its processes may have
+    /// mapped, and those that it is seen to have mapped.
+    async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
+        let mut files = self.open_files.filter(|open| open.locking.mapper.is_some());
+        files.retain(|open| self.kernel.may_have_pages(open.id));
+        let is_in_job = |it: &Process| holders.iter().any(|holder| it.is_or_descends_from(holder));
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|open| open.locking.mapper.as_ref().is_some_and(is_in_job));
+        let openers = own.iter().filter_map(|open| open.locking.mapper.as_ref());
+        let processes: FxHashSet<_> = holders.iter().chain(openers).map(Process::id).collect();
+        let (mut mapped, mut is_unsure) = (FxHashSet::default(), false);
+        for id in processes.into_iter().filter(|_| !others.is_empty()) {
+            match timeout(PROC_PATIENCE, process::shared_mappings(id)).await {
+                Ok(Some(mappings)) => {
+                    let here = mappings.iter().filter(|mapping| mapping.device == self.kernel.device());
+                    mapped.extend(here.map(|mapping| mapping.ino));
+                }
+                _ => is_unsure = true,
+            }
+        }
+        let is_users = |open: &OpenFile| holders.iter().any(|holder| holder.uid == open.locking.opener_uid);
+        others.retain(|open| {
+            [open.file.handle().ino.0, open.id.0].iter().any(|ino| mapped.contains(ino))
+                || (is_unsure && is_users(open))
+        });
+        own.iter().chain(&others).map(|open| open.id).collect()
+    }
+
     /// It goes on if nobody waits for it. It takes a thread, so an opening has only one at a time.
     fn drop_pages_aside(self: &Arc<Self>, open: Arc<OpenFile>) -> tokio::task::JoinHandle<()> {
         let mount = self.clone();

@@ -1,21 +1,33 @@
 //! `flock` and `fcntl` locks. Waiting for one is the only call that a harmless signal interrupts.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
+use rankfs_client::file::Job;
 use rankfs_proto::{
     Errno,
     lock::{FileLock, LockFamily, LockMode},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{OpenFile, handover::Leaving};
+use super::{
+    OpenFile,
+    handover::{Leaving, Tenures},
+};
 use crate::{
     jobs::Tenure,
     process,
     serve::{Call, Result},
 };
+
+/// A holder's mount hears of the last `close` only after that has returned. So an `flock` that does not wait looks again
+/// after each of these, before it is refused.
+const PAUSES_FOR_A_CLOSE: [Duration; 3] =
+    [Duration::from_millis(1), Duration::from_millis(4), Duration::from_millis(16)];
 
 pub enum Locked {
     Yes,
@@ -101,7 +113,16 @@ impl Call {
                 outcome => outcome?,
             }
         } else {
-            open.file.try_lock_for(&job, lock).await?;
+            let mut outcome = open.file.try_lock_for(&job, lock).await;
+            for pause in PAUSES_FOR_A_CLOSE {
+                if lock.family == LockFamily::Flock && outcome == Err(Errno::Again) {
+                    tokio::time::sleep(pause).await;
+                    if open.file.test_lock(lock).await?.is_none() {
+                        outcome = open.file.try_lock_for(&job, lock).await;
+                    }
+                }
+            }
+            outcome?;
         }
         if lock.mode == LockMode::Unlock {
             return Ok(Locked::Yes);
@@ -117,13 +138,28 @@ impl Call {
     }
 
     /// For a `close`, which ends its process's record locks.
-    pub(super) async fn unlock_owner(&self, open: &OpenFile, owner: u64) -> Result<()> {
+    pub(super) async fn unlock_owner(&self, open: &Arc<OpenFile>, owner: u64) -> Result<()> {
         open.locking.closers.lock().note(owner);
         let job = self.ending(open, |it| (it.lock.family, it.lock.owner) == (LockFamily::Fcntl, owner));
         open.file.unlock_owner_for(&job, owner).await
     }
 
-    pub(super) async fn unlock_opening(&self, file: FileHandle, open: &OpenFile) -> Result<()> {
+    /// For a `close` by the holder of a lock that ends with the opening, since it may be the last. Nobody waits for that
+    /// end, so if the job passed on only then, the lock would outlast the `close` for as long as that takes.
+    pub(super) async fn pass_on_before_the_end(&self, file: FileHandle, open: &Arc<OpenFile>, owner: u64) {
+        let of_opening =
+            |it: &Tenure| it.opening == file && (it.lock.family, it.lock.owner) != (LockFamily::Fcntl, owner);
+        let job = self.leaving(open, of_opening);
+        let is_callers = |it: &Tenure| {
+            open.file.owner_holds_any(it.lock) && it.holders.iter().any(|holder| holder.is(&self.process()))
+        };
+        if job.locks.tenures.iter().any(is_callers) {
+            // Apart from this call, whose caller may be killed while the others live. Each writer hears of its own loss.
+            _ = tokio::spawn(async move { job.pass_on().await }).await;
+        }
+    }
+
+    pub(super) async fn unlock_opening(&self, file: FileHandle, open: &Arc<OpenFile>) -> Result<()> {
         open.file.unlock_opening_for(&self.ending(open, |it| it.opening == file)).await
     }
 
@@ -137,12 +173,14 @@ impl Call {
         jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
     }
 
-    fn leaving(&self, open: &OpenFile, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
-        Leaving { call: self.clone(), tenures: self.mount.jobs.tenures(open.file.handle().ino, is_meant) }
+    fn leaving(&self, open: &Arc<OpenFile>, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
+        let tenures = self.mount.jobs.tenures(open.file.handle().ino, is_meant);
+        Leaving { call: self.clone(), locks: Arc::new(Tenures { open: open.clone(), tenures }) }
     }
 
-    fn ending(&self, open: &OpenFile, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
+    fn ending(&self, open: &Arc<OpenFile>, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
         let job = self.leaving(open, &is_meant);
+        self.mount.closings.note(&job.locks);
         self.mount.jobs.end_tenures(open.file.handle().ino, is_meant);
         job
     }

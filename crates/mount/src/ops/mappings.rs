@@ -63,6 +63,7 @@ impl Call {
     /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
     pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
         let kernel = &self.mount.kernel;
+        self.check_mappers(open).await?;
         let stored = kernel.stored_parts(open.id, offset, &pages);
         let turn = kernel.turn_to_write(open.id).await;
         let longest_gap = if stored.len() > MAX_SEPARATE_PARTS { LONGEST_JOINED_GAP } else { 0 };

@@ -15,6 +15,7 @@ mod writes;
 pub use attributes::Xattr;
 pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};
+pub use handover::Closings;
 pub use locks::{LockWaits, Locked};
 pub use mappings::Mappers;
 pub use removals::Unlinked;

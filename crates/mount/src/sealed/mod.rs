@@ -3,7 +3,7 @@
 //!
 //! The kernel checks no permission for a name that it has cached, unless the mount has `default_permissions`. So it
 //! may keep only the names in directories that everyone may search, and it still asks at each `open` and `opendir`.
-//! On a tree's own mount it checks everything itself, and asks nothing.
+//! On a tree's own mount it checks everything itself, and only tells of each file that it opens.
 //!
 //! [`trees`] keeps a removed tree alive while the kernel has it. [`control`] lets its owner seal and remove one.
 
@@ -22,7 +22,6 @@ use rankfs_client::Held;
 pub use self::trees::own_mount_top;
 use self::{
     control::Attempts,
-    files::RecentFiles,
     trees::{AboveRoot, Trees},
 };
 
@@ -37,7 +36,6 @@ pub struct Sealed {
     trees: Trees,
     held_root: OnceLock<Held>,
     above_root: Mutex<AboveRoot>,
-    recent_files: RecentFiles,
     attempts: Attempts,
 }
 

@@ -85,6 +85,75 @@ static void mapped(void) {
     }
 }
 
+/* A mapping is all that the kernel answers by itself, so only this needs the grant to renew anything. */
+static void renewed(void) {
+    int theirs = opened("b/f"), lock = opened("a/lock");
+    MUST(write(theirs, "0", 1));
+    MUST(fsync(theirs));
+    volatile char *page = mmap(NULL, 1, PROT_READ, MAP_SHARED, open("a/f", O_RDONLY), 0);
+    assert(*page == '0');
+    MUST(pwrite(theirs, "1", 1, 0));
+    MUST(fsync(theirs));
+    MUST(flock(lock, LOCK_EX));
+    assert(*page == '1');
+}
+
+static void mapped_by_child(void) {
+    int file = opened("a/f"), lock = opened("a/lock"), stored[2];
+    MUST(ftruncate(file, 1));
+    MUST(pipe(stored));
+    MUST(flock(lock, LOCK_EX));
+    pid_t child = fork();
+    if (!child) {
+        *(volatile char *)mmap(NULL, 1, PROT_WRITE, MAP_SHARED, file, 0) = 'A';
+        MUST(write(stored[1], "", 1));
+        for (;;) pause();
+    }
+    MUST(read(stored[0], &(char){0}, 1));
+    MUST(flock(lock, LOCK_UN));
+    char seen = first_byte(opened("b/f"));
+    kill(child, SIGKILL);
+    assert(seen == 'A');
+}
+
+/* Both mounts. It returns once `a` has heard, which a read under the lock shows. */
+static void evict(int locked) {
+    assert(system("$RANKFS client evict $(cut -d. -f1 /proc/sys/kernel/hostname)") == 0);
+    while (pread(locked, &(char){0}, 1, 0) >= 0) usleep(10000);
+}
+
+/* The `flock` ends at an unlock, and the record lock at a `close`. Neither may pass on what was stored under it. */
+static void mapped_and_evicted(void) {
+    for (int turn = 0; turn < 2; turn++) {
+        int file = opened(turn ? "a/f" : "a/g"), lock = opened(turn ? "a/f.lock" : "a/g.lock");
+        MUST(ftruncate(file, 1));
+        MUST(fsync(file));
+        MUST(turn ? record(lock, F_SETLK, F_WRLCK, 0, 0) : flock(lock, LOCK_EX));
+        volatile char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        assert(*page == 0);
+        evict(lock);
+        *page = 'A';
+        FAILS(turn ? close(lock) : flock(lock, LOCK_UN), EIO);
+        FAILS(msync((void *)page, 1, MS_SYNC), EIO);
+        assert(first_byte(file) == 0);
+    }
+}
+
+/* As HDF5 locks its files, in a program that has another output. Nothing may be left for after the `close`. */
+static void closes(void) {
+    static char bytes[4 << 20];
+    int output = opened("a/output");
+    for (int turn = 1; turn < 6; turn++) {
+        int lock = opened("a/lock");
+        MUST(flock(lock, LOCK_EX));
+        MUST(write(output, bytes, sizeof bytes));
+        MUST(close(lock));
+        struct stat theirs;
+        MUST(stat("b/output", &theirs));
+        assert(theirs.st_size == turn * sizeof bytes);
+    }
+}
+
 static void execs(void) {
     int lock = opened("a/lock");
     MUST(write(lock, "x", 1));
@@ -101,12 +170,25 @@ static void evicted(void) {
     int reader = open("a/lock", O_RDONLY);
     MUST(flock(reader, LOCK_EX));
     assert(first_byte(reader) == 'x');
-    assert(system("$RANKFS client evict $(cut -d. -f1 /proc/sys/kernel/hostname)") == 0);
-    while (pread(reader, &(char){0}, 1, 0) == 1) usleep(10000);
+    evict(reader);
     FAILS(write(log, "x", 1), EIO);
     FAILS(mkdir("a/new", 0755), EIO);
     FAILS(flock(reader, LOCK_UN), EIO);
     MUST(mkdir("a/new", 0755));
+}
+
+/* The kernel reads the page for the `write`, which fails with no signal. */
+static void stale_page(void) {
+    int lock = opened("a/lock"), ends[2];
+    MUST(pipe(ends));
+    MUST(write(lock, "x", 1));
+    MUST(fsync(lock));
+    MUST(flock(lock, LOCK_EX));
+    char *page = mmap(NULL, 1, PROT_READ, MAP_SHARED, lock, 0);
+    assert(*page == 'x');
+    evict(lock);
+    for (int tries = 0; write(ends[1], page, 1) == 1; tries++) assert(tries < 3000), usleep(10000);
+    assert(errno == EFAULT);
 }
 
 static void *wait_for_record(void *file) {
@@ -173,6 +255,11 @@ int main(int count, char **arguments) {
     SCENE(beside);
     SCENE(exits);
     SCENE(mapped);
+    SCENE(renewed);
+    SCENE(mapped_by_child);
+    SCENE(mapped_and_evicted);
+    SCENE(closes);
+    SCENE(stale_page);
     SCENE(execs);
     SCENE(evicted);
     SCENE(closed);

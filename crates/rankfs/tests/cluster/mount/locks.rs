@@ -129,6 +129,31 @@ fn an_unlock_passes_on_stores_through_a_mapping() {
 }
 
 #[test]
+fn a_grant_renews_a_mapping_of_another_file() {
+    scene("renewed");
+}
+
+#[test]
+fn an_unlock_passes_on_a_childs_stores_to_a_file_that_it_inherited() {
+    scene("mapped_by_child");
+}
+
+#[test]
+fn stores_under_a_lost_lock_are_not_written_back() {
+    scene("mapped_and_evicted");
+}
+
+#[test]
+fn a_holders_close_passes_on_its_other_files_before_it_returns() {
+    scene("closes");
+}
+
+#[test]
+fn a_mapping_shows_no_old_page_under_a_lost_lock() {
+    scene("stale_page");
+}
+
+#[test]
 fn an_exec_that_closes_a_locked_file_does_not_wait_for_itself() {
     scene("execs");
 }

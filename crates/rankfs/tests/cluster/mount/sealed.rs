@@ -114,7 +114,12 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
         assert_eq!(fs::read(own.0.join("twin")).unwrap(), b"text\n");
         assert_eq!(fs::read_dir(own.0.join("many")).unwrap().count(), 1100);
     };
-    assert_eq!(warm_trips(&own.0, read), 0);
+    // Only the file's opening and its end, without which an `flock` could not be ended.
+    assert_eq!(warm_trips(&own.0, read), 2);
+    mounts.sh(
+        "flock b/fourth bash -c '! flock -n own/twin true'; flock own/twin bash -c '! flock -n b/fourth true'
+        timeout 600 flock b/fourth true",
+    );
 
     mounts.sh("mv b/sw/env b/sw/renamed; [[ ! -e a/sw/env/twin && $(cat a/sw/renamed/twin) = text ]]");
 }
