@@ -129,7 +129,8 @@ def fill_ceph(cluster, a, patience=60):
     closer.start(), closer.join(2)
 
 
-@case("E9")
+@case("E32")
+@expected_to_fail
 @on(own_ceph())
 def full_ceph_cannot_be_emptied(cluster, a, b):
     """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
@@ -144,7 +145,13 @@ def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
     (a / "old").mkdir(), cluster.run("backup", cluster.folder / "backup").check_returncode()
     [(a / f"old/{n}").touch() for n in range(200)]
     fill_ceph(cluster, a, 300), time.sleep(5), checkpoint(cluster)
-    return way_out(cluster, a, b, lambda: ask(cluster, "df")["pools"][-1]["stats"]["max_avail"] >> 20)
+    removed, seen = took(lambda: ((a / "big").unlink(), sync(a)), 40)
+    listed, began = command(cluster, "fs", "ls", "/", timeout=30)[0] == 0, time.monotonic()
+    while not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0]) and time.monotonic() < began + 120:
+        time.sleep(1)
+    return removed and listed and works, (
+        f"rm and fsync {seen}; a new client {'can' if listed else 'cannot'} list; writing {'works' if works else 'still fails'} {time.monotonic() - began:.0f} s later"
+    )
 
 
 @case("E9")

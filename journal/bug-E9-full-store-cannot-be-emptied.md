@@ -30,4 +30,6 @@ participant's commit is asked for room. Two faults were found, [E30](bug-E30-ful
 [E31](bug-E31-full-store-refuses-a-hole.md). The corrections of the case are right: its file could never be freed, and with one
 ratio lowered a busy machine had filled 81% of the 90% after 106 s. Migrations are still not held back, the simulator's store has
 no reserve, and nobody tried to drive an OSD to its fail-safe limit. Chaos took a long write that a full store cut short for an
-error with no cause. It now writes the rest, and that must fail.
+error with no cause. It now writes the rest, and that must fail. Its job of locks also left a file of the C library open and
+locked when a second open got ENOSPC, so that the other jobs waited for ever. It now closes it. The case of a full Ceph often
+misses its 20 s, which is [E32](bug-E32-room-comes-back-late.md).

@@ -13,3 +13,5 @@ the present map's, and stores the result there before it erases the map.
 `crates/rankfs/tests/cluster/mount/backups.rs`, and the case `revoked_credential_returns_with_a_restore`.
 
 **Cost.** While the data pool is down, `credential revoke` still revokes, but fails after 30 s and asks to be run again.
+
+**Review.** The Rust test fails without the mend.

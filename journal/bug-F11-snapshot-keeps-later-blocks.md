@@ -14,3 +14,5 @@ goes. Telling every rank would put each session's ranges into every catalog.
 `crates/rankfs/tests/cluster/mount/snapshots.rs`, and the case `snapshot_keeps_what_was_written_after_it`. The case `snapshot_keeps_what_was_written_after_it_and_moved` shows what is left.
 
 **Cost.** The ledger has a new field and a new edit. It grows by a few ranges for each writing session and snapshot.
+
+**Review.** The Rust test fails without the mend.

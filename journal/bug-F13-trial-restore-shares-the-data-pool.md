@@ -15,3 +15,5 @@ data pool and another metadata pool, while the recorded one still has its label.
 
 **Cost.** A trial needs a copy of the data pool. Pools are told apart by name, so one that was renamed since, or reached through a
 bind mount, is not recognised.
+
+**Review.** The Rust test fails without the mend.

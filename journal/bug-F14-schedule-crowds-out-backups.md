@@ -12,3 +12,5 @@ what removing a backup's snapshot costs, where it only advised that.
 **Test.** `backups_go_on_when_there_is_room_for_no_other_snapshot` in `crates/rankfs/tests/cluster/mount/backups.rs`.
 
 **Cost.** A manifest may list 128 snapshots.
+
+**Review.** The Rust test fails without the mend.

@@ -17,3 +17,5 @@ in `crates/rankfs/tests/cluster/mount/backups.rs`, and the case `restore_without
 
 **Cost.** One read for each block, 256 at a time for each rank, in a restore and in `check`, which also reads the inodes' rows
 twice. Not measured. It finds objects that are missing or cut short, and not flipped bytes. The backup's index is at version 2.
+
+**Review.** The test of a lost pack fails without the mend.

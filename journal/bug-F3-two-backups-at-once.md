@@ -14,3 +14,5 @@ Whoever comes second fails at once.
 `crates/rankfs/tests/cluster/mount/backups.rs`, and the case `two_backups_at_once_leave_none`.
 
 **Cost.** The folder must be on a file system that has `flock`.
+
+**Review.** The Rust test fails without the mend.

@@ -16,3 +16,5 @@ locks and unwritten data all belong to the file system that was replaced, so it 
 
 **Cost.** Such a mount must be mounted again, as the guide always asked. Until it hears a monitor, and for 2 s after, the kernel
 still shows what it has of sealed trees.
+
+**Review.** The Rust test fails without the mend.

@@ -315,8 +315,9 @@ impl<'a> Job<'a> {
             match self.random.random_range(0..8) {
                 0 => self.run_a_child(),
                 1 if kind != LockKind::Process => drop(file.in_kernel().map(|file| file.try_clone())),
+                // It goes on even if that fails, since only a close ends a lock of the C library's.
                 2 if kind != LockKind::Process => {
-                    self.open(&self.shared_path(name), OFlags::RDONLY)?.close().then_some(())?
+                    _ = self.open(&self.shared_path(name), OFlags::RDONLY).map(File::close)
                 }
                 _ => {}
             }
