@@ -149,6 +149,23 @@ def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     return well, "; ".join(f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items())
 
 
+@case("A70")
+@expected_to_fail
+def refusals_outlast_an_eviction(cluster, a, b):
+    """A job that never syncs makes one new file after another, and an eviction loses one. Twenty seconds later its calls should work again."""
+    create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
+    earn_early_replies(a)
+    lose_early_replies(cluster, a, lambda: create("lost"))
+    began, refused_at = time.monotonic(), 0
+    for number in range(25):
+        try:
+            create(f"next{number}")
+        except OSError:
+            refused_at = time.monotonic() - began
+        time.sleep(1)
+    return refused_at < 20, f"a new file was refused {refused_at:.0f} s after the eviction"
+
+
 @case("A14")
 def umount_returns_before_anything_is_safe(cluster, a, b):
     """While the journal stalls, a job writes and closes a file, and `umount` is run. If that succeeds, the file must survive a loss of power.

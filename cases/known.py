@@ -467,3 +467,12 @@ def woken_standby_deposes_a_healthy_holder(cluster, a, b):
 @expected_to_fail
 def syncfs_without_a_loop_device_saves_nothing(cluster, a, b):
     return syncfs_saves_nothing(cluster, mount_without_loop_devices(cluster), b)
+
+
+@case("I11")
+@expected_to_fail
+def chaos_finds_bystanders_waiting(cluster, a, b):
+    """Only standbys are killed, so no call of a bystander should take over 250 ms. It may pass on a quiet machine."""
+    words = "chaos --seconds 15 --job-scale 25 --faults kill-standby --keep".split()
+    run = subprocess.run([cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=240)
+    return run.returncode == 0, "; ".join(line for line in run.stdout.splitlines() if line.startswith(("bystanders:", "Broken:")))
