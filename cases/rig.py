@@ -21,6 +21,12 @@ def expected_to_fail(function):
     return function
 
 
+def by_hand(function):
+    """It takes long, or its limits need a quiet machine. So it is not among the `steady` cases, which CI runs."""
+    function.is_by_hand = True
+    return function
+
+
 def on(prepare):
     """prepare(cluster) runs before `up`, and returns more words for it."""
     def mark(function):

@@ -11,6 +11,7 @@
 //! | `ledger` | the journaled state that is wholly in memory |
 //! | `accounts` | the memory that is charged to each session and credential |
 //! | `locks` | what open transactions hold |
+//! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
 //! | `collector` | deleting blocks that no file uses |
 //! | `tasks` | what there is to do, and what each task waits for |

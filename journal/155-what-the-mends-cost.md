@@ -1,0 +1,46 @@
+# 155. What the mends cost
+
+Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a site will notice. "Loaded" means a machine with three times as much work as cores, so such a figure shows only the size of an effect.
+
+| Mends | Cost | Measured |
+|---|---|---|
+| B6 to B9 | `read` and `write` go round the kernel's page cache | Loaded: reading 512 MiB again took 3.0 s, from 0.64. 2,000 random reads in it took 877 ms, from 34 |
+| B5, B12 | A look at `/proc` for some appends | Loaded: 5,000 appends of 4 KiB took 1.58 s, from 0.58 |
+| B2 | A mount keeps up to 256 MiB of the pages that it served | Loaded: filling 64 MiB through a mapping took 2.65 s, from 1.35 |
+| H7 to H9 | The kernel checks permissions on root's mounts, at one more trip for each step of a path | Not by itself |
+| C1, A10 | A name is looked up before it is removed or moved | Loaded, with H7: 600 contested claims took 18 to 19 s, from 13 to 14 |
+| A12 | One more change for each opening that overwrites a file | No |
+| A25 to A29 | Every session is sent every candidate for a purge | No |
+| F2 | A restore, and `check`, read a little of every block | No |
+| G14 | A silent OSD stops a whole rank if it has a copy of all eight fences, as it does with three hosts | No |
+| A14, A17, A20 | `umount`, `sync` and `rankfs_disconnect` wait while a rank that has their changes is down | |
+| A7, A9, A24 | After a loss, or a lost lock, a job's further changes fail until it has heard | |
+| E1 to E5 | A rank whose history has gone stays down, where it used to serve | |
+| E9 | The local store keeps an eighth of its disk in reserve, up to 1 GiB | |
+| G1 | A holder that hears no monitor evicts nobody, so a dead client keeps its locks | |
+| H10 | Under root squash, root's files that others may only write or run cannot be opened | |
+
+## All together
+`rankfs bench programs --target rankfs-mount`, on the local store and an idle machine of 32 cores, before the mends (`97cd377`) and after most of them (`2e5d895`). Seconds, as the median and range of three runs in turn.
+
+| | Before | After |
+|---|---|---|
+| Unpack | 3.95 (3.93 to 4.32) | 6.23 (5.79 to 6.52) |
+| Read | 0.99 (0.82 to 1.21) | 2.44 (2.33 to 2.52) |
+| Warm starts of Python | 4.61 (3.96 to 4.70) | 6.98 (6.38 to 7.00) |
+| Link | 2.24 (2.16 to 2.45) | 6.07 (5.86 to 6.21) |
+| Delete | 3.39 (3.09 to 3.47) | 5.49 (5.47 to 5.67) |
+| **The whole run** | **22.3** (21.0 to 24.1) | **34.5** (34.3 to 35.4) |
+
+The warm starts also made 2,125 requests of the ranks, where they had made 4. That was not traced.
+
+## Formats
+There is no upgrade from the earlier ones. An old store, peer or certificate gets an error that says so, and nothing of it is changed.
+
+| What | From | To |
+|---|---|---|
+| Messages | 2 | 3 |
+| Journals, tables and manifests | 9 | 10 |
+| The rank map | 1 | 2 |
+| A backup's index | 1 | 2 |
+| Certificates | | They name their cluster, so they must be issued again |
