@@ -255,3 +255,23 @@ def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
     assert [worker.exitcode for worker in workers] == [0, 0], "the workers did not finish"
     seen = said.get() + said.get()
     return seen == {"won": len(jobs), "ENOENT": len(jobs)}, f"{dict(seen)}"
+
+
+@case("C35")
+@expected_to_fail
+def callers_that_the_mount_cannot_see_both_win_a_rename(cluster, a, b):
+    """As C1, through mounts that each run in a PID namespace of their own, while another process looks at a file there."""
+    def mount_apart(name):
+        (path := cluster.folder / name).mkdir()
+        cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL)
+        while not path.is_mount():
+            assert cluster.mounts[path].poll() is None, "the mount did not start"
+            time.sleep(0.05)
+        return path
+
+    (a / "other").touch()
+    mounts = [mount_apart(name) for name in "cd"]
+    lookers = [start(lambda top: [os.stat(top / "other") and None for _ in iter(int, 1)], top) for top in mounts]
+    twice, _ = claim_all(*mounts, Path.touch, 300)
+    end(*lookers)
+    return not twice, f"of 300 tasks, both workers' renames succeeded for {twice}"

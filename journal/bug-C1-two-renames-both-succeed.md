@@ -12,4 +12,6 @@ State: mended
 
 **Cost.** One more table look-up for each GETATTR and OPEN. Together with [A10](bug-A10-killed-jobs-rm-lands-late.md) and [H7](bug-H7-kernel-checks-nothing.md), 600 contested claims took 18 to 19 s in place of 13 to 14, in one pair of runs on an overloaded machine.
 
-**What is left.** Callers in a PID namespace that the mount cannot see all have one number, so they are protected only while one of them calls at a time.
+**What is left.** Callers that the mount cannot see: [C35](bug-C35-unseen-callers-both-win-a-rename.md).
+
+**Review.** Someone who did not write it raced files and directories, with and without `RENAME_NOREPLACE` ([C34](bug-C34-loser-of-a-rename-gets-eexist.md)), and from another PID namespace (C35). Side by side on an overloaded machine, making and claiming 500 files took 25 s against the old program's 11, and 500 directories 22 s against 17; nobody won twice, against 113 and 96. `two_mounts_both_win_one_rename` allows 45 s for 3,000 claims, and ran out of time there.
