@@ -18,6 +18,8 @@ use crate::process::{self, UNSEEN};
 
 /// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
 pub(super) const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
+/// A writer mostly shows that it has run, by closing the file, so a far longer time costs little.
+const WRITER_RUNS_WITHIN: Duration = Duration::from_secs(60);
 
 /// One removal, or a rename that may replace something, from the kernel's request to our answer.
 pub struct Removal<'a> {
@@ -117,8 +119,8 @@ pub(super) struct Links {
     /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
     latest: Option<(u32, Instant)>,
     latest_of_the_others: Option<Instant>,
-    /// The last write before that, until its thread is known to have run again. Only then does the kernel drop answers for it.
-    early_write: Option<(u32, Instant)>,
+    /// The thread of the last write, and the time by which it has run again. Only then does the kernel drop answers for it.
+    last_write: Option<(u32, Instant)>,
 }
 
 /// An unlink that the kernel may have yet to count.
@@ -131,7 +133,10 @@ struct Uncounted {
 impl Links {
     /// A thread that asks anything else has finished its unlink or its write.
     pub fn note_request(&mut self, pid: u32) {
-        self.early_write.take_if(|(writer, _)| *writer == pid && pid != UNSEEN);
+        if let Some((_, by)) = self.last_write.as_mut().filter(|(writer, _)| *writer == pid && pid != UNSEEN)
+        {
+            *by = Instant::now().min(*by);
+        }
         self.uncounted.take_if(|unlink| unlink.pid == pid && pid != UNSEEN);
     }
 
@@ -153,9 +158,8 @@ impl Links {
     pub fn note_write(&mut self, pid: u32) {
         if self.latest.is_some() {
             self.note_lowering(pid);
-        } else {
-            self.early_write = Some((pid, Instant::now()));
         }
+        self.last_write = Some((pid, Instant::now() + WRITER_RUNS_WITHIN));
     }
 
     /// Whether the count may be 1 in spite of this thread's look-up.
@@ -164,8 +168,9 @@ impl Links {
             Some((other, at)) if other != pid => Some(at),
             _ => self.latest_of_the_others,
         };
-        let early_write = self.early_write.filter(|&(writer, _)| writer != pid && self.latest.is_some());
-        by_another.max(early_write.map(|(_, at)| at)).is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
+        let is_write_late = self.last_write.is_some_and(|(writer, by)| writer != pid && Some(by) >= asked_at);
+        (is_write_late && self.latest.is_some())
+            || by_another.is_some_and(|at| Some(at + TAKEN_IN_WITHIN) >= asked_at)
     }
 }
 
@@ -197,17 +202,23 @@ mod tests {
         links.note_write(1);
         assert!(!links.may_be_one(2, before));
         links.note_lowering(2);
-        assert!(links.may_be_one(2, before));
+        assert!(
+            links.may_be_one(2, before) && links.may_be_one(2, Some(Instant::now() + 2 * TAKEN_IN_WITHIN))
+        );
+        links.note_request(1);
+        assert!(links.may_be_one(2, before) && !links.may_be_one(2, Some(Instant::now() + TAKEN_IN_WITHIN)));
     }
 
     #[test]
     fn only_another_threads_recent_answer_puts_a_lookup_in_doubt() {
-        let (mut links, before) = (Links::default(), Some(Instant::now()));
+        let mut links = Links::default();
         links.note_write(1);
         links.note_request(1);
+        let before = Some(Instant::now() + Duration::from_nanos(1));
         links.note_lowering(2);
         assert!(!links.may_be_one(2, before) && links.may_be_one(1, before));
         links.note_write(1);
+        links.note_request(1);
         links.note_lowering(2);
         assert!(links.may_be_one(2, before) && links.may_be_one(2, None));
         assert!(!links.may_be_one(2, Some(Instant::now() + 2 * TAKEN_IN_WITHIN)));
