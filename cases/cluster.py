@@ -2,7 +2,7 @@
 import ctypes, errno, fcntl, signal
 
 from rig import *
-from access import Raw, issue
+from access import Raw, issue, listed, varint
 from outages import DATA, METADATA, ask, cut, own_ceph, servers_by_group, tool
 
 
@@ -314,6 +314,31 @@ def one_session_stops_all_seals_and_purges(cluster, a, b):
     assert stranger.is_alive() or took is not None
     stranger.kill(), seal.kill()
     return took is not None and purged, (f"the seal took {took} s" if took is not None else "the seal still waits after 120 s") + f"; the deleted file is {'purged' if purged else 'not purged'}"
+
+
+@case("A53")
+@expected_to_fail
+def a_reader_keeps_every_deleted_file(cluster, a, b):
+    """A read-only credential that has opened nothing says that it holds whatever a census names. A deleted file should be purged."""
+    def claim_all():
+        session = Raw.session(cluster, "reader")
+        while True:
+            message = session.receive(1) or b""
+            if message.startswith(Raw.TO_CLIENT + Raw.CENSUS):
+                session.send(Raw.TO_RANK, Raw.HOLDING, message[2:], listed([varint(ino)]))
+            message or session.renew()
+
+    issue(cluster, "reader", "--read-only")
+    (b / "scratch").touch()
+    ino = (b / "scratch").stat().st_ino
+    stranger = multiprocessing.Process(target=claim_all)
+    stranger.start()
+    time.sleep(2)
+    (b / "scratch").unlink()
+    purged = seconds_until(lambda: cluster.status()["ranks"][0]["status"]["counters"]["inodes"] == 1, 40) is not None
+    assert stranger.is_alive()
+    stranger.kill()
+    return purged, f"after 40 s the deleted file is {'purged' if purged else 'not purged'}"
 
 
 @case("D13")

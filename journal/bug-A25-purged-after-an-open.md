@@ -10,9 +10,11 @@ State: mended
 that is read, as an open does (`rank/src/coherence/unclaimed.rs`). Each step of the purge looks at that afresh. So every open is either in an answer or seen by the rank, and the wait now only makes it rare for one to fail.
 Two neighbours went with it. A `create` checks its file again if a census came between the reply and the hold. And a client never forgets where a file went while it holds it, since its stub may go.
 
-**Test.** `censuses::a_file_that_is_opened_after_its_client_has_answered_the_census_stays` in the simulator, which `breaches::stale_census` shows to fail without the sparing, and the two cases. The two neighbours have no test of their own.
+**Test.** `censuses::a_file_that_is_opened_after_its_client_has_answered_the_census_stays` in the simulator, which `breaches::stale_census` shows to fail without the sparing, and the two cases. `connections::the_route_to_a_held_file_outlasts_any_number_of_other_moves`, among the client's tests, is for the second neighbour. The first has no test.
 
 **Cost.** New messages. Every session is now sent every candidate, at a byte or a few each, where it used to send all that it had open. So the cost grows with deletions times sessions. That was not measured.
 A round takes a million candidates at most.
 
 **What is left.** If a file is made, removed by another node and purged before its maker has read the reply, the `create` fails with ESTALE.
+
+**Review.** Somebody else read it for opens from the cache, under a directory's lease, through a stub, during the purge's own transaction, by a new session and after a takeover, and found no way past it. Both cases passed. The test of the route was added, and seen to fail without its mend.

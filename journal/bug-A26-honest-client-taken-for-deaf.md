@@ -11,3 +11,5 @@ State: mended
 **Test.** `censuses::a_question_does_not_wait_behind_an_answer_that_waits_for_the_store` among the rank's tests, and the case.
 
 **Cost.** None known.
+
+**Review.** The case passed. The time that a session is allowed was too short for other honest clients: see [A50](bug-A50-slow-client-is-evicted-by-a-census.md).

@@ -13,3 +13,5 @@ State: partly mended
 **Cost.** A file that another node has looked at is freed one round later, which is about 4 s.
 
 **What is left.** Linux before 6.18 cannot be asked to forget an inode, and there the mount behaves as before. Dropping the name instead would hit the file that has it now, and detach what is mounted on that. No such kernel was at hand.
+
+**Review.** The case passed, and failed with the old program. The mend let a stuck mount be evicted: see [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md).

@@ -13,3 +13,5 @@ State: mended
 **Cost.** Not measured.
 
 **What is left.** The mount knows only the last name by which a file was found. If that is a link outside the tree, the tree stays until the kernel is short of memory.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

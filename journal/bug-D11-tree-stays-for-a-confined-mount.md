@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `retired_tree_stays_for_a_confined_mount`.
 
 **Cost.** None known.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case, and `a_tree_whose_parent_went_is_kept_from_others` among the tests of imports.
 
 **Cost.** In that last event the top's own owner and mode are not kept.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

@@ -13,3 +13,5 @@ State: partly mended
 **Cost.** A tree that some node had only looked at is freed a round later.
 
 **What is left.** If another node moved the job's directory into the tree, the kernel has it under its old parent, and the top is not held. Finding that out would take a query for each directory that the kernel has, at each removal. The case `removed_tree_goes_from_under_a_job_that_was_moved_into_it` shows it.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

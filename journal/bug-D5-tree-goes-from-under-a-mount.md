@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `removed_tree_goes_from_under_a_mount`.
 
 **Cost.** A new query, once for each removed tree and each mount of a subdirectory. Such a tree is freed a round later, and not while that root's rank is down.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

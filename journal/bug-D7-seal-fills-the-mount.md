@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `a_seal_fills_the_mounts_memory`.
 
 **Cost.** None known.
+
+**Review.** The case fails with the old program, at 3,465 MiB, and passes with the mend. On a very busy machine it passed with the old one too, probably because the seal did not get deep enough in its minute.

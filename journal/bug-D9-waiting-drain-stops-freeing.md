@@ -13,3 +13,5 @@ State: mended
 **Cost.** During a drain, the purge of a stub at the heir reads a row of the other rank.
 
 **What is left.** A deleted file that was once on the drained rank stays until the drain ends.
+
+**Review.** A client was cut off during a drain, at five moments of the purge of the heir's own stub. Its file stayed, but it also did without the rule that keeps such stubs, since a stub that is passed on does not expire. So that rule still has no test, and may not be needed.

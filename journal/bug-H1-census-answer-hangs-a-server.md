@@ -14,3 +14,5 @@ The simulator fixes the seed for its own threads. An answer to the census names 
 **Cost.** The memtable hashes each key once more. Not measured.
 
 **What is left.** The row cache and the tables' filters keep their known hash. A collision there costs one miss, and lengthens no chain.
+
+**Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.

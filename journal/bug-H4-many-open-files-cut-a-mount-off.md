@@ -11,3 +11,5 @@ State: mended
 **Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's. The case has not been seen to pass: on a busy machine it could not open its files in time, with or without the mend.
 
 **Cost.** As for A25.
+
+**Review.** On a busy machine the case again could not open its files in the 240 s that it allows, so it has still not been seen to pass. It needs 2,300 creates a second, and so a quiet machine.

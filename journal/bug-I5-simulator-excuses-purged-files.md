@@ -12,3 +12,5 @@ An order is spent once it has been answered and its client has heard of an evict
 **Test.** `breaches::stale_census` puts the cause of [A25](bug-A25-purged-after-an-open.md) back, and the judge notices it in a script.
 
 **Cost.** Seeds make other calls than before.
+
+**Review.** The judge was read, and excuses nothing that it did not excuse before.

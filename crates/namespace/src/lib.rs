@@ -31,5 +31,5 @@ pub use budget::{Budget, Peaks, WorkLimits, cost_of_row};
 pub use stop::{Obstacle, Step, Stop, require};
 pub use view::{
     Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows, Rows,
-    TaskName, View, Visitor, shadows,
+    TaskName, Use, View, Visitor, shadows,
 };

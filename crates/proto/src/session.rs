@@ -192,6 +192,13 @@ pub enum ToRank {
         census: u64,
         open: Vec<(Ino, Option<OpenToken>)>,
     },
+    /// `Holding`, with the tokens that the client has for those. A confined credential needs one to keep a file that
+    /// lies outside its path.
+    HoldingByTokens {
+        census: u64,
+        open: Vec<Ino>,
+        tokens: Vec<OpenToken>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,6 +59,8 @@ impl ToRank {
                 at_most(resources, MAX_RESOURCES, Errno::TooBig)
             }
             ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
+            ToRank::HoldingByTokens { open, tokens, .. } => Ok(at_most(open, MAX_CANDIDATES, Errno::TooBig)?
+                + at_most(tokens, MAX_CANDIDATES, Errno::TooBig)?),
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),

@@ -2,7 +2,7 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, View, Visitor, rows::SessionNo,
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, Use, View, Visitor, rows::SessionNo,
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
 
@@ -119,8 +119,8 @@ impl Host for RankHost<'_> {
         self.coherence.is_vacant(dir, self.now)
     }
 
-    fn is_unclaimed(&self, ino: Ino) -> bool {
-        self.coherence.unclaimed.includes(Resource::core(ino))
+    fn use_of(&self, ino: Ino) -> Use {
+        self.coherence.unclaimed.use_of(ino)
     }
 
     fn is_reserved(&self, block: BlockId) -> bool {

@@ -1,7 +1,7 @@
 //! A snapshot as the namespace's operations see it. Nothing in it is locked, hidden or about to change.
 
 use rankfs_database::{Key as RawKey, Miss, Seq, SnapshotReader, Wanted};
-use rankfs_namespace::{Area, Holders, Host, RemoteRows, Step, TaskName, View, Visitor};
+use rankfs_namespace::{Area, Holders, Host, RemoteRows, Step, TaskName, Use, View, Visitor};
 use rankfs_proto::{BlockId, Errno, Ino, Resource, snapshot::SnapshotId};
 
 use crate::context::Context;
@@ -72,8 +72,8 @@ impl Host for SnapshotHost<'_> {
         false
     }
 
-    fn is_unclaimed(&self, _: Ino) -> bool {
-        false
+    fn use_of(&self, _: Ino) -> Use {
+        Use::Possible
     }
 
     fn is_reserved(&self, _: BlockId) -> bool {

@@ -1,9 +1,14 @@
 //! Telling the ranks what is open here.
 
-use std::{collections::VecDeque, mem, ops::Bound};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Bound,
+    time::Duration,
+};
 
 use rankfs_proto::{
-    Ino, RankId,
+    Ino, Instant, RankId,
     machine::Conn,
     seal::MAX_WRITERS,
     session::{Candidates, ToRank},
@@ -11,7 +16,11 @@ use rankfs_proto::{
 
 use super::{ClientMachine, Out};
 
+/// If the owner takes longer, it is taken to use every candidate. Waiting for it would get the session evicted.
+const OWNERS_TIME: Duration = Duration::from_secs(5);
+
 /// A rank's question about inodes that it wants to purge.
+#[derive(Clone)]
 pub struct Question {
     pub candidates: Candidates,
     rank: RankId,
@@ -23,6 +32,8 @@ pub struct Question {
 pub(super) struct Censuses {
     /// The questions that are for the machine's owner to answer, if it has asked for them.
     referred: Option<VecDeque<Question>>,
+    /// Each rank's last such question and when it is due, until it is answered.
+    unanswered: BTreeMap<RankId, (Question, Instant)>,
     missed_holds: u64,
 }
 
@@ -45,8 +56,11 @@ impl ClientMachine {
 
     /// Claims the candidates that are held, and those that are `in_use`, which are in order.
     pub fn answer_census(&mut self, question: Question, in_use: &[Ino], out: &mut Out) {
-        self.answer(question, in_use);
-        out.append(&mut self.env.out);
+        let is_it = |(open, _): &(Question, _)| (open.conn, open.number) == (question.conn, question.number);
+        if self.censuses.unanswered.get(&question.rank).is_some_and(is_it) {
+            self.answer(question, in_use);
+            out.append(&mut self.env.out);
+        }
     }
 
     /// Rises whenever a rank may have concluded that we lack an inode which we have yet to hold.
@@ -63,12 +77,26 @@ impl ClientMachine {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let question = Question { candidates: mem::take(&mut session.candidates), rank, conn, number };
         match &mut self.censuses.referred {
-            Some(referred) => referred.push_back(question),
+            Some(referred) => {
+                referred.push_back(question.clone());
+                self.censuses.unanswered.insert(rank, (question, self.env.now + OWNERS_TIME));
+                self.env.wake_by(self.env.now + OWNERS_TIME);
+            }
             None => self.answer(question, &[]),
         }
     }
 
+    pub(super) fn tick_censuses(&mut self) {
+        let overdue = self.censuses.unanswered.values().filter(|(_, due)| self.env.is_due(*due));
+        for (question, _) in overdue.cloned().collect::<Vec<_>>() {
+            tracing::warn!("it is not known which deleted files are in use here, so all are kept for now");
+            let all: Vec<_> = question.candidates.iter().collect();
+            self.answer(question, &all);
+        }
+    }
+
     fn answer(&mut self, Question { candidates, rank, conn, number }: Question, in_use: &[Ino]) {
+        self.censuses.unanswered.remove(&rank);
         let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
             return;
         };
@@ -76,9 +104,14 @@ impl ClientMachine {
         let candidates = || candidates.iter().filter(|_| self.env.config.snapshot.is_none());
         session.forget_cores(candidates());
         let is_held = |ino: &Ino| self.held.contains_key(ino) || in_use.binary_search(ino).is_ok();
-        let open = candidates().filter(is_held).collect();
+        let (census, open) = (number, candidates().filter(is_held).collect::<Vec<_>>());
+        let tokens: Vec<_> = open.iter().filter_map(|&file| self.tokens.get(file)).collect();
+        let answer = match tokens.is_empty() {
+            true => ToRank::Holding { census, open },
+            false => ToRank::HoldingByTokens { census, open, tokens },
+        };
         self.censuses.note_missed_holds();
-        self.env.send(conn, ToRank::Holding { census: number, open });
+        self.env.send(conn, answer);
     }
 
     pub(super) fn on_writer_census(&mut self, conn: Conn, census: u64, after: Bound<Ino>) {

@@ -442,6 +442,7 @@ impl ClientMachine {
         self.tick_reads();
         self.tick_changes();
         self.tallies.tick(&mut self.env);
+        self.tick_censuses();
         self.tick_endings();
         self.env.wake = self.env.wake.max(self.env.now + TICK);
     }

@@ -2,8 +2,8 @@
 
 use rankfs_client::Read;
 use rankfs_proto::{
-    Ino,
-    ops::{Outcome, Query},
+    Errno, Ino,
+    ops::{Answer, Outcome, Query},
     session::{Candidates, ToClient, ToRank},
 };
 
@@ -134,6 +134,46 @@ fn a_holder_that_renews_may_keep_a_hello_waiting() {
     assert_eq!(stage.machine.stats().dials, 1);
     stage.welcome(0);
     stage.answer(0, absent());
+}
+
+#[test]
+fn a_census_is_answered_although_the_machines_owner_is_stuck() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.machine.refer_censuses();
+    let ask = |stage: &mut Stage, number| {
+        stage.tell(0, ToClient::Candidates(Candidates::new(&[5, 6].map(Ino), false)));
+        stage.tell(0, ToClient::Census(number));
+        stage.machine.next_question().unwrap()
+    };
+    let late = ask(&mut stage, 3);
+    stage.pass(4000);
+    assert_eq!(stage.sent(0), []);
+    stage.pass(2000);
+    assert_eq!(stage.sent(0), [ToRank::Holding { census: 3, open: vec![Ino(5), Ino(6)] }]);
+
+    let (timely, mut out) = (ask(&mut stage, 4), Vec::new());
+    stage.machine.answer_census(late, &[], &mut out);
+    assert!(out.is_empty());
+    stage.machine.answer_census(timely, &[], &mut out);
+    assert_eq!(out.len(), 1);
+    stage.pass(10_000);
+    assert_eq!(stage.sent(0), []);
+}
+
+/// The stub that told of the move may be purged while the file is open.
+#[test]
+fn the_route_to_a_held_file_outlasts_any_number_of_other_moves() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let follow = |stage: &mut Stage, ino| {
+        stage.read(Read::ReadLink { node: handle(ino, 0) });
+        stage.answer(0, Answer::Moved(1));
+        stage.answer(1, Answer::Error(Errno::Invalid));
+    };
+    follow(&mut stage, 5);
+    stage.machine.hold(Ino(5));
+    (6..40_000).for_each(|ino| follow(&mut stage, ino));
+    stage.read(Read::ReadLink { node: handle(5, 0) });
+    assert_eq!(stage.query(1).1, Query::ReadLink { node: Ino(5) });
 }
 
 #[test]

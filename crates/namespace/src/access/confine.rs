@@ -160,7 +160,7 @@ fn has_token(view: &mut View, caller: &Caller, node: Handle) -> Step<bool> {
 }
 
 /// A file is inside if the directory where it was made, or last renamed to, is.
-fn require_inside(view: &mut View, identity: &Identity, node: Handle) -> Step<()> {
+pub fn require_inside(view: &mut View, identity: &Identity, node: Handle) -> Step<()> {
     let node = view.node(node)?;
     let dir = if node.is_directory() { node.handle() } else { node.parent() };
     require(matches!(position(view, identity, dir, Some(node.ino))?, Position::Inside), Errno::Denied)

@@ -1,14 +1,18 @@
 //! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use rankfs_database::Key as RawKey;
 use rankfs_proto::{Errno, Ino, Kind, RankId, control::Service, mark, probe::Breach};
 
 use crate::{
+    access::confine,
     rows::{self, Dismantle, Key, Place, Purge, Stamp, Table},
-    stop::Step,
-    view::{Node, TaskName, View, blocks_in},
+    stop::{Obstacle, Step, Stop},
+    view::{Node, TaskName, Use, View, blocks_in},
 };
 
 /// A small file's purge costs about half of this. Reading gets half of a step, since deleting costs as much again.
@@ -29,7 +33,12 @@ struct Item {
 impl Item {
     /// It is asked at each step, since a client may open the inode at any time.
     fn is_held(&self, view: &View) -> bool {
-        self.purge.candidate().is_some_and(|ino| !view.host.is_unclaimed(ino))
+        self.purge.candidate().is_some_and(|ino| match view.host.use_of(ino) {
+            Use::None => false,
+            // An orphan's claim is judged once it has been read.
+            Use::ClaimedBy(_) => !matches!(self.purge, Purge::Orphan(_)),
+            Use::Possible => true,
+        })
     }
 }
 
@@ -187,13 +196,33 @@ fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
     Ok(!stubs.is_empty())
 }
 
+/// With no token, a confined credential can use only a file that lies inside its path.
+fn is_open_to_its_claimant(view: &mut View, orphan: &Node) -> Step<bool> {
+    let Use::ClaimedBy(claimant) = view.host.use_of(orphan.ino) else { return Ok(false) };
+    if orphan.is_directory() {
+        return Ok(true);
+    }
+    // The purge of others must not wait for the directories above, nor for their rank.
+    let (plan, wanted) = (mem::take(&mut view.plan), view.remote.wanted.clone());
+    let verdict = confine::require_inside(view, &claimant, orphan.handle());
+    (view.plan, view.remote.wanted) = (plan, wanted);
+    match verdict {
+        Err(Stop::Fail(Errno::Denied)) => Ok(false),
+        Err(cold @ Stop::Wait(Obstacle::Block(_))) => Err(cold),
+        _ => Ok(true),
+    }
+}
+
 /// The inode goes in the first step, so that no old handle ever reads a file that has lost some of its rows.
 fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
     if view.exact_counts(orphan)?.links > 0 {
         return Ok(None);
     }
     // A client that opened it on another rank may have no session here.
-    if orphan.inode.leaving_for.is_some() || expire_stubs(view, orphan)? {
+    if orphan.inode.leaving_for.is_some()
+        || is_open_to_its_claimant(view, orphan)?
+        || expire_stubs(view, orphan)?
+    {
         view.plan.local.purges.push(Purge::Orphan(orphan.ino));
         return Ok(None);
     }

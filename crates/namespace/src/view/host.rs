@@ -1,12 +1,24 @@
 //! All that an operation needs of the server that runs it.
 
-use std::fmt::{self, Debug};
+use std::{
+    fmt::{self, Debug},
+    sync::Arc,
+};
 
 use rankfs_database::{Key as RawKey, Miss, Seq, Wanted};
-use rankfs_proto::{BlockId, Ino, Resource};
+use rankfs_proto::{BlockId, Identity, Ino, Resource};
 
 use super::Mode;
 use crate::stop::Step;
+
+/// What is known of whether a client has an inode open.
+pub enum Use {
+    /// A census has shown that none has, and none has opened it since.
+    None,
+    /// The same, except that this confined credential says it has, and shows no token.
+    ClaimedBy(Arc<Identity>),
+    Possible,
+}
 
 pub trait Host {
     // The rank's own rows.
@@ -53,8 +65,7 @@ pub trait Host {
     /// Whether nobody has anything of the directory cached. If somebody has, it sets about changing that.
     fn vacate(&mut self, dir: Ino) -> bool;
 
-    /// Whether a census has shown that no client has the inode open, and none has opened it since.
-    fn is_unclaimed(&self, ino: Ino) -> bool;
+    fn use_of(&self, ino: Ino) -> Use;
 
     // The rest.
 

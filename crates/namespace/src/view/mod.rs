@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     chunks::blocks_in,
-    host::{Area, Holders, Host, Pending, TaskName, Visitor},
+    host::{Area, Holders, Host, Pending, TaskName, Use, Visitor},
     lock_table::FileLocks,
     marks::Standing,
     nodes::Node,

@@ -2,6 +2,7 @@
 //!
 //! A census ends only when each session has answered or has ended, so nothing is ever assumed of a living one. One
 //! that is out of touch is evicted for its silence. One that keeps in touch and does not answer is evicted for that.
+//! An eviction loses data, so that time is counted for each question alone: being slow is never enough.
 
 use std::time::Duration;
 
@@ -10,18 +11,18 @@ use rankfs_proto::{Instant, hash::HashMap, machine::Conn, session::ToClient, tim
 
 use crate::{context::Context, sessions::Sessions};
 
-/// A longer gap between two heartbeats counts as this long. The client was out of touch, or the holder did not run.
+/// A longer gap between two renewals counts as this long. The client was out of touch, or the holder did not run.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
-/// Each answer makes up for this much delay, so that a slow client is not evicted for the length of a census.
-const ALLOWED_PER_ANSWER: Duration = Duration::from_secs(2);
-/// For a session that sends no heartbeats. Its answer may be behind a long queue of its own requests.
+/// For a session that is at work. Its answer may be behind its own requests, or the question behind their answers.
 const LONGEST_TALK: Duration = Duration::from_secs(600);
 
 /// What a session has been heard to send.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub enum Heard {
-    /// A hello or a renewal.
-    Heartbeat,
+    Hello,
+    Renewal,
+    /// A query or a change.
+    Request,
     Other,
 }
 
@@ -79,18 +80,23 @@ impl<Q: Questions> Census<Q> {
     }
 
     /// Asks the `next` question, if there is one. Returns how many the session has answered before that.
+    /// Unless the answer `is_progress`, the time that it took still counts against the session.
     pub fn answered(
         &mut self,
         cx: &mut Context,
         (session, conn): (SessionNo, Conn),
         next: Option<u64>,
+        is_progress: bool,
     ) -> usize {
         let (Some(awaited), Some(next)) = (self.awaited.get_mut(&session), next) else {
             self.excuse(session);
             return 0;
         };
-        (awaited.place, awaited.answers) = (next, awaited.answers + 1);
-        let answers = awaited.answers;
+        let answers = awaited.answers + 1;
+        (awaited.place, awaited.answers) = (next, answers);
+        if is_progress {
+            (awaited.beating, awaited.talking) = Default::default();
+        }
         self.ask(cx, session, conn);
         answers
     }
@@ -100,15 +106,18 @@ impl<Q: Questions> Census<Q> {
         self.awaited.remove(&session);
     }
 
-    /// Returns whether the session has now ignored the census for as long as an eviction takes.
+    /// Returns whether the session has now ignored one question for as long as an eviction takes.
     pub fn hear(&mut self, session: SessionNo, heard: Heard, now: Instant) -> bool {
-        self.awaited.get_mut(&session).is_some_and(|Awaited { answers, beating, talking, .. }| {
+        self.awaited.get_mut(&session).is_some_and(|Awaited { beating, talking, .. }| {
             talking.hear(now, EVICT_AFTER);
-            if heard == Heard::Heartbeat {
-                beating.hear(now, LONGEST_GAP);
+            match heard {
+                // Time with no connection is silence, and is judged as that.
+                Heard::Hello => beating.last = Some(now),
+                Heard::Renewal => beating.hear(now, LONGEST_GAP),
+                Heard::Request => *beating = InTouch::default(),
+                Heard::Other => {}
             }
-            let allowed = ALLOWED_PER_ANSWER * *answers as u32;
-            beating.total >= EVICT_AFTER + allowed || talking.total >= LONGEST_TALK + allowed
+            beating.total >= EVICT_AFTER || talking.total >= LONGEST_TALK
         })
     }
 

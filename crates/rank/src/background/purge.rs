@@ -3,7 +3,7 @@
 //! Opening a file seldom reaches the rank. So each round names its candidates to every session, and purges only those
 //! that [nobody claims](crate::coherence::Unclaimed).
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use rankfs_namespace::{
     maintenance::Purging,
@@ -13,6 +13,7 @@ use rankfs_proto::{
     Ino, Instant, RankId,
     machine::Conn,
     session::{Candidates, MAX_CANDIDATES, ToClient},
+    token::OpenToken,
 };
 
 use super::{
@@ -107,21 +108,31 @@ impl Background {
         }
     }
 
-    /// A session's answer to the purge's census.
+    /// A session's answer to the purge's census. A confined credential is told of every candidate, and must not be
+    /// able to keep them all.
     pub fn count_open(
         &mut self,
         cx: &mut Context,
         unclaimed: &mut Unclaimed,
+        sessions: &Sessions,
         (no, conn): (SessionNo, Conn),
         number: u64,
-        open: &[Ino],
+        (open, tokens): (&[Ino], &[OpenToken]),
     ) {
-        let Some(census) = self.purge.census() else { return };
+        let (Some(census), Some(identity)) = (self.purge.census(), sessions.identity(no)) else { return };
         let Round { first_number, parts } = &census.questions;
         if let Some(place) = census.place_of(no).filter(|place| first_number + place == number) {
-            open.iter().for_each(|&ino| unclaimed.claim(ino));
+            if identity.path.is_some() {
+                let is_genuine =
+                    |it: &&OpenToken| **it == cx.key.open_token(&identity.name, it.file, it.access);
+                tokens.iter().filter(is_genuine).for_each(|token| unclaimed.claim(token.file));
+                let claimant = Arc::new(identity.clone());
+                open.iter().for_each(|&ino| unclaimed.claim_if_inside(ino, &claimant));
+            } else {
+                open.iter().for_each(|&ino| unclaimed.claim(ino));
+            }
             let next = Some(place + 1).filter(|&next| next < parts.len() as u64);
-            census.answered(cx, (no, conn), next);
+            census.answered(cx, (no, conn), next, true);
         }
     }
 

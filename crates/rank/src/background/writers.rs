@@ -109,11 +109,16 @@ impl Background {
                 && (!identity.needs_tokens()
                     || token == Some(cx.key.open_token(&identity.name, file, Access::Write)))
         };
+        let after = census.place_of(no).unwrap_or_default();
+        let believed: BTreeSet<_> =
+            open.iter().filter(could_write).map(|&(file, _)| file).filter(|file| file.0 > after).collect();
+        // The session chooses how many answers it gives, so only one that is full of further files buys it time.
+        let is_progress = believed.len() == MAX_WRITERS && believed.last() == open.last().map(|(it, _)| it);
         if census.questions.found.len() <= MAX_FILES {
-            census.questions.found.extend(open.iter().filter(could_write).map(|&(file, _)| file));
+            census.questions.found.extend(believed);
         }
         let next = open.last().filter(|_| open.len() == MAX_WRITERS).map(|(last, _)| last.0);
-        census.answered(cx, (no, conn), next) <= MAX_ANSWERS
+        census.answered(cx, (no, conn), next, is_progress) <= MAX_ANSWERS
     }
 
     /// The clients that keep a tree from being sealed, in words.

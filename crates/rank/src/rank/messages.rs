@@ -19,7 +19,11 @@ impl Rank {
         let bytes = bytes.map_err(|_| Violation("a message with a field that is out of bounds"))?;
         match (link, message) {
             (&Link::Client(session), Message::ToRank(message)) => {
-                let heard = if let ToRank::Renew { .. } = message { Heard::Heartbeat } else { Heard::Other };
+                let heard = match message {
+                    ToRank::Renew { .. } => Heard::Renewal,
+                    ToRank::Query { .. } | ToRank::Change(_) => Heard::Request,
+                    _ => Heard::Other,
+                };
                 self.client_message(session, conn, message, bytes)?;
                 self.expect_answers(session, heard);
             }
@@ -61,7 +65,7 @@ impl Rank {
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
             self.background.session_connected(&mut self.cx, no, conn);
-            self.expect_answers(no, Heard::Heartbeat);
+            self.expect_answers(no, Heard::Hello);
         }
     }
 
@@ -121,9 +125,22 @@ impl Rank {
             }
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
-            ToRank::Holding { census, open } => {
-                background.count_open(cx, &mut coherence.unclaimed, (no, conn), census, &open)
-            }
+            ToRank::Holding { census, open } => background.count_open(
+                cx,
+                &mut coherence.unclaimed,
+                sessions,
+                (no, conn),
+                census,
+                (&open, &[]),
+            ),
+            ToRank::HoldingByTokens { census, open, tokens } => background.count_open(
+                cx,
+                &mut coherence.unclaimed,
+                sessions,
+                (no, conn),
+                census,
+                (&open, &tokens),
+            ),
             ToRank::Writing { census, open } => {
                 if !background.count_writers(cx, sessions, (no, conn), census, &open) {
                     self.expel_for_a_census(no);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankfs_proto::{
-    Caller, Handle, Ino, Kind, Name,
+    Caller, Handle, Identity, Ino, Kind, Name, Role,
     machine::Conn,
     ops::{Change, NewNode, Query},
     session::{Acked, MAX_CANDIDATES, Request, ToClient, ToRank},
@@ -130,4 +130,80 @@ fn many_candidates_are_named_in_parts_and_those_that_are_held_stay() {
     }
     assert!(held.len() >= 8 && largest == MAX_CANDIDATES);
     assert_eq!(inodes(&rig), 1 + held.len() as u64);
+}
+
+/// As behind a slow link, or at a rank that is far behind with its messages.
+#[test]
+fn a_client_that_answers_each_question_slowly_is_not_evicted() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let conn = rig.join(0, 1);
+    rig.run(100);
+    make_orphans(&mut rig, conn, 0, 3 * MAX_CANDIDATES as u64);
+    let mut questions = 0;
+    for second in (0..300).step_by(3) {
+        if second % 30 == 0 {
+            questions += answer(&mut rig, conn, |_| false);
+        }
+        renew(&mut rig, conn);
+        rig.run(3000);
+        assert!(!rig.closed.contains(&conn), "it was evicted after {second} s");
+    }
+    assert!(questions >= 3 && inodes(&rig) == 1);
+}
+
+#[test]
+fn a_client_whose_connections_break_before_the_question_arrives_is_not_evicted() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (steady, first) = (rig.join(0, 1), rig.join(0, 1));
+    rig.run(100);
+    make_orphans(&mut rig, steady, 0, 1);
+    for _ in 0..12 {
+        answer(&mut rig, steady, |_| false);
+        renew(&mut rig, steady);
+        rig.rejoin(first);
+        rig.run(9000);
+    }
+    let back = rig.rejoin(first);
+    rig.run(100);
+    assert_eq!(answer(&mut rig, back, |_| true), 1);
+}
+
+/// The question may be on its way, behind the answers to those requests.
+#[test]
+fn a_client_that_is_at_work_has_ten_minutes_for_a_question() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let conn = rig.join(0, 1);
+    rig.run(100);
+    make_orphans(&mut rig, conn, 0, 1);
+    let evicted_after = (0..700).step_by(3).find(|&id| {
+        if id % 30 == 0 {
+            let query = Query::GetAttr { node: Ino::ROOT, counts: true };
+            rig.say(conn, ToRank::Query { id, caller: Caller::root(), query, snapshot: None });
+        }
+        renew(&mut rig, conn);
+        rig.run(3000);
+        rig.closed.contains(&conn)
+    });
+    assert!(evicted_after.is_some_and(|seconds| (600..620).contains(&seconds)), "{evicted_after:?} s");
+}
+
+#[test]
+fn a_confined_credential_keeps_only_what_it_could_use() {
+    for (path, is_kept) in [("/nowhere", false), ("/", true)] {
+        let mut rig = Rig::holder(&MemoryStore::new());
+        let identity = Identity::unrestricted(Role::Client, "greedy");
+        let greedy = rig.join_as(Identity { path: Some(path.into()), read_only: true, ..identity });
+        let honest = rig.join(0, 1);
+        rig.run(100);
+        make_orphans(&mut rig, honest, 0, 10);
+        let mut questions = 0;
+        for _ in 0..30 {
+            answer(&mut rig, honest, |_| false);
+            questions += answer(&mut rig, greedy, |_| true);
+            [honest, greedy].into_iter().for_each(|conn| renew(&mut rig, conn));
+            rig.run(1000);
+        }
+        assert!(questions > 0);
+        assert_eq!(inodes(&rig), if is_kept { 11 } else { 1 }, "{path}");
+    }
 }

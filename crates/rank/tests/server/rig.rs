@@ -137,27 +137,41 @@ impl Rig {
     }
 
     pub fn accept(&mut self, role: Role) -> Conn {
+        self.accept_as(Identity::unrestricted(role, "client"))
+    }
+
+    fn accept_as(&mut self, peer: Identity) -> Conn {
         self.accepted += 1;
         let conn = Conn::Accepted(self.accepted);
-        self.handle(Event::Accepted { conn, peer: Identity::unrestricted(role, "client") });
+        self.handle(Event::Accepted { conn, peer });
         conn
     }
 
     /// A new session's connection, short of its `Ready`.
     pub fn greet(&mut self, rank: RankId, epoch: Epoch) -> Conn {
-        self.greet_as(self.accepted + 1, rank, epoch)
+        let conn = self.accept(Role::Client);
+        self.greet_as(conn, self.accepted, rank, epoch)
+    }
+
+    /// A new session at rank 0 and epoch 1.
+    pub fn join_as(&mut self, identity: Identity) -> Conn {
+        let conn = self.accept_as(identity);
+        self.greet_as(conn, self.accepted, 0, 1);
+        self.say(conn, ToRank::Ready);
+        conn
     }
 
     /// A new connection for the session that began on this one, at rank 0 and epoch 1.
     pub fn rejoin(&mut self, first: Conn) -> Conn {
         let Conn::Accepted(client) = first else { panic!("it is no client's") };
-        let conn = self.greet_as(client, 0, 1);
+        let conn = self.accept(Role::Client);
+        self.greet_as(conn, client, 0, 1);
         self.say(conn, ToRank::Ready);
         conn
     }
 
-    fn greet_as(&mut self, client: u64, rank: RankId, epoch: Epoch) -> Conn {
-        let (conn, token) = (self.accept(Role::Client), SessionToken(client.into()));
+    fn greet_as(&mut self, conn: Conn, client: u64, rank: RankId, epoch: Epoch) -> Conn {
+        let token = SessionToken(client.into());
         self.say(
             conn,
             ToRank::Hello(Hello {

@@ -2,7 +2,7 @@
 
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
-    Caller, Errno, Handle, Kind,
+    Caller, Errno, Handle, Identity, Kind, Role,
     control::Action,
     lock::{FileLock, LockFamily, LockMode},
     ops::Change,
@@ -111,4 +111,37 @@ fn a_drain_ends_although_readers_keep_coming() {
         !scene.live_ranks().contains(&1)
     });
     assert!(has_retired);
+}
+
+#[test]
+fn a_confined_client_keeps_an_open_file_that_has_left_its_path() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    let lab = scene.by(B).make(dir, "lab", Kind::Directory);
+    let file = scene.by(B).make(lab, "f", Kind::File);
+    let identity = Identity { path: Some("/d0/lab".into()), ..Identity::unrestricted(Role::Client, "lab") };
+    let tenant = scene.add_client_as(identity, 1000);
+    scene.by(tenant).open(file);
+    scene.by(B).change(rename((lab, "f"), (dir, "f")));
+    scene.by(B).change(unlink(dir, "f"));
+    scene.run_for(seconds(30));
+    assert!(!is_purged(&mut scene, file));
+    scene.close(tenant, file.ino);
+    scene.run_for(seconds(30));
+    assert!(is_purged(&mut scene, file));
+}
+
+#[test]
+fn a_path_that_works_one_way_for_40_seconds_evicts_nobody() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    let file = scene.by(B).make(dir, "f", Kind::File);
+    let file = scene.by(A).open(file);
+    let deaf = scene.block(scene.server(0), &[scene.clients[A]]);
+    scene.by(B).change(unlink(dir, "f"));
+    scene.run_for(seconds(40));
+    scene.lift(deaf);
+    scene.run_for(seconds(30));
+    assert!(!scene.history.was_ever_evicted(A));
+    stays_open(scene, file);
 }
