@@ -4,7 +4,7 @@ Someone who wrote none of the system listed 61 promises that its documents make.
 **O** is a recorder from outside this repository, which knows only the command line, the mounts and the C library. **X** is [`rankfs chaos`](../docs/chaos.md), with `--job-scale 25`.
 
 O finished 11 runs with 277 faults and 320,548 calls. X finished 12, with 333 faults and 797,640 calls, not counting those on file contents.
-**24 promises are broken, at least in a corner, 23 held, and 14 were not checked.** No run lost data without reporting it, got a wrong answer, or crashed a daemon.
+**26 promises are broken, at least in a corner, 21 held, and 14 were not checked.** No run lost what had been synced, or crashed a daemon. One got wrong answers, on a full store.
 
 ## Runs
 Debug builds, on one machine of 32 cores that builds and other tests kept overloaded. So these runs made far fewer calls than those of a quiet machine, and prove less.
@@ -23,7 +23,7 @@ Commit `A` is `2e5d895` with the mends of `99a2b2e`. Unless a row names faults, 
 | O | 154009 | `14ca401` | `--seconds 80 --store rados` | 30 | 33,789 | Kept |
 | O | 154010 | `14ca401` | `--seconds 60 --faults harmless --tuning small,witnesses=0` | 24 | 40,812 | Kept |
 | O | 154011 | `42f3cf5` | `--seconds 80` | 28 | 50,776 | Kept |
-| O | 154012 | `42f3cf5` | `--seconds 70 --store rados` | 23 | 41,418 | ??? |
+| O | 154012 | `42f3cf5` | `--seconds 70 --store rados` | 23 | 41,418 | **4 looks missed a write that a full store had dropped** (B40) |
 | X | 154101 | `2e5d895` | `--seconds 60` | 36 | 33,073 | **Too slow after the last fault,** and 77 slow calls of bystanders |
 | X | 154103 | `A` | `--seconds 70 --faults KNOWN` | 26 | 54,007 | Kept, but for 18 slow calls of bystanders, of up to 1.3 s |
 | X | 154104 | `A` | `--seconds 70 --store rados --faults KNOWN` | 20 | 35,950 | Kept, but for 7 slow calls of bystanders, of up to 16.3 s |
@@ -38,6 +38,8 @@ Commit `A` is `2e5d895` with the mends of `99a2b2e`. Unless a row names faults, 
 | X | 154113 | `42f3cf5` | `--seconds 70 --store rados --faults KNOWN` | 21 | 88,263 | Kept, but for 17 slow calls of bystanders, of up to 5.5 s |
 
 ## What failed
+**154012.** A full store dropped an accepted write, and its own mount showed the file without it before the writer had an error: [B40](bug-B40-a-refused-write-vanishes-before-its-error.md), open.
+
 **154006.** A job went on getting EIO for 36 s after an eviction had lost some of its mount's changes. That is the system, and the price of a mend: [A70](bug-A70-refusals-outlast-an-eviction.md), open.
 
 **Bystanders, in X.** Calls that no fault excuses may take 250 ms. In one run the mounts' threads waited for a core more than twenty times as long as they ran, so this is mostly the machine: [I11](bug-I11-bystanders-wait-in-chaos.md), open.
@@ -66,16 +68,16 @@ show to be open or partly mended. Each breaks its promise, whatever the runs saw
 | 6 | A deposed server is harmless | Held | Held in O and X |  |
 | 7 | No inode number is given twice | Held | Held in O and X |  |
 | 8 | All is whole after every daemon is killed | Held | Held in O and X |  |
-| 9 | Look-ups are current | **Broken** | Held in O and X | C6 (`getcwd` after a rename) |
-| 10 | Attributes are current | Held | Held in O and X |  |
+| 9 | Look-ups are current | **Broken** | Held in X. **Broken in O,** 154012 | C6 (`getcwd` after a rename); B40 (a write that a full store drops) |
+| 10 | Attributes are current | **Broken** | Held in X. **Broken in O,** 154012 | B40 (a write that a full store drops) |
 | 11 | Extended attributes and link targets are current | Held | Held in O |  |
 | 12 | Listings are true | Held | Held in O and X |  |
 | 13 | Renames and links are all or nothing | Held | Held in O and X |  |
 | 14 | A race for a name has one winner | Held | Held in O and X |  |
 | 15 | Calls give POSIX's results | **Broken** | Held in X. **Broken in O,** 154006 | C15 (a rename after an ancestor moved), C17 (no EDEADLK across mounts), A70 (refusals for a minute after a loss), E32 (a full Ceph gives room back late) |
 | 16 | Users get what modes allow | **Broken** | Held in O | C30 (`access` allows too much), H13 (a rename strips a container's bind), C33 (`fchmod` after another node's `chown`) |
-| 17 | Closed or unlocked bytes are seen | Held | Held in O and X |  |
-| 18 | Reads show only written bytes | **Broken** | Held in O and X | B6, B7, B8 (zeros through mappings and `sendfile`) |
+| 17 | Closed or unlocked bytes are seen | **Broken** | Held in X. **Broken in O,** 154012 | B40 (a write that a full store drops) |
+| 18 | Reads show only written bytes | **Broken** | Held in X. **Broken in O,** 154012 | B6, B7, B8 (zeros through mappings and `sendfile`); B40 (a write that a full store drops) |
 | 19 | Writers of different bytes do not undo each other | **Broken** | Held in X | B2 (mapped stores to one page at one moment) |
 | 20 | Appends land once and whole | **Broken** | Held in O and X | B5, B12 (asynchronous appends) |
 | 21 | An open file stays whole | **Broken** | Held in O | A29 (bound files, before Linux 6.18) |
