@@ -189,6 +189,7 @@ class Raw:
 
 
 @case("H1")
+@by_hand
 def one_answer_to_a_census_hangs_a_server(cluster, a, b):
     """A read-only credential that is confined to a path which does not exist answers the census of open files with 400,000
     inode numbers that share a bucket of the rank's hash table. It does so at each new holder. No holder should hang, and a
@@ -233,6 +234,7 @@ def one_answer_to_a_census_hangs_a_server(cluster, a, b):
 
 
 @case("H2")
+@by_hand
 def one_write_hangs_a_server(cluster, a, b):
     """A confined, squashed credential writes 128 bytes apart in each of 32 chunks of its own file. From another session it
     then sends one write of 160 kB: 512 holes over each of those chunks, all to go beneath the first write. It does that three
@@ -265,6 +267,7 @@ def one_write_hangs_a_server(cluster, a, b):
 
 
 @case("H3")
+@by_hand
 def waiting_connections_fill_a_servers_memory(cluster, a, b):
     """A read-only, confined credential says hello to a standby for a later epoch, and then sends messages that only a rank
     should send: answers with four million empty names. The server may grow by 2 GiB at most. The case stops at 3 GiB."""
@@ -306,6 +309,7 @@ def chattr_deadlocks_with_the_mounts_helper(cluster, a, b):
 
 
 @case("D7")
+@by_hand
 def a_seal_fills_the_mounts_memory(cluster, a, b):
     """An ordinary user seals a tree of 5,000 empty directories, most of them 1,000 levels down. The mount, which all users
     share, should stay within the 2 GiB that it is to be allowed."""
@@ -329,6 +333,7 @@ def a_seal_fills_the_mounts_memory(cluster, a, b):
 
 
 @case("H4")
+@by_hand
 def many_open_files_cut_a_confined_mount_off(cluster, a, b):
     """On a mount with `--path`, an ordinary user holds 551,000 files of rank 1 open, in 29 processes. A file is then deleted
     elsewhere. The rank should not keep closing the mount's connection, and another user of the mount should not wait."""
@@ -382,6 +387,7 @@ def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
 
 
 @case("H7")
+@by_hand
 def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
     """A user runs root's program of mode 0711, and reads its memory through /proc. On a local disk that is refused."""
     code = program(cluster, '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }')
@@ -413,6 +419,7 @@ def readable_files_with(folder, word):
 
 
 @case("H6")
+@by_hand
 def any_user_can_read_the_local_store(cluster, a, b):
     """Root starts a cluster with `up`, mounts it, and writes a file of mode 0600. No other user should find its bytes in the
     cluster's folder."""
@@ -424,6 +431,7 @@ def any_user_can_read_the_local_store(cluster, a, b):
 
 
 @case("H6")
+@by_hand
 @on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 1])
 def any_user_can_read_the_ceph_keys(cluster, a, b):
     """Root starts a cluster with `up --store rados`. No other user should be able to read a Ceph key in its folder."""
@@ -432,6 +440,7 @@ def any_user_can_read_the_ceph_keys(cluster, a, b):
 
 
 @case("D12")
+@by_hand
 def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
     """While root seals a tree of its own, a user of a mount that squashes root calls chown(-1, -1) on one of its files, again
     and again. That is said to do nothing, and neither that user nor that credential can write the file. The seal should succeed."""
@@ -452,6 +461,7 @@ def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
 
 
 @case("H7")
+@by_hand
 def a_stranger_watches_a_closed_directory(cluster, a, b):
     """A user asks inotify to watch another's directory of mode 0700. That should be refused, or show no names."""
     def watch(path):
@@ -471,6 +481,7 @@ def a_stranger_watches_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
+@by_hand
 def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
     """A user's working directory is top/data/closed/given, where `top` and `closed` have mode 0700. It reads ../../results,
     and makes a file beside that. Both should be refused."""
@@ -488,6 +499,7 @@ def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
+@by_hand
 def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
     """Root reads commands from a named pipe of mode 0644, as `mkfifo` makes it. Another user opens it for writing through
     /proc/self/fd. That should be refused, or reach nobody."""
@@ -504,6 +516,7 @@ def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
 
 
 @case("H10")
+@by_hand
 def a_squashed_client_reads_roots_private_files(cluster, a, b):
     """A credential that squashes root asks for the extents of root's files by their numbers: one of mode 0644 in a directory
     of mode 0700, one that others may only write, and one that they may only run. It should get none of their bytes."""

@@ -34,6 +34,7 @@ def reads(data, read):
 
 
 @case("A26")
+@by_hand
 @on(lambda _: ["--ranks", 1, "--standbys", 1])
 def stalled_journal_costs_a_live_client_its_open_file(cluster, a, b):
     """A job keeps its scratch file open with no name, and has synced it. The journal stalls for a minute, the witness dies, and the holder is
@@ -52,6 +53,7 @@ def stalled_journal_costs_a_live_client_its_open_file(cluster, a, b):
 
 
 @case("A27")
+@by_hand
 @three_ranks
 def drain_purges_an_open_file(cluster, a, b):
     """A job has a file open on rank 1. Another node moves it to a directory of rank 2, and removes it. Rank 1 is drained to rank 2, while a third node,
@@ -69,6 +71,7 @@ def drain_purges_an_open_file(cluster, a, b):
 
 
 @case("A25")
+@by_hand
 def paused_node_opens_a_file_that_is_then_purged(cluster, a, b):
     """Jobs keep opening their inputs by name. Their node and another are paused for 13 s, while a third publishes new versions by rename. The jobs'
     node wakes first. Nobody is evicted. Each job keeps the file that it opened then, and must read the old version or the new one from it."""
@@ -90,6 +93,7 @@ def paused_node_opens_a_file_that_is_then_purged(cluster, a, b):
 
 
 @case("A25")
+@by_hand
 def old_census_purges_a_file_that_was_opened_since(cluster, a, b):
     """Another node removes a file of which a job has an O_PATH descriptor, while a third node is paused. Twelve seconds later the job opens it through
     /proc, and then the third node wakes. The open may fail. If it succeeds, the file must stay for as long as it is open."""
@@ -126,6 +130,7 @@ def bound_file_vanishes_after_it_is_replaced(cluster, a, b):
 
 
 @case("A28")
+@by_hand
 @three_ranks
 def node_that_missed_a_drain_keeps_no_file(cluster, a, b):
     """A job has a file open on rank 1. Its node is paused and evicted, and rank 1 is drained to rank 2. The file keeps its name through all that.

@@ -59,6 +59,7 @@ def shut_port(server):
 
 
 @case("G1")
+@by_hand
 @on(own_network)
 def holder_that_nobody_reaches(cluster, a, b):
     """A firewall shuts the port of rank 1's holder. A standby that everyone reaches should take the rank within 60 s,
@@ -77,6 +78,7 @@ def holder_that_nobody_reaches(cluster, a, b):
 
 
 @case("G2")
+@by_hand
 @on(own_network)
 def standby_that_nobody_reaches(cluster, a, b):
     """The port of rank 1's standby is shut, as by a forgotten firewall rule or a wrong --advertise. Then the holder dies.
@@ -92,6 +94,7 @@ def standby_that_nobody_reaches(cluster, a, b):
 
 
 @case("G3")
+@by_hand
 @on(own_ceph())
 def holder_cut_from_the_data_pool(cluster, a, b):
     """The pools are served by different OSDs. The path from rank 1's holder to the data pool's drops all packets, and a job
@@ -118,6 +121,7 @@ def holder_cut_from_the_data_pool(cluster, a, b):
 
 
 @case("E5")
+@by_hand
 def missing_rank_map(cluster, a, b):
     """The object `rank-map` is lost while the cluster is down, after a rank was added and a credential revoked.
     The monitors should say so and wait, or rebuild the map. They should not serve from a new one."""
@@ -150,6 +154,7 @@ def confine(cluster, name, path):
 
 
 @case("D6")
+@by_hand
 def credential_inside_a_sealed_tree(cluster, a, b):
     """A credential is confined to one directory of a tree of references. Sealing the tree should not shut it out."""
     (a / "references/human").mkdir(parents=True)
@@ -166,6 +171,7 @@ def credential_inside_a_sealed_tree(cluster, a, b):
 
 
 @case("D5")
+@by_hand
 def removed_tree_goes_from_under_a_mount(cluster, a, b):
     """A directory of a tree is mounted, and the tree is then sealed and removed. It should last while it is mounted: by a credential
     that is confined one level below the top, by one that is three levels below, and if the directory was moved into the tree after it was mounted."""
@@ -202,6 +208,7 @@ def drain_beside(cluster, job):
 
 
 @case("D8")
+@by_hand
 def reader_keeps_a_drain_going(cluster, a, b):
     """A job looks at ten files a second, by hard links on rank 0 to files on rank 1. It locks and changes nothing.
     A drain of rank 1 should end."""
@@ -214,6 +221,7 @@ def reader_keeps_a_drain_going(cluster, a, b):
 
 
 @case("D8")
+@by_hand
 def df_keeps_a_drain_going(cluster, a, b):
     """Twelve mounts are each asked `df` every three seconds, as by a monitoring agent. A drain of an empty rank should end."""
     mounts = [a, b] + [cluster.mount(f"node{n}") for n in range(10)]
@@ -221,6 +229,7 @@ def df_keeps_a_drain_going(cluster, a, b):
 
 
 @case("D9")
+@by_hand
 def waiting_drain_stops_all_freeing(cluster, a, b):
     """A drain of rank 1 waits for a job's file lock, as it may for days. A file that was always on rank 0, the heir,
     is deleted meanwhile. Its space should come back, as it does within 20 s with no drain."""
@@ -275,6 +284,7 @@ def retired_tree_stays_for_a_confined_mount(cluster, a, b):
 
 
 @case("D14")
+@by_hand
 def healthy_while_a_seal_waits(cluster, a, b):
     """A mount is killed, and a user then seals a tree on another, where a second job reads a file of it.
     `status` should not say healthy once they have waited 10 s."""
@@ -292,6 +302,7 @@ def healthy_while_a_seal_waits(cluster, a, b):
 
 
 @case("H5")
+@by_hand
 def one_session_stops_all_seals_and_purges(cluster, a, b):
     """A read-only credential, confined to a path that does not exist, opens one session on rank 0. It keeps that alive, answers no
     census, and connects again every 20 s. It may hold up a stranger's seal, and the purge of deleted files, for 45 s and no longer."""
@@ -342,6 +353,7 @@ def a_reader_keeps_every_deleted_file(cluster, a, b):
 
 
 @case("D13")
+@by_hand
 def sealed_file_waits_for_another_rank(cluster, a, b):
     """Two directories on rank 0 each have a file of their own, and a hard link to a file on rank 1. One is sealed.
     While rank 1 is down, their own files should both be readable."""

@@ -89,6 +89,7 @@ def read(path):
 
 
 @case("A2")
+@by_hand
 def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
     """A job has written 8 MiB to a file that it keeps open, and its mount is evicted, which loses them. Then `sync FILE` is run, as the documents advise
     and as a database's checkpointer does. Nobody has heard of the loss yet, so that must fail, as it does on Linux's own file systems."""
@@ -115,6 +116,7 @@ def small_data_pool(cluster):
 
 
 @case("A2")
+@by_hand
 @on(small_data_pool)
 def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
     """The data pool is full. A script runs `program > new; sync new; mv new result; sync .`, and stops at any error. The program checks each write, and
@@ -128,6 +130,7 @@ def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
 
 
 @case("A7")
+@by_hand
 def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     """Three jobs each replace a file that has long been safe, in two steps which never leave less than one whole version on a local disk. The first steps
     are lost with an eviction. The mount comes back, and the jobs go on. Each second step must fail, or a whole version must be left."""
@@ -167,6 +170,7 @@ def refusals_outlast_an_eviction(cluster, a, b):
 
 
 @case("A14")
+@by_hand
 def umount_returns_before_anything_is_safe(cluster, a, b):
     """While the journal stalls, a job writes and closes a file, and `umount` is run. If that succeeds, the file must survive a loss of power.
     The kernel does not wait for the mount's process. So if the cure is a helper for umount(8) or a command of our own, run that here."""
@@ -179,6 +183,7 @@ def umount_returns_before_anything_is_safe(cluster, a, b):
 
 
 @case("A15")
+@by_hand
 def down_loses_closed_files(cluster, a, b):
     """While the journal stalls, a job writes and closes a file on the mount that `up` has made. Then `rankfs down` is run, which says that the data stays.
     It must wait for the store, which is back after 45 s, or fail."""
@@ -196,6 +201,7 @@ def down_loses_closed_files(cluster, a, b):
 
 
 @case("A16")
+@by_hand
 def sync_mount_changes_names_early(cluster, a, b):
     """On a mount with `-o sync`, as on ext4, a change must be safe when its call returns. The journal stalls, some changes are made, and the power fails."""
     node = mount_with(cluster, "node", "sync")
@@ -211,6 +217,7 @@ def sync_mount_changes_names_early(cluster, a, b):
 
 
 @case("A5")
+@by_hand
 def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
     """A job makes a file, and is killed while its `fsync` of the directory waits for a stalled journal. The file is then lost with an eviction. Nobody has
     been told, so the next `fsync` of that directory must fail "however much later that comes", as it does where no job was killed."""
@@ -231,6 +238,7 @@ def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
 
 
 @case("A1")
+@by_hand
 def fsync_of_a_directory_misses_a_loss_at_its_former_rank(cluster, a, b):
     """A job's new file is lost at rank 1 with an eviction. Before the node is back, the directory moves to rank 0, and rank 1 goes silent. The job's `fsync`
     of the directory must wait or fail: its mount still has an unsettled change there."""
@@ -254,6 +262,7 @@ def fsync_of_a_directory_misses_a_loss_at_its_former_rank(cluster, a, b):
 
 
 @case("A1")
+@by_hand
 def fsync_asks_a_rank_that_has_retired(cluster, a, b):
     """A file has two names, and its rank is drained. Later the journal of rank 0 stalls. A job rewrites the file, closes it, and runs `sync FILE`. Then
     the power fails. The sync must wait, or the new bytes be there."""
@@ -273,6 +282,7 @@ def fsync_asks_a_rank_that_has_retired(cluster, a, b):
 
 
 @case("A9")
+@by_hand
 def job_never_hears_that_its_lock_was_lost(cluster, a, b):
     """Jobs add their names to a list, under an `flock` on a file beside it. One's mount is evicted inside its turn, and another node takes a whole turn. The
     first then goes on. Its write, its `fsync`, its unlock or its `close` must fail, or both names be there."""
@@ -302,6 +312,7 @@ def job_never_hears_that_its_lock_was_lost(cluster, a, b):
 
 
 @case("A20")
+@by_hand
 def disconnect_gives_up_on_a_stalled_store(cluster, a, b):
     """A program writes a file through the library while the journal stalls for 40 s, which is less than a takeover may take. The header says that
     rankfs_disconnect waits until nothing can be lost, and gives -EIO only if something has been."""
@@ -329,6 +340,7 @@ def firewall(*rules):
 
 
 @case("A8")
+@by_hand
 @on(own_network)
 def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     """A job locks a file on rank 1, and its directory then moves to rank 0. The node loses its path to rank 1 alone, which evicts it after 45 s. Another node
@@ -372,6 +384,7 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
 
 
 @case("A1")
+@by_hand
 def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
     """git, with `core.fsync=all`, syncs each object, names it, and then syncs a new head. On ext4 that last sync also saves the names. Here the journal of the
     objects' rank stalls just after the commit's object was named, and then the power fails. The repository must be sound, as it is when all is on one rank."""
@@ -399,6 +412,7 @@ def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
 
 
 @case("A1")
+@by_hand
 def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
     """The journal of rank 1 stalls with a job's new directory in it. That job's sync of a file on rank 0 must wait. Another job of the same user must not."""
     (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
@@ -413,6 +427,7 @@ def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
 
 
 @case("A16")
+@by_hand
 def fallocate_under_o_sync_waits(cluster, a, b):
     """While the journal stalls, `fallocate` through a descriptor with O_SYNC must not return."""
     (a / "job").mkdir()
@@ -425,6 +440,7 @@ def fallocate_under_o_sync_waits(cluster, a, b):
 
 
 @case("A33")
+@by_hand
 def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
     """A job's writes wait for the data pool when it is killed, and its node is unmounted. The outage lasts for over a minute. The bytes must still arrive."""
     (a / "log").write_bytes(bytes(MIB)), sync(a / "log")
@@ -457,6 +473,7 @@ def umount_without_a_loop_device_does_not_wait(cluster, a, b):
 
 
 @case("A35")
+@by_hand
 def down_is_silent_about_a_loss(cluster, a, b):
     """An eviction loses a closed file of the mount that `up` has made, and nobody syncs. `rankfs down` must stop everything, and say so."""
     start_again(cluster, "--mount", node := cluster.folder / "node")
@@ -497,3 +514,17 @@ def waiting_umount_cannot_be_killed(cluster, a, b):
     said = outcome(unmount.wait, within=5)
     mend(), unmount.wait(60)
     return said == "ok", f"the killed umount {'ended' if said == 'ok' else 'stayed'}"
+
+
+@case("B40")
+@expected_to_fail
+@on(small_data_pool)
+def accepted_write_vanishes_before_any_error(cluster, a, b):
+    """A job writes more than the data pool has room for. Until one of its calls has failed, its own mount must show all that it wrote."""
+    file, written = create(a / "output"), 0
+    while written < 64 * MIB and not fails(os.write, file, os.urandom(MIB)):
+        written += MIB
+        time.sleep(0.3)
+        if (size := (a / "output").stat().st_size) < written:
+            return False, f"{written} bytes were accepted with no error, and the file has {size}"
+    return True, f"{written} bytes were accepted, and stayed until a write failed"

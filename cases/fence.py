@@ -94,6 +94,7 @@ def two_sides(cluster, b, verdict):
 
 
 @case("G14")
+@by_hand
 @on(ceph_with(grace=20))
 def deposed_holder_answers_behind_a_firewall(cluster, a, b):
     """One machine has an OSD, the holder and a mount. A firewall cuts it off by refusing connections, as `iptables -j REJECT` does. A standby takes over, and
@@ -163,6 +164,7 @@ def sweep(cluster, a, age):
 
 
 @case("E17")
+@by_hand
 @on(stoppable)
 def sweep_of_drafts_empties_a_live_segment(cluster, a, b):
     """On the local store, a lone holder is stopped just before it renames a new segment's draft into place, and an hour passes, or the clock jumps. A tool
@@ -191,6 +193,7 @@ def blink(cluster, a, away_for):
 
 
 @case("E16")
+@by_hand
 def folder_that_blinks_is_taken_for_damage(cluster, a, b):
     """The local store's folder is moved away and straight back, again and again, under a job. That is an outage, so calls should only wait.
     In about one run of four the journal's contents are deleted too, and `journal verify` then finds 0 records."""

@@ -48,6 +48,7 @@ def unreadable(directory, files):
 
 
 @case("F1")
+@by_hand
 def restoring_one_backup_destroys_the_one_before(cluster, a, b):
     """Monday's and Tuesday's backups are in folders of their own, and nobody removes a snapshot. A directory was deleted between them.
     The administrator restores Tuesday's, finds the directory missing, and restores Monday's. Its files should be whole."""
@@ -69,6 +70,7 @@ def restoring_one_backup_destroys_the_one_before(cluster, a, b):
 
 
 @case("F2")
+@by_hand
 def restore_without_contents_is_not_refused(cluster, a, b):
     """A backup's folder is copied aside, as a rotation or a tape would do, and the next backup goes to the same folder, which removes the
     first one's snapshot. The copy is then restored over the healthy cluster. Its files should be whole, or the restore or `check` should fail."""
@@ -88,6 +90,7 @@ def restore_without_contents_is_not_refused(cluster, a, b):
 
 
 @case("F10")
+@by_hand
 def revoked_credential_returns_with_a_restore(cluster, a, b):
     """A stolen credential is revoked "for good". Later a backup from before that is restored, into a pool that still has the list of revocations.
     The credential should stay cut off."""
@@ -107,6 +110,7 @@ def revoked_credential_returns_with_a_restore(cluster, a, b):
 
 
 @case("F3")
+@by_hand
 def two_backups_at_once_leave_none(cluster, a, b):
     """A folder has a good backup. The next is slow (here it is stopped while it copies), and a third overtakes it, as one from cron would.
     Either of those may fail or wait, but the folder should still hold a backup that can be restored."""
@@ -133,6 +137,7 @@ def two_backups_at_once_leave_none(cluster, a, b):
 
 
 @case("F5")
+@by_hand
 @on(lambda cluster: ["--ranks", 16])
 def restore_hangs_after_erasing_the_pool(cluster, a, b):
     """A new cluster of 16 ranks on the local store is backed up, stopped and restored. That should end within seconds."""
@@ -149,6 +154,7 @@ def restore_hangs_after_erasing_the_pool(cluster, a, b):
 
 
 @case("F7")
+@by_hand
 def expired_snapshot_shows_empty_directories(cluster, a, b):
     """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
     and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""
@@ -197,6 +203,7 @@ def small_disk(cluster):
 
 
 @case("F6")
+@by_hand
 @on(small_disk)
 def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
     """Tables take 60% of the store, and a backup is made. A user then deletes one file in five, and nothing is added. The cluster should go on
@@ -224,6 +231,7 @@ def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
 
 
 @case("F4")
+@by_hand
 def backup_copies_a_damaged_ledger(cluster, a, b):
     """One bit of a ledger object goes bad in the metadata pool before a backup has copied it. The backup should fail and leave the last one,
     as it does for a table, or at the latest the restore should refuse before it erases anything."""
@@ -252,6 +260,7 @@ def backup_copies_a_damaged_ledger(cluster, a, b):
 
 
 @case("F8")
+@by_hand
 def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
     """A tree is changed and sealed after a backup. One node's mount is forgotten when the backup is restored, and carries on with the restored
     cluster. It should then show the tree as it is, or fail."""
@@ -276,6 +285,7 @@ def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
 
 
 @case("F11")
+@by_hand
 def snapshot_keeps_what_was_written_after_it(cluster, a, b):
     """A mount that has been writing goes on after a snapshot: it writes 400 MiB and deletes them. docs/snapshots.md says that no snapshot keeps those."""
     stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20

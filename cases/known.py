@@ -73,6 +73,7 @@ def outcome(call, *arguments):
 
 
 @case("A10")
+@by_hand
 @on(own_network)
 def killed_jobs_mv_publishes_the_reruns_half(cluster, a, b):
     """The same with `mv part out`, and a rerun that writes `part` anew in place. The dead job's rename must not take the half-written file."""
@@ -91,6 +92,7 @@ def killed_jobs_mv_publishes_the_reruns_half(cluster, a, b):
 
 
 @case("A10")
+@by_hand
 @on(own_network)
 def killed_jobs_rm_takes_the_reruns_output(cluster, a, b):
     """A node's link drops packets for a few seconds. Its job waits in `rm out`, and is killed and reaped. The rerun, on another node, makes
@@ -112,6 +114,7 @@ def killed_jobs_rm_takes_the_reruns_output(cluster, a, b):
 
 
 @case("A12")
+@by_hand
 @on(own_network)
 def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
     """A job writes a file, and is killed while its node's link is down. Its rerun on another node overwrites those bytes, and meets the same fate.
@@ -141,6 +144,7 @@ def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
 
 
 @case("A17")
+@by_hand
 def syncfs_saves_nothing(cluster, a, b):
     """A job writes two files and keeps them open. It calls fsync on one, and syncfs for both. Then its node dies. Both should be whole. (compatibility.md)"""
     def job(done):
@@ -185,6 +189,7 @@ def refused_append_reads_as_zeros(cluster, a, b):
 
 
 @case("B6")
+@by_hand
 def followers_of_a_log_read_zeros(cluster, a, b):
     """One node appends lines to a log, and closes it after each. Three programs on another node follow it, as `tail -f` does. None should read a zero. (journal 105)"""
     (a / "log").write_bytes(b"first line\n")
@@ -235,6 +240,7 @@ def moved_mount_reads_wrong_lengths(cluster, a, b):
 
 
 @case("B11")
+@by_hand
 def appends_by_fdopen_are_torn(cluster, a, b):
     """Two nodes append records of 3,000 bytes to a log, one `write` each, while a monitoring program opens it now and then. They set O_APPEND with fcntl, as
     fdopen(fd, "a") does. Each record should be whole, as it is if they give that flag to open. (compatibility.md)"""
@@ -276,6 +282,7 @@ def overwrite_with_noappend_goes_to_the_end(cluster, a, b):
 
 
 @case("B14")
+@by_hand
 def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
     """A job locks a file and reads it. Its node is evicted, and another takes the lock and rewrites the file in place.
     The first job's next read should fail, as it does if the kernel has not got the page, or show the new bytes. (compatibility.md)"""
@@ -294,6 +301,7 @@ def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
 
 
 @case("A4")
+@by_hand
 def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
     """Two jobs on a node each make a directory in a shared one, and an eviction loses both. One syncs the parent at once, and is told.
     The other syncs it a minute later, and should be told too. (journal 122)"""
@@ -318,6 +326,7 @@ def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
 
 
 @case("E2")
+@by_hand
 def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
     """The journal's last segment is lost, and restored from a copy that is a few seconds old. Files that were synced since should be there,
     or the rank or `journal verify` should say that some are missing. (operating.md, journal 89)"""
@@ -343,6 +352,7 @@ def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
 
 
 @case("D2")
+@by_hand
 def owner_of_a_top_removes_others_files(cluster, a, b):
     """A user owns a directory with another's private one inside, which it cannot remove. Root seals the tree. The user should still
     be unable to destroy the other's files. (journal 103)"""
@@ -357,6 +367,7 @@ def owner_of_a_top_removes_others_files(cluster, a, b):
 
 
 @case("D1")
+@by_hand
 def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
     """A job has 17,000 files open for writing, and has written to the one of them that is in a tree. Another node seals that tree.
     The seal should fail, as it does if the job has a few files open. (promise S3)"""
@@ -394,6 +405,7 @@ def removed_tree_goes_from_under_a_job_that_was_moved_into_it(cluster, a, b):
 
 
 @case("D4")
+@by_hand
 def removed_tree_goes_from_under_a_job(cluster, a, b):
     """A job works in a directory of a tree, which another node then seals and removes. The tree should last until the job has left it. (promise S5)"""
     (a / "tree/lib").mkdir(parents=True), (a / "tree/lib/module").write_text("code")
@@ -420,6 +432,7 @@ def closed_files_flock_is_still_held(cluster, a, b):
 
 
 @case("C17")
+@by_hand
 def crossed_record_locks_wait_for_ever(cluster, a, b):
     """Two processes on one node each lock a byte, and then wait for the other's. One should get EDEADLK, as on a local disk. (compatibility.md)"""
     def job(path, own, both):
@@ -435,6 +448,7 @@ def crossed_record_locks_wait_for_ever(cluster, a, b):
 
 
 @case("C12")
+@by_hand
 def free_range_cannot_be_locked(cluster, a, b):
     """1,100 readers lock ranges that begin at different places and end at one. A writer then locks the next byte, which nobody has. (journal 105)"""
     def lock(file, kind, first, length):
@@ -448,6 +462,7 @@ def free_range_cannot_be_locked(cluster, a, b):
 
 
 @case("G12")
+@by_hand
 def woken_standby_deposes_a_healthy_holder(cluster, a, b):
     """The store is away for everybody for 8 s. The standbys are paused meanwhile, and wake just before it returns. No rank should move,
     as none does if they are not paused. (The simulator's mixed seed 30909461; promise 19)"""

@@ -81,6 +81,7 @@ def evict(cluster, mount):
 
 
 @case("A22")
+@by_hand
 def killed_sqlite_writer_leaves_half_a_transaction(cluster, a, b):
     """On a disk, SQLite with `synchronous=OFF` survives the death of its process. A writer is killed inside a transaction that has outgrown its cache, while
     another node waits to change one other row. None of the dead transaction may be left."""
@@ -121,6 +122,7 @@ def killed_sqlite_writer_leaves_half_a_transaction(cluster, a, b):
 
 
 @case("A22")
+@by_hand
 def exit_unlocks_before_the_data_is_passed_on(cluster, a, b):
     """Short jobs on two nodes take a record lock on `state.lock`, open `state`, add one to its number, write its 4 MiB back, and exit, which closes both.
     Every update must count, as it does if they close `state` first."""
@@ -150,6 +152,7 @@ def exit_unlocks_before_the_data_is_passed_on(cluster, a, b):
 
 
 @case("A22")
+@by_hand
 def disconnect_unlocks_before_the_data_is_passed_on(cluster, a, b):
     """The same through the C library: jobs take an `flock` on one file, add one to the number in another, and leave both for rankfs_disconnect to close."""
     (a / "state").write_bytes(bytes(8))
@@ -173,6 +176,7 @@ def disconnect_unlocks_before_the_data_is_passed_on(cluster, a, b):
 
 
 @case("A23")
+@by_hand
 def lock_file_does_not_pass_on_the_file_beside_it(cluster, a, b):
     """Workers on two nodes take turns under an `flock` on `count.lock`, and add one to `count`, which they have open across the unlock. All 100 updates
     must count, whether or not they sync it before the unlock, or open it anew after the lock."""
@@ -195,6 +199,7 @@ def lock_file_does_not_pass_on_the_file_beside_it(cluster, a, b):
 
 
 @case("A24")
+@by_hand
 @on(own_network)
 def changes_under_a_lost_lock_land_later(cluster, a, b):
     """Jobs lock three files. One appends the next number to a ledger, one takes a seat if both are free, and one truncates. Their node's connections are
@@ -236,6 +241,7 @@ def changes_under_a_lost_lock_land_later(cluster, a, b):
 
 
 @case("E18")
+@by_hand
 def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
     """The journal's end, with one lock and one unlock in it, is lost and abandoned. The mount that made them is still there. It must not write under a lock
     that another node has too, and the lock that it gave up must be free."""
@@ -258,6 +264,7 @@ def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
 
 
 @case("C22")
+@by_hand
 def record_lock_outlives_its_process(cluster, a, b):
     """A worker inherits a descriptor, and one thread waits on it for a record lock. Another thread gives up and closes it, so the wait ends in EBADF, and the
     worker exits. No lock may be left."""
@@ -276,6 +283,7 @@ def record_lock_outlives_its_process(cluster, a, b):
 
 
 @case("C23")
+@by_hand
 def strangers_lost_lock_fails_the_owners_writes(cluster, a, b):
     """A stranger, who may only read a file, sleeps with a shared lock on its first byte, and the mount is evicted. Later the owner opens the file on that
     mount, gets an exclusive lock on other bytes, and writes them. That should work, as it does on another mount."""
@@ -295,6 +303,7 @@ def strangers_lost_lock_fails_the_owners_writes(cluster, a, b):
 
 
 @case("C21")
+@by_hand
 def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
     """`flock -w 2` waits for another node's lock, and the servers die meanwhile. docs/compatibility.md says that a signal ends such a wait."""
     fcntl.flock(create(b / "lock"), fcntl.LOCK_EX)
@@ -314,6 +323,7 @@ def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
 
 
 @case("C24")
+@by_hand
 def own_ranges_are_in_the_way(cluster, a, b):
     """A process, alone on a file, locks 1,100 of its records. It asks whether the whole file could be locked, and locks it. A disk says yes to both."""
     file = create(a / "table")
@@ -325,6 +335,7 @@ def own_ranges_are_in_the_way(cluster, a, b):
 
 
 @case("C25")
+@by_hand
 def sealed_mount_ignores_others_flocks(cluster, a, b):
     """A file of a sealed tree is locked through an ordinary mount. The tree's own mount must not grant the same exclusive lock."""
     (a / "env").mkdir(), (a / "env/lock").touch(), cluster.run("seal", "/env").check_returncode()
@@ -339,6 +350,7 @@ def sealed_mount_ignores_others_flocks(cluster, a, b):
 
 
 @case("C20")
+@by_hand
 def waiter_starves_behind_a_busy_worker(cluster, a, b):
     """A worker takes a lock for each task of one second, and rests a fifth of a millisecond between them. On a disk a waiter gets the lock when the first task
     ends. Here it must get five turns in a minute."""

@@ -75,6 +75,7 @@ def second_part(b, error):
 
 
 @case("B1")
+@by_hand
 @on(small_store)
 def direct_write_to_a_full_store_truncates(cluster, a, b):
     """Two nodes write different parts of one file, one with O_DIRECT. Its write fails because the store is full. The other's synced part must stay."""
@@ -84,6 +85,7 @@ def direct_write_to_a_full_store_truncates(cluster, a, b):
 
 
 @case("B1")
+@by_hand
 def direct_write_after_an_eviction_truncates(cluster, a, b):
     """The same, but the write fails because its mount was evicted."""
     # Started first, because a child that closed its copy of the descriptor would commit the writes.
@@ -98,6 +100,7 @@ def direct_write_after_an_eviction_truncates(cluster, a, b):
 
 
 @case("B1")
+@by_hand
 def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
     """The same, but the write fails with EFAULT, of which the mount never hears."""
     libc.pwrite(shared_output(a, b), ctypes.c_void_p(4096), ctypes.c_size_t(4096), ctypes.c_int64(0))
@@ -105,6 +108,7 @@ def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
 
 
 @case("B1")
+@by_hand
 def failed_asynchronous_append_truncates(cluster, a, b):
     """With no O_DIRECT: a job appends to a log by io_submit, as it might by io_uring. Another node has appended and synced 32 MiB since the
     job opened it. The job's mount is evicted, so that an append fails. The 32 MiB must stay."""
@@ -134,6 +138,7 @@ def dirty_page_zeroes_anothers_append(cluster, a, b):
 
 
 @case("B3")
+@by_hand
 def unlock_leaves_mapped_pages_behind(cluster, a, b):
     """Two nodes each change one byte under an exclusive flock, the first through a mapping. The second must see the first's byte, and keep its own."""
     (a / "f").write_bytes(b"--")
@@ -216,6 +221,7 @@ def asynchronous_read_misses_its_own_mounts_append(cluster, a, b):
 
 
 @case("B6")
+@by_hand
 def direct_follower_of_a_log_reads_zeros(cluster, a, b):
     """One node appends lines to a log, and eight programs follow it on another with O_DIRECT, which docs/compatibility.md calls safe.
     They share two cores, as on a busy node. None may read a byte that was never written."""
@@ -241,6 +247,7 @@ def direct_follower_of_a_log_reads_zeros(cluster, a, b):
 
 
 @case("C3")
+@by_hand
 def seekdir_skips_names(cluster, a, b):
     """A program notes its place after 100 of 20,000 names, reads to the end, removes those 100, and goes back with seekdir. It must get all the others."""
     (a / "d").mkdir()
@@ -302,6 +309,7 @@ def ends_within(seconds, work):
 
 
 @case("C18")
+@by_hand
 def library_readdir_hangs_in_a_child(cluster, a, b):
     """A program forks while it lists a directory of 3,000 names. In the child, rankfs_readdir must fail with -ENOTCONN, as rankfs.h says."""
     (a / "d").mkdir()
@@ -367,6 +375,7 @@ int main(int count, char **words) {
 
 
 @case("C10")
+@by_hand
 def library_stat_misses_its_own_write(cluster, a, b):
     """One thread adds a byte to a file and closes it. Another calls rankfs_stat, and is held up for 3 ms now and then, as on a busy node.
     The size must include each write that had returned before the call. Needs cc."""
@@ -389,6 +398,7 @@ def library_close_takes_a_later_capability(cluster, a, b):
 
 
 @case("A3")
+@by_hand
 def library_sync_hides_a_loss(cluster, a, b):
     """A program writes 8 MiB through the library, is evicted, and calls rankfs_sync. That must give -EIO unless the bytes are there."""
     library, fs = connect(cluster)
@@ -402,6 +412,7 @@ def library_sync_hides_a_loss(cluster, a, b):
 
 
 @case("C16")
+@by_hand
 def lock_wait_misses_its_signal(cluster, a, b):
     """Twelve jobs wait for a lock that another node holds, each with a timer that fires at once and then every 10 ms, as `flock -w` has.
     They try for a tenth of a second, and then the mount is quiet. Each wait must end with EINTR."""

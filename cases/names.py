@@ -55,6 +55,7 @@ def claim_all(a, b, make, tasks=1000):
 
 
 @case("A11")
+@by_hand
 def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
     """A job's open with O_TRUNC waits for a holder that has hung. The job is killed, and the holder dies without having read the request.
     The job's node is slow to find the successor. Meanwhile another node reads the file, renames it and syncs it. A truncation that was
@@ -76,6 +77,7 @@ def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
 
 
 @case("C1")
+@by_hand
 def two_nodes_claim_one_task(cluster, a, b):
     """Workers on two nodes take tasks by renaming queue/N to running/N. Just one rename of each task may succeed."""
     twice, never = claim_all(a, b, Path.touch)
@@ -83,6 +85,7 @@ def two_nodes_claim_one_task(cluster, a, b):
 
 
 @case("C1")
+@by_hand
 def exchange_does_nothing(cluster, a, b):
     """Two nodes each exchange the same two names 20 times. After an even number of exchanges the files must be back where they were."""
     (a / "x").write_text("x"), (a / "y").write_text("y")
@@ -98,6 +101,7 @@ def exchange_does_nothing(cluster, a, b):
 
 
 @case("C2")
+@by_hand
 def published_directory_kills_the_old_one(cluster, a, b):
     """A job works in `current`. Another node moves that aside, just as this node renames a new directory to `current`.
     The old one still exists, with its files, so the job must go on working."""
@@ -116,6 +120,7 @@ def published_directory_kills_the_old_one(cluster, a, b):
 
 
 @case("C2")
+@by_hand
 def living_directory_is_dead_on_one_mount(cluster, a, b):
     """A job works in the directory `out`. Another node moves that aside, makes an empty `out`, removes it and moves the first back, while this node
     tries `rmdir out`, which may remove only the empty one. Afterwards the job's directory must work, on both nodes."""
@@ -194,6 +199,7 @@ def library_open_with_o_creat_finds_nothing(cluster, a, b):
 
 
 @case("C8")
+@by_hand
 def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
     """Another node removed the working directory a while ago. Making a name in it must give ENOENT."""
     (a / "d").mkdir(), (a / "f").touch(), os.chdir(a / "d"), (b / "d").rmdir()
@@ -205,6 +211,7 @@ def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
 
 
 @case("C14")
+@by_hand
 def directory_lock_fails_on_its_own_mount(cluster, a, b):
     """A job holds flock on a directory, which is promised to exclude processes on the same mount. Another node moves a directory above it.
     A second job on the first mount must still be refused."""

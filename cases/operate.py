@@ -127,6 +127,7 @@ def full_log_disk_kills_a_mount(cluster, a, b):
 
 
 @case("G6")
+@by_hand
 def stalled_log_hangs_the_servers(cluster, a, b):
     """The servers' standard error is a pipe whose reader has stopped, as when the journal daemon is stuck. A stranger with no credential, such as a
     port scanner, talks nonsense to them. They should keep serving."""
@@ -165,6 +166,7 @@ def stale_folder(cluster, other):
 
 
 @case("E6")
+@by_hand
 def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
     """The file system was made anew, in the same folder and at the same addresses, on other pools. One machine still has its old rankfs.toml.
     Its server should be refused. If it is not, files that were synced should still be there through two takeovers."""
@@ -189,6 +191,7 @@ def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
 
 
 @case("E6")
+@by_hand
 def mount_of_an_earlier_cluster_loses_its_files(cluster, a, b):
     """The same, but the old rankfs.toml is a compute node's. The mount should be refused, or what it syncs should be readable elsewhere."""
     c, data = mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))), os.urandom(MIB)
@@ -244,6 +247,7 @@ def clock_at_1970_cuts_a_node_off(cluster, a, b):
 
 
 @case("G11")
+@by_hand
 def leader_can_be_revoked(cluster, a, b):
     """Each monitor has its own credential, as in the guide. One is down for its replacement, and the administrator revokes the wrong name:
     a running monitor's. That is meant to be refused ("would lock out you, a monitor or every server"), for the leader as for the others."""
@@ -293,6 +297,7 @@ def name_server(address):
 
 
 @case("G7")
+@by_hand
 @on(own_names)
 def dead_first_name_server_stops_takeovers(cluster, a, b):
     """Daemons are known by host names. The first of two name servers dies, so each look-up takes 5 s and succeeds. Then a holder dies.
@@ -324,6 +329,7 @@ def ceph_by_name(cluster):
 
 
 @case("A19")
+@by_hand
 @on(ceph_by_name)
 def name_outage_loses_a_mounts_first_write(cluster, a, b):
     """ceph.conf names Ceph's monitor by a host name, which a node that has just booted cannot look up for five seconds. It mounts, and
@@ -344,6 +350,7 @@ def ceph_of_its_own(cluster):
 
 
 @case("A14")
+@by_hand
 @on(ceph_of_its_own)
 def umount_returns_before_changes_are_safe(cluster, a, b):
     """An OSD is silent for a moment. A job writes small files and ends, `umount` succeeds, and the machines are switched off.
@@ -400,6 +407,7 @@ def at_the_limit_on_threads(cluster, a, wait):
 
 
 @case("G9")
+@by_hand
 @on(ceph_of_its_own)
 def thread_limit_kills_the_servers(cluster, a, b):
     """The servers' user is at its limit on threads for a while, as under `ulimit -u` or TasksMax. Work may wait, but no server should crash."""
@@ -407,6 +415,7 @@ def thread_limit_kills_the_servers(cluster, a, b):
 
 
 @case("G9")
+@by_hand
 @on(ceph_of_its_own)
 def thread_limit_and_an_outage_kill_the_servers(cluster, a, b):
     """The same, while the OSDs are silent, so that each server tries a new connection to Ceph."""

@@ -49,6 +49,7 @@ def followers_get_zeros(reading, *writing):
 
 
 @case("B6")
+@by_hand
 def tail_of_a_log_reads_zeros(cluster, a, b):
     """One mount appends lines to a log. On another, two processes follow it as `tail -f` does. Nothing fails. No read should show a zero."""
     control = followers_get_zeros(cluster.folder, cluster.folder)
@@ -79,6 +80,7 @@ def readers_get_zeros(reading, writing):
 
 
 @case("B8")
+@by_hand
 def a_read_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back to two pages, again and again. It never has a hole, so no reader should get a zero, on this mount or another."""
     control, same, other = readers_get_zeros(cluster.folder, cluster.folder), readers_get_zeros(a, a), readers_get_zeros(b, a)
@@ -99,6 +101,7 @@ def a_write_at_the_end_hides_anothers_bytes(cluster, a, b):
 
 
 @case("F5")
+@by_hand
 @on(lambda cluster: ["--ranks", 8, "--standbys", 1])
 def restore_hangs_after_deleting_the_rank_map(cluster, a, b):
     """A nearly empty file system of eight ranks, on the local store, is backed up, stopped and restored. The restore should end, and the file be there."""
@@ -134,6 +137,7 @@ def double_claims(one, other, make, rounds=3000):
 
 
 @case("C1")
+@by_hand
 def two_mounts_both_win_one_rename(cluster, a, b):
     """Workers on two mounts claim each of 3,000 jobs by `rename(job, job.taken)`. One of them should get ENOENT each time."""
     files, directories, control = double_claims(a, b, Path.touch), double_claims(a, b, Path.mkdir), double_claims(cluster.folder, cluster.folder, Path.touch)
@@ -163,6 +167,7 @@ def own_network(cluster):
 
 
 @case("G1")
+@by_hand
 @on(own_network)
 def an_unreachable_holder_evicts_living_clients(cluster, a, b):
     """For 55 s nothing reaches the holder's port. It still has the monitors and the store, as the mounts have, and there are standbys. A job's lock and unsynced write should outlast that."""
@@ -178,6 +183,7 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
 
 
 @case("A30")
+@by_hand
 @on(small_data_pool)
 def later_appends_land_after_a_lost_one(cluster, a, b):
     """A job appends a large record, which the full store refuses, and then small ones, while its log is read. What is kept must be a prefix of what it wrote."""

@@ -8,6 +8,7 @@ from rig import *
 
 
 @case("B1")
+@by_hand
 def bad_buffer_after_an_open_that_truncates(cluster, a, b):
     """The kernel looks for capabilities after an open with O_TRUNC, as it does before an ftruncate. That must not pass for one. A real one must work."""
     (a / "f").write_bytes(b"old")
@@ -186,6 +187,7 @@ def a_read_into_a_mapping_by_a_later_ring_is_lost(cluster, a, b):
 
 
 @case("B22")
+@by_hand
 def asynchronous_followers_of_an_empty_log_get_nothing(cluster, a, b):
     """A program opens an empty log, sets a ring up, and opens another. Another node writes to both. The program must get that, with no stat or lock."""
     (a / "0").touch(), (a / "1").touch()
@@ -258,6 +260,7 @@ def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
 
 
 @case("B22")
+@by_hand
 def an_asynchronous_follower_stops_at_the_old_end(cluster, a, b):
     """A program reads a log to its end by io_submit, and another node adds to it. Within 7 s the program should get that, with no stat or lock."""
     (a / "f").write_bytes(b"a" * 10)

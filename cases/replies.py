@@ -54,6 +54,7 @@ def outcome(call, *arguments, within):
 
 
 @case("A1")
+@by_hand
 def fsync_asks_the_rank_that_the_file_has_left(cluster, a, b):
     """An open file is renamed into another rank's directory, or its directory migrates. That rank's journal stalls. The file is given an
     extended attribute and is synced, and then every server and the node lose power. `fsync` must wait, as it does for a file that has not moved."""
@@ -80,6 +81,7 @@ def fsync_asks_the_rank_that_the_file_has_left(cluster, a, b):
 
 
 @case("A1")
+@by_hand
 def fsync_of_a_linked_file_skips_its_bytes(cluster, a, b):
     """A file has three names, and the directory where it was made has moved to rank 1. That rank's journal stalls. A job rewrites the file by
     another name, closes it, and runs `sync FILE`. Then every server and the node lose power. The sync must wait, as it does by the first name."""
@@ -105,6 +107,7 @@ def fsync_of_a_linked_file_skips_its_bytes(cluster, a, b):
 
 
 @case("A6")
+@by_hand
 def lost_rename_is_not_told_to_its_file(cluster, a, b):
     """A job renames its open file, and the mount is evicted with that rename lost. A neighbour on the node syncs a file of its own. The job's
     `fsync` must then fail: docs/compatibility.md says that a lost change fails the next `fsync` of each directory and file that it touched."""
@@ -168,6 +171,7 @@ def took(work, limit):
 
 
 @case("G4")
+@by_hand
 @on(own_network)
 def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
     """A node has a read-only credential for `/lab`, and has looked up many names there. Its path goes bad: every connection is reset after
@@ -191,6 +195,7 @@ def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
 
 
 @case("G1")
+@by_hand
 @on(own_network)
 def holder_that_no_client_can_reach(cluster, a, b):
     """Only the clients lose their path to the holder of rank 0. It still has the monitors and the store, and every node reaches both standbys.
@@ -242,6 +247,7 @@ def punch_and_lose_the_tail(cluster, a, b, name, holes, chunks=120):
 
 
 @case("A13")
+@by_hand
 def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
     """While the journal stalls, a job punches holes in a large sparse file, from its end, and each call succeeds. The holder and its witness die, and a
     new server takes over at once. The mount is alive throughout, so it replays them: every hole must be there, however many there were."""
@@ -252,6 +258,7 @@ def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
 
 
 @case("E13")
+@by_hand
 def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     """A pack rots in the store while its holder has it cached. A job appends to a small file in it, and before that is durable the holder and
     its witness die. The replay cannot be run. That file may give EIO, but the node's other calls, and other nodes' in that directory, must go on."""

@@ -22,7 +22,7 @@ def expected_to_fail(function):
 
 
 def by_hand(function):
-    """It takes long, or its limits need a quiet machine. So it is not among the `steady` cases, which CI runs."""
+    """It takes long, its limits need a quiet machine, or a test in Rust shows the same. So it is not among the `steady` cases, which CI runs."""
     function.is_by_hand = True
     return function
 

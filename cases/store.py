@@ -99,6 +99,7 @@ def way_out(cluster, a, b, free):
 
 
 @case("E9")
+@by_hand
 @on(small_disk("300m"))
 def full_disk_cannot_be_emptied(cluster, a, b):
     """A job writes one file until the local store's disk is full, and another goes on making directories. Removing the file should bring the space back."""
@@ -139,6 +140,7 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
 
 
 @case("E30")
+@by_hand
 @on(own_ceph())
 def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
     """The same, but there is a backup from before the job, and the tables grow a little once Ceph is full. The file should go, and the backup stay."""
@@ -155,6 +157,7 @@ def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
 
 
 @case("E9")
+@by_hand
 @on(small_disk("400m"))
 def full_store_beside_a_snapshot_survives_a_takeover(cluster, a, b):
     """A job fills the store, most of which a snapshot keeps. `status` should warn before that, a create should fail and not wait, and a takeover, `rm`
@@ -180,6 +183,7 @@ def full_store_beside_a_snapshot_survives_a_takeover(cluster, a, b):
 
 
 @case("E10")
+@by_hand
 @on(small_disk("200m", "data"))
 def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
     """Small files fill the data pool, and the first third of them, which have packs to themselves, are deleted. Within a minute or so that room should be back."""
@@ -202,6 +206,7 @@ def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
 
 
 @case("E3")
+@by_hand
 @on(own_ceph())
 def older_manifest_by_rados_put(cluster, a, b):
     """The manifest is saved with `rados get`, a tree is imported, and the copy is put back with `rados put`. It is older, so it should be refused, and nothing deleted."""
@@ -224,6 +229,7 @@ def older_manifest_by_rados_put(cluster, a, b):
 
 
 @case("E4")
+@by_hand
 def lost_manifest_formats_the_rank(cluster, a, b):
     """A rank's manifest and its empty object `formatted` are both lost, as with one placement group. The rank should stop, and keep its tables, journal and packs."""
     (a / "p").mkdir()
@@ -245,6 +251,7 @@ def lost_manifest_formats_the_rank(cluster, a, b):
 
 
 @case("E5")
+@by_hand
 def lost_rank_map_is_made_afresh(cluster, a, b):
     """A rank is added and a credential revoked. The object `rank-map` is lost while all daemons are down. The monitors should say so, and not start on a new map."""
     kit = cluster.folder / "stolen"
@@ -278,6 +285,7 @@ def unreadable(directory, count=3000):
 
 
 @case("F9")
+@by_hand
 def snapshot_keeps_damage_that_was_mended(cluster, a, b):
     """A table that the present and a snapshot share is damaged, read through both, and restored. Both should be whole again within a minute."""
     fill_directory(cluster, a, 1)
@@ -297,6 +305,7 @@ def snapshot_keeps_damage_that_was_mended(cluster, a, b):
 
 
 @case("E11")
+@by_hand
 def emptied_objects_hang_their_readers(cluster, a, b):
     """In the local store, a block, a pack and a table are cut to nothing. What lay in them should give EIO, as it does when they are deleted or cut in half."""
     (a / "large").write_bytes(os.urandom(MIB)), (a / "small").write_bytes(os.urandom(9000)), sync(a / "large"), sync(a / "small")
@@ -311,6 +320,7 @@ def emptied_objects_hang_their_readers(cluster, a, b):
 
 
 @case("E12")
+@by_hand
 def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
     """A table of rank 1 has one flipped byte. A directory of rank 0 that lies above rank 1's subtree is renamed. That should give EIO, and hold up nobody else."""
     (a / "lab/p").mkdir(parents=True), (a / "lab/p/f").touch(), cluster.run("pin", "/lab/p", 1).check_returncode()
@@ -328,6 +338,7 @@ def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
 
 
 @case("E14")
+@by_hand
 def imports_behind_a_damaged_table_stop_a_rank(cluster, a, b):
     """The newest, small table of a rank is damaged. Forty trees are then imported. The rest of the rank should go on taking changes."""
     (a / "jobs").mkdir()
@@ -343,6 +354,7 @@ def imports_behind_a_damaged_table_stop_a_rank(cluster, a, b):
 
 
 @case("E7")
+@by_hand
 def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
     """The journal's last segment is cut short by half. `abandon-tail` is to give up one append only, so it should refuse, or say how many records go."""
     (a / "d").mkdir()
@@ -361,6 +373,7 @@ def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
 
 
 @case("E8")
+@by_hand
 def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
     """The journal's end, which reserved block ids, is lost and abandoned. Blocks had been stored under them. New files should be writable."""
     (a / "dir").mkdir(), sync(a)
@@ -378,6 +391,7 @@ def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
 
 
 @case("E1")
+@by_hand
 def second_opinion_accepts_a_journal_that_went_back(cluster, a, b):
     """The last segment goes back by a few seconds under a running holder, which reports that as damage. The rank should then stop, or lose nothing that was synced."""
     (a / "d").mkdir(), sync(a)
@@ -402,6 +416,7 @@ def erasure_coded(cluster):
 
 
 @case("E11")
+@by_hand
 @on(erasure_coded)
 def unreadable_objects_hang_their_readers(cluster, a, b):
     """Ceph itself answers EIO for a pack and for one file's blocks, since two of their three shards are bad. Those files should give EIO, and others be readable."""
@@ -421,6 +436,7 @@ def unreadable_objects_hang_their_readers(cluster, a, b):
 
 
 @case("E15")
+@by_hand
 def one_small_table_takes_the_whole_file_system(cluster, a, b):
     """The table of a checkpoint that holds one new file is lost. That file should give EIO, and the 3,000 older ones, and another rank's, be served."""
     fill_directory(cluster, a, 0)
@@ -435,6 +451,7 @@ def one_small_table_takes_the_whole_file_system(cluster, a, b):
 
 
 @case("A18")
+@by_hand
 @on(own_ceph())
 def block_resent_by_librados_fails_the_write(cluster, a, b):
     """A block is stored, but the mount's path to the OSDs breaks before the answer. Meanwhile others make 12,000 writes in that placement group, so Ceph
@@ -467,6 +484,7 @@ def block_resent_by_librados_fails_the_write(cluster, a, b):
 
 
 @case("E13")
+@by_hand
 @on(small_disk("100m"))
 def replay_that_meets_damage_locks_a_directory(cluster, a, b):
     """A table's block rots while the holder has it cached. The holder and its witnesses then die under a job that changes files in that block. Those
@@ -494,6 +512,7 @@ def replay_that_meets_damage_locks_a_directory(cluster, a, b):
 
 
 @case("E11")
+@by_hand
 @on(own_ceph())
 def every_object_comes_back_by_rados_put(cluster, a, b):
     """Each object of the metadata pool is saved, deleted and put back with `rados`, so that none has its attributes. All should work as before."""

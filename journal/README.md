@@ -1,6 +1,6 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, and what went wrong on the way.
+One entry for each key decision: the problem, the options with their numbers, and what went wrong on the way. [The bugs](#bugs) follow them.
 
 - 01 [Every operation is written once, over rows](01-rows-and-one-transaction.md)
 - 02 [The local store commits by renaming](02-a-local-store-without-locks.md)
@@ -139,3 +139,247 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 151 [An outside check of followers](151-an-outside-check-of-followers.md)
 - 152 [Seeds and chaos with everything on, and two compactions that undid each other](152-seeds-with-everything-on.md)
 - 153 [What intents, packs and witnesses gained together, and what they cost](153-what-the-new-mechanisms-gained-and-cost.md)
+- 154 [An outside check after the first mends](154-an-outside-check-after-the-first-mends.md)
+- 155 [What the mends cost](155-what-the-mends-cost.md)
+
+## Bugs
+One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
+
+### A. Syncs, locks, killed jobs, open files and unmounts
+| | Bug | State |
+|---|---|---|
+| A1 | [`fsync` waits for one rank, often not the file's](bug-A1-fsync-asks-one-rank.md) | mended |
+| A2 | [Lost writes are told only to the descriptors that are open just then](bug-A2-lost-writes-are-forgotten.md) | mended |
+| A3 | [`rankfs_sync` succeeds after writes were lost](bug-A3-library-sync-hides-a-loss.md) | mended |
+| A4 | [A second job's `fsync` succeeds over its loss, a minute after the first job was told](bug-A4-second-job-is-not-told.md) | mended |
+| A5 | [A killed `fsync` uses up the report of a loss](bug-A5-killed-fsync-takes-the-news.md) | mended |
+| A6 | [A lost rename does not fail its file's `fsync`](bug-A6-lost-rename-is-not-told.md) | mended |
+| A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | mended |
+| A8 | [A file that has moved is written under a lock that its old rank has ended](bug-A8-moved-file-is-written-under-a-lost-lock.md) | mended |
+| A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | mended |
+| A10 | [A killed job's delayed `rm` deletes its rerun's synced output](bug-A10-killed-jobs-rm-lands-late.md) | mended |
+| A11 | [A killed job's truncation empties a file that was published afterwards](bug-A11-killed-jobs-truncation-lands-late.md) | mended |
+| A12 | [If a job and its rerun are both killed, the first attempt can end on top](bug-A12-twice-killed-job-ends-with-its-first-attempt.md) | mended |
+| A13 | [A successor refuses the replays of holes](bug-A13-replayed-holes-are-refused.md) | mended |
+| A14 | [`umount` returns before anything is safe](bug-A14-umount-does-not-wait.md) | **partly mended** |
+| A15 | [`rankfs down` drops closed files, and exits 0](bug-A15-down-drops-closed-files.md) | mended |
+| A16 | [With `-o sync`, changes of names can still be undone](bug-A16-sync-mount-changes-names-early.md) | mended |
+| A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | **partly mended** |
+| A18 | [`fsync` gives EIO because librados sent a block twice](bug-A18-block-sent-twice.md) | mended |
+| A19 | [An outage of the name server fails a mount's first write](bug-A19-name-outage-fails-a-write.md) | mended |
+| A20 | [`rankfs_disconnect` gives -EIO after 30 s, though nothing is lost](bug-A20-disconnect-gives-up.md) | mended |
+| A21 | [The newest eviction can be the first that a rank forgets](bug-A21-newest-eviction-is-forgotten.md) | mended |
+| A22 | [An unlock passes on only its own file](bug-A22-unlock-passes-on-only-its-own-file.md) | mended |
+| A23 | [A lock renews only its own file](bug-A23-lock-renews-only-its-own-file.md) | mended |
+| A24 | [An evicted mount's unsent changes land under the lock's next holder](bug-A24-changes-under-a-lost-lock-land-later.md) | mended |
+| A25 | [A file is purged just after it was opened](bug-A25-purged-after-an-open.md) | mended |
+| A26 | [A stalled journal gets an honest client taken for deaf](bug-A26-honest-client-taken-for-deaf.md) | mended |
+| A27 | [A drain purges an open file](bug-A27-drain-purges-an-open-file.md) | mended |
+| A28 | [A node that missed a drain holds nothing at the heir](bug-A28-missed-drain-holds-nothing.md) | mended |
+| A29 | [A file that is bound into a container vanishes after it is replaced](bug-A29-bound-file-vanishes.md) | **partly mended** |
+| A30 | [Later appends land after a lost one](bug-A30-later-appends-land-after-a-lost-one.md) | mended |
+| A31 | [A client is never told of its eviction by a rank that has since retired](bug-A31-eviction-by-a-retired-rank.md) | mended |
+| A32 | [A writer that was overtaken 16 times sends its change with no condition](bug-A32-overtaken-writer-drops-its-condition.md) | mended |
+| A33 | [An unmount drops a killed job's writes after a minute of outage](bug-A33-unmount-drops-a-backlog.md) | mended |
+| A34 | [`mount -a` fails once rankfs is mounted](bug-A34-mount-a-fails-the-second-time.md) | mended |
+| A35 | [`rankfs down` says nothing of a mount's lost changes](bug-A35-down-is-silent-about-a-loss.md) | mended |
+| A36 | [A directory's `fsync` that waits for another rank holds up its neighbours](bug-A36-waiting-sync-holds-its-directory.md) | **open** |
+| A37 | [An `umount` that waits cannot be killed](bug-A37-waiting-umount-cannot-be-killed.md) | **open** |
+| A38 | [A slow client can never truncate a busy file](bug-A38-slow-writer-starves.md) | mended |
+| A40 | [A killed process makes late the writes of a living one that shares its descriptor](bug-A40-killed-process-makes-anothers-writes-late.md) | mended |
+| A41 | [An unlock leaves behind what a child stored through an inherited descriptor](bug-A41-unlock-misses-a-childs-mapping.md) | mended |
+| A42 | [Stores through a mapping land after their lock was lost](bug-A42-stores-under-a-lost-lock-land.md) | mended |
+| A50 | [A census evicts an honest client that is only slow](bug-A50-slow-client-is-evicted-by-a-census.md) | mended |
+| A51 | [A census evicts a mount that cannot say what its kernel holds](bug-A51-stuck-mount-is-evicted-by-a-census.md) | mended |
+| A52 | [A credential that is confined to nothing keeps every deleted file](bug-A52-confined-credential-stops-all-purges.md) | mended |
+| A53 | [A hostile credential can keep deleted files from being freed](bug-A53-a-credential-keeps-deleted-files.md) | **open** |
+| A70 | [After a loss, a job's harmless changes fail for a minute](bug-A70-refusals-outlast-an-eviction.md) | **open** |
+
+### B. Contents, and the kernel's cache
+| | Bug | State |
+|---|---|---|
+| B1 | [One failed direct or asynchronous write truncates the file](bug-B1-a-failed-write-truncates.md) | mended |
+| B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | **partly mended** |
+| B3 | [An unlock leaves stores through a mapping behind](bug-B3-unlock-leaves-mapped-pages-behind.md) | mended |
+| B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
+| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **partly mended** |
+| B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | **partly mended** |
+| B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | **partly mended** |
+| B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | **partly mended** |
+| B9 | [After a write at the end, another node's bytes before it read as zeros](bug-B9-a-write-at-the-end-hides-bytes.md) | mended |
+| B10 | [Contents change under the same size, mtime and ctime](bug-B10-contents-change-and-times-do-not.md) | mended |
+| B11 | [Appends are torn and misread if `fcntl` has set `O_APPEND`](bug-B11-append-set-by-fcntl.md) | mended |
+| B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | **partly mended** |
+| B13 | [Once a mount has been moved, its reads have wrong lengths](bug-B13-a-moved-mount-reads-wrong-lengths.md) | mended |
+| B14 | [An evicted job reads old bytes under the lock that it lost](bug-B14-evicted-job-reads-old-bytes-under-its-lock.md) | mended |
+| B15 | [An asynchronous read misses its own mount's append](bug-B15-an-asynchronous-read-misses-an-append.md) | mended |
+| B16 | [A write with `RWF_NOAPPEND` lands at the end](bug-B16-noappend-lands-at-the-end.md) | mended |
+| B17 | [A mapped store undoes a later `utime`](bug-B17-a-mapped-store-undoes-utime.md) | mended |
+| B18 | [`RENAME_EXCHANGE` publishes an empty file](bug-B18-exchange-publishes-an-empty-file.md) | mended |
+| B19 | [On an evicted mount, `fstat` of a purged file shows old attributes](bug-B19-fstat-of-a-lost-file.md) | mended |
+| B20 | [`chattr` deadlocks with the mount's helper](bug-B20-chattr-deadlocks.md) | mended |
+| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **partly mended** |
+| B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
+| B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
+| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **open** |
+| B40 | [On a full store, a write vanishes from its own mount before its writer is told](bug-B40-a-refused-write-vanishes-before-its-error.md) | **open** |
+
+### C. Names, locks and the C library
+| | Bug | State |
+|---|---|---|
+| C1 | [Two nodes' renames of one file both succeed](bug-C1-two-renames-both-succeed.md) | mended |
+| C2 | [A living directory lists as empty on one mount, for good](bug-C2-living-directory-is-dead.md) | mended |
+| C3 | [`seekdir` skips names that nobody touched](bug-C3-seekdir-skips-names.md) | mended |
+| C4 | [`open(O_CREAT)` gives ENOENT](bug-C4-open-with-o-creat-finds-nothing.md) | mended |
+| C5 | [The library's `open(O_CREAT)` gives ENOENT](bug-C5-library-open-with-o-creat.md) | mended |
+| C6 | [On one mount, `getcwd` gives ENOENT after a directory's rename](bug-C6-getcwd-fails-after-own-rename.md) | **partly mended** |
+| C7 | [A stranger's killed `rmdir` breaks `getcwd` for root](bug-C7-killed-rmdir-breaks-getcwd.md) | mended |
+| C8 | [Making a name in a removed directory gives ESTALE](bug-C8-estale-in-a-removed-directory.md) | mended |
+| C9 | [Ctrl-C in a debugger fails a change that happens](bug-C9-debuggers-interrupt-fails-a-change.md) | mended |
+| C10 | [The library's `stat` misses its own write](bug-C10-library-stat-misses-its-own-write.md) | mended |
+| C11 | [The library's `close` takes away a capability that was set after the write](bug-C11-library-close-takes-a-capability.md) | mended |
+| C12 | [A free byte cannot be locked if over 1,024 ranges end just before it](bug-C12-free-range-cannot-be-locked.md) | mended |
+| C13 | [An `flock` is refused just after its holder's `close` has returned](bug-C13-closed-files-flock-is-still-held.md) | **partly mended** |
+| C14 | [An `flock` on a directory does not exclude other mounts](bug-C14-directory-flock-is-local.md) | **partly mended** |
+| C15 | [A legal rename fails after another node's move of an ancestor](bug-C15-rename-sees-an-old-ancestor.md) | **open** |
+| C16 | [A wait for a lock misses its signal](bug-C16-lock-wait-misses-its-signal.md) | mended |
+| C17 | [Crossed record locks wait for ever](bug-C17-crossed-record-locks-wait-for-ever.md) | **partly mended** |
+| C18 | [`rankfs_readdir` hangs in a forked child](bug-C18-library-readdir-hangs-in-a-child.md) | mended |
+| C19 | [`rankfs_open` spins in a removed directory](bug-C19-library-open-spins.md) | mended |
+| C20 | [A waiter for a lock starves behind a busy worker](bug-C20-waiter-starves-behind-a-busy-worker.md) | mended |
+| C21 | [A wait for a lock ignores signals while its rank is down](bug-C21-lock-wait-ignores-its-timeout.md) | mended |
+| C22 | [A record lock outlives its process](bug-C22-record-lock-outlives-its-process.md) | mended |
+| C23 | [A stranger's lost read lock fails the owner's writes](bug-C23-strangers-lost-lock-fails-the-owners-writes.md) | mended |
+| C24 | [A process's own ranges give it ENOLCK](bug-C24-own-ranges-are-in-the-way.md) | mended |
+| C25 | [A tree's own mount grants an `flock` that another mount holds](bug-C25-sealed-mount-ignores-others-flocks.md) | mended |
+| C26 | [An `flock` outlasts its `close` for as long as its job's other files take](bug-C26-flock-outlasts-its-close.md) | mended |
+| C30 | [`access` says yes to what an `open` refuses](bug-C30-access-allows-too-much.md) | **partly mended** |
+| C31 | [A schedule that is turned off leaves one snapshot too many](bug-C31-schedule-leaves-one-snapshot-too-many.md) | mended |
+| C32 | [A directory that another node has removed is still found, for a second after a rename](bug-C32-removed-directory-is-still-found.md) | mended |
+| C33 | [`fchmod` is refused to an owner whom another node has just named](bug-C33-new-owner-cannot-fchmod.md) | **open** |
+| C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | mended |
+| C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | **open** |
+| C36 | [`link` gives ENOENT for a file whose first write the kernel takes in late](bug-C36-late-write-spoils-a-link.md) | mended |
+| C50 | [A mount's lock calls stall for 14 s, under `healthy`](bug-C50-lock-calls-stall-together.md) | **open** |
+
+### D. Sealed trees, imports and drains
+| | Bug | State |
+|---|---|---|
+| D1 | [A seal misses a writer with over 16,384 files open](bug-D1-seal-misses-a-writer.md) | mended |
+| D2 | [The owner of a tree's top destroys others' files in it](bug-D2-owner-of-a-top-removes-all.md) | mended |
+| D3 | [A refused import lands in `/`, where anyone can list it](bug-D3-refused-import-in-the-root.md) | mended |
+| D4 | [A removed tree vanishes under a job that entered it before the seal](bug-D4-tree-goes-from-under-a-job.md) | **partly mended** |
+| D5 | [A removed tree vanishes under a mount of one of its directories](bug-D5-tree-goes-from-under-a-mount.md) | mended |
+| D6 | [A seal shuts a confined credential out of its own path](bug-D6-seal-shuts-a-credential-out.md) | mended |
+| D7 | [An ordinary user's seal takes the mount to 3.4 GiB](bug-D7-seal-fills-the-mount.md) | mended |
+| D8 | [A reader, or `df`, keeps a drain going for ever](bug-D8-reader-keeps-a-drain-going.md) | mended |
+| D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | mended |
+| D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | mended |
+| D11 | [A removed tree is never freed, if it left a confined mount's path first](bug-D11-tree-stays-for-a-confined-mount.md) | mended |
+| D12 | [A stranger's empty `chown` fails every seal](bug-D12-empty-chown-fails-a-seal.md) | mended |
+| D13 | [A sealed file waits for a dead rank that has only its neighbour](bug-D13-sealed-file-waits-for-a-neighbour.md) | mended |
+| D14 | [`status` says healthy while a seal waits for a dead client](bug-D14-healthy-while-a-seal-waits.md) | mended |
+| D15 | [A seal misses a writer that moves to an heir](bug-D15-seal-misses-a-writer-in-a-drain.md) | mended |
+
+### E. A store that is old, foreign, damaged or full
+| | Bug | State |
+|---|---|---|
+| E1 | [A successor serves a journal that is known to have gone back](bug-E1-journal-that-went-back-is-served.md) | mended |
+| E2 | [A slightly older copy of the last segment is accepted](bug-E2-older-copy-of-the-last-segment.md) | **partly mended** |
+| E3 | [An older manifest, put back with `rados put`, passes for the latest](bug-E3-older-manifest-by-rados-put.md) | mended |
+| E4 | [With its manifest and marker lost, a rank is formatted anew](bug-E4-lost-manifest-formats-the-rank.md) | mended |
+| E5 | [A lost rank map is made afresh](bug-E5-lost-rank-map-is-made-afresh.md) | mended |
+| E6 | [A server or a mount of an earlier file system joins a new one](bug-E6-node-of-an-earlier-cluster-joins.md) | mended |
+| E7 | [`abandon-tail` gives up many appends where it promises one](bug-E7-abandon-tail-gives-up-many-appends.md) | mended |
+| E8 | [After `abandon-tail`, block ids are given again](bug-E8-ids-are-given-again-after-abandon-tail.md) | mended |
+| E9 | [One job fills the store, and then nothing can be deleted](bug-E9-full-store-cannot-be-emptied.md) | mended |
+| E10 | [Deleting small files from a full data pool frees nothing](bug-E10-deleted-small-files-stay.md) | mended |
+| E11 | [An object that cannot be read hangs its readers](bug-E11-unreadable-objects-hang-their-readers.md) | mended |
+| E12 | [Damage on another rank hangs a rename, and all renames on that mount](bug-E12-damage-on-another-rank-hangs-a-rename.md) | mended |
+| E13 | [A replay that meets damage hangs its mount, and locks a directory](bug-E13-replay-that-meets-damage-hangs.md) | mended |
+| E14 | [Thirty imports behind a damaged table stop the rank](bug-E14-imports-behind-a-damaged-table.md) | mended |
+| E15 | [The loss of one small table gives EIO for every older file](bug-E15-one-small-table-takes-everything.md) | **partly mended** |
+| E16 | [If the local store's folder vanishes for an instant, that is taken for damage](bug-E16-folder-that-blinks.md) | mended |
+| E17 | [A tool's sweep of old drafts can empty a live segment](bug-E17-sweep-of-drafts-empties-a-segment.md) | mended |
+| E18 | [`abandon-tail` undoes locks under living sessions](bug-E18-abandon-tail-undoes-locks.md) | mended |
+| E19 | [An older rank map passes for the latest if no daemon remembers better](bug-E19-older-rank-map-passes-for-the-latest.md) | mended |
+| E30 | [Beside a backup, a full Ceph cannot be emptied](bug-E30-full-ceph-beside-a-backup.md) | mended |
+| E31 | [A full store refuses to punch a hole](bug-E31-full-store-refuses-a-hole.md) | mended |
+| E32 | [On a full Ceph, writes are refused for 20 s or more after a removal](bug-E32-room-comes-back-late.md) | **open** |
+
+### F. Snapshots, backups and restores
+| | Bug | State |
+|---|---|---|
+| F1 | [Restoring one backup destroys the contents of the others](bug-F1-restore-spoils-other-backups.md) | mended |
+| F2 | [A backup whose contents are gone is restored over a healthy cluster](bug-F2-restore-without-contents.md) | mended |
+| F3 | [Two backups at once both succeed, and leave none](bug-F3-two-backups-at-once.md) | mended |
+| F4 | [A damaged ledger is backed up over the good backup](bug-F4-damaged-ledger-is-backed-up.md) | mended |
+| F5 | [On the local store, `restore` hangs after it has erased most of the pool](bug-F5-restore-hangs.md) | mended |
+| F6 | [Beside one backup, compaction fills a store that was two thirds full](bug-F6-compaction-beside-a-snapshot.md) | mended |
+| F7 | [A mounted snapshot that expires lists directories as empty](bug-F7-expired-snapshot-looks-empty.md) | mended |
+| F8 | [A mount that outlives a restore keeps showing a tree that was undone](bug-F8-mount-outlives-a-restore.md) | mended |
+| F9 | [A snapshot keeps giving EIO after its table is put back](bug-F9-snapshot-keeps-mended-damage.md) | mended |
+| F10 | [A restore makes revoked credentials valid again](bug-F10-restore-undoes-revocations.md) | mended |
+| F11 | [A snapshot keeps blocks that were written and deleted after it](bug-F11-snapshot-keeps-later-blocks.md) | **partly mended** |
+| F12 | [A restore does not fence a server that was left running](bug-F12-restore-beside-a-running-server.md) | **partly mended** |
+| F13 | [A trial restore shares the data pool with the live cluster](bug-F13-trial-restore-shares-the-data-pool.md) | mended |
+| F14 | [A schedule that keeps 63 snapshots fails every backup but the first](bug-F14-schedule-crowds-out-backups.md) | mended |
+| F15 | [A create that Ceph sends twice can fail a restore half way](bug-F15-resent-create-fails-a-restore.md) | mended |
+| F16 | [A rank waits for a catalog that was lost, and frees no more blocks](bug-F16-rank-waits-for-a-lost-catalog.md) | mended |
+
+### G. Takeovers and daemons
+| | Bug | State |
+|---|---|---|
+| G1 | [A holder that its clients or peers cannot reach keeps its rank, and evicts them](bug-G1-a-holder-that-nobody-reaches.md) | mended |
+| G2 | [A standby that nobody can reach is promoted, under `healthy`](bug-G2-a-standby-that-nobody-reaches.md) | mended |
+| G3 | [A holder that is cut from the data pool keeps its rank](bug-G3-a-holder-cut-from-the-data-pool.md) | mended |
+| G4 | [A read-only client that keeps dialing blocks writers](bug-G4-a-reader-that-keeps-dialing.md) | mended |
+| G5 | [A full log disk kills every monitor, and any mount](bug-G5-a-full-log-disk.md) | mended |
+| G6 | [If nobody reads the log, junk connections hang the servers](bug-G6-a-log-that-nobody-reads.md) | mended |
+| G7 | [With the first name server dead, no connection ever completes](bug-G7-a-dead-name-server.md) | mended |
+| G8 | [A clock at 1970 cuts a node or a holder off](bug-G8-a-clock-at-1970.md) | mended |
+| G9 | [At their limit of threads, idle servers abort](bug-G9-the-limit-on-threads.md) | **partly mended** |
+| G10 | [An automount deadlocks](bug-G10-an-automount-deadlocks.md) | mended |
+| G11 | [The leading monitor's credential can be revoked](bug-G11-the-leader-can-be-revoked.md) | mended |
+| G12 | [A standby that wakes from a pause gets a healthy holder deposed](bug-G12-a-woken-standby.md) | mended |
+| G13 | [An idle client with no monitor stays with a deposed holder](bug-G13-an-idle-client-stays.md) | mended |
+| G14 | [A deposed holder answers with old contents behind a firewall](bug-G14-a-lease-that-rested-on-a-read.md) | mended |
+| G15 | [A holder whose reads of the store work and whose writes hang keeps its rank](bug-G15-writes-hang-and-reads-work.md) | **partly mended** |
+| G16 | [A stray monitor with a shorter list of monitors keeps changing the map](bug-G16-a-stray-monitor.md) | **partly mended** |
+| G17 | [A confined client hears that a rank has too many writers, for a tree outside its path](bug-G17-an-error-before-the-refusal.md) | mended |
+| G18 | [With no standby, a holder evicts a majority that cannot reach it](bug-G18-a-majority-is-evicted.md) | mended |
+| G19 | [A sound holder is replaced by a standby that nobody can reach](bug-G19-a-sound-holder-is-deposed.md) | mended |
+| G20 | [A read-only credential keeps a rank moving](bug-G20-false-appeals-keep-a-rank-moving.md) | mended |
+| G21 | [A revoked credential's appeals still count](bug-G21-a-revoked-credential-still-appeals.md) | mended |
+| G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | **open** |
+
+### H. Access
+| | Bug | State |
+|---|---|---|
+| H1 | [Three messages hang a holder and both standbys](bug-H1-census-answer-hangs-a-server.md) | mended |
+| H2 | [One write of 160 kB deposes a holder](bug-H2-one-write-deposes-a-holder.md) | mended |
+| H3 | [Twenty messages take a standby past 3 GiB](bug-H3-messages-fill-a-standby.md) | mended |
+| H4 | [One user's 550,000 open files cut a confined mount off](bug-H4-many-open-files-cut-a-mount-off.md) | mended |
+| H5 | [One read-only session stops all seals and purges](bug-H5-one-session-stops-purges.md) | **partly mended** |
+| H6 | [After `up`, any local user can read the journal, or Ceph's keys](bug-H6-anyone-reads-the-local-store.md) | mended |
+| H7 | [On a default mount a stranger gets past modes and owners](bug-H7-kernel-checks-nothing.md) | mended |
+| H8 | [With `default_permissions`, a call just after another node's `chmod` is wrongly refused](bug-H8-kernel-judges-by-the-old-mode.md) | mended |
+| H9 | [With `default_permissions`, jobs on every rank wait for rank 0](bug-H9-checks-wait-for-rank-0.md) | mended |
+| H10 | [A squashed client reads root's private files](bug-H10-squashed-client-reads-roots-files.md) | mended |
+| H11 | [A file's token opens a directory outside the path](bug-H11-a-files-token-opens-a-directory.md) | mended |
+| H12 | [Whoever may write a set-uid program can become its owner](bug-H12-a-writer-of-a-set-uid-program.md) | mended |
+| H13 | [Another node's rename strips a container's read-only bind](bug-H13-rename-elsewhere-strips-a-container.md) | **open** |
+| H14 | [A removed sealed tree is no longer behind its closed directory](bug-H14-removed-tree-leaves-its-closed-directory.md) | mended |
+| H15 | [A listing gives tokens for files that may not be reached](bug-H15-listing-gives-tokens-without-search.md) | mended |
+
+### I. Checks that could not see a defect
+| | Bug | State |
+|---|---|---|
+| I2 | [Chaos's clock jumps never reach a state machine](bug-I2-clock-jumps-never-arrived.md) | mended |
+| I3 | [The simulator's judge misses an eviction in a holder's last step](bug-I3-an-eviction-in-the-last-step.md) | mended |
+| I4 | [The simulator excuses too many lost writes](bug-I4-simulator-excuses-lost-writes.md) | mended |
+| I5 | [The simulator lets a client's open files be purged for ever after one eviction](bug-I5-simulator-excuses-purged-files.md) | mended |
+| I6 | [The simulator's faults step round an unreachable holder](bug-I6-faults-that-stepped-round-g1.md) | **partly mended** |
+| I7 | [Chaos excuses any error near a full store](bug-I7-chaos-excuses-a-full-store.md) | mended |
+| I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
+| I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **open** |
