@@ -457,7 +457,7 @@ def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
 def mount_without_loop_devices(cluster):
     """As an ordinary user's mount is, or root's in a container."""
     (path := cluster.folder / "plain").mkdir()
-    hide = 'mount --make-rslave /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
+    hide = 'mount --make-slave /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
     subprocess.run(["mount", "--bind", "--make-shared", path, path], check=True), cluster.undo.append(["umount", "-l", path])
     cluster.mounts[path] = subprocess.Popen(["unshare", "--mount", "--propagation", "unchanged", "sh", "-c", hide, "sh", *cluster.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL)
     while not path.is_mount():
