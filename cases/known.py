@@ -491,3 +491,20 @@ def chaos_finds_bystanders_waiting(cluster, a, b):
     words = "chaos --seconds 15 --job-scale 25 --faults kill-standby --keep".split()
     run = subprocess.run([cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=240)
     return run.returncode == 0, "; ".join(line for line in run.stdout.splitlines() if line.startswith(("bystanders:", "Broken:")))
+
+
+@case("C17")
+@expected_to_fail
+def record_locks_crossed_between_mounts_wait_for_ever(cluster, a, b):
+    """Two processes on different nodes each lock a byte, and then wait for the other's."""
+    both = multiprocessing.Barrier(2)
+
+    def job(node, own):
+        file = create(node / "locked")
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, own), both.wait(), fails(fcntl.lockf, file, fcntl.LOCK_EX, 1, 1 - own)
+
+    jobs = [start(job, node, own) for own, node in enumerate((a, b))]
+    [job.join(5) for job in jobs]
+    waiting = sum(job.is_alive() for job in jobs)
+    [kill(job) for job in jobs]
+    return waiting == 0, f"after 10 s, {waiting} of the two still wait"

@@ -143,6 +143,7 @@ def living_directory_is_dead_on_one_mount(cluster, a, b):
 
 
 @case("C6")
+@by_hand
 def getcwd_fails_after_a_rename_on_its_own_node(cluster, a, b):
     """A process's working directory is renamed on the same mount, while another process looks for the old name. getcwd must give the new path."""
     (a / "0").mkdir(), os.chdir(a / "0")

@@ -9,4 +9,4 @@ and the writer's next steps succeeded, among them a `close` of another descripto
 
 **Mend.** None yet. On a store that may be full, trust only what an `fsync` has confirmed.
 
-**Test.** None yet. It was seen once.
+**Test.** The case `accepted_write_vanishes_before_any_error`, which is expected to fail.
