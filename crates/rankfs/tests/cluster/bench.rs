@@ -28,7 +28,8 @@ fn start(arguments: &str) -> Child {
 /// The result of a run that must be clean.
 fn finish(run: Child) -> Value {
     let output = run.wait_with_output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let [said, complained] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{complained}{said}");
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
     for zero in ["wrong_answers", "live_clients_evicted", "healthy_servers_deposed"] {
         assert_eq!(result[zero], 0, "{zero}");

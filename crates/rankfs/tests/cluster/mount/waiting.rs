@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::FileExt,
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
@@ -12,7 +11,6 @@ use std::{
 use rankfs_proto::time::CACHE_LEASE;
 use rustix::{
     fs::{FlockOperation, flock},
-    io::Errno,
     process::{Pid, Signal, kill_process},
 };
 
@@ -118,21 +116,30 @@ fn writes_that_an_eviction_loses_are_reported() {
     assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
 }
 
+/// The reader is a process of its own too. Each child of this one would wait for the paused mount, to close its copy of the descriptor.
 #[test]
 fn a_read_under_a_lock_that_an_eviction_took_fails_until_the_lock_is_given_up() {
     let mounts = Mounts::start();
     fs::write(mounts.b.join("count"), "1").unwrap();
-    let [ours, theirs] = [&mounts.a, &mounts.b].map(|mount| File::open(mount.join("count")).unwrap());
-    flock(&ours, FlockOperation::LockExclusive).unwrap();
+    let source = "#include <assert.h>\n#include <errno.h>\n#include <fcntl.h>\n#include <sys/file.h>\n#include <unistd.h>
+        int main(void) { char bytes[2] = {0}; int ours = open(\"a/count\", O_RDONLY);
+        assert(flock(ours, LOCK_EX) == 0);
+        write(1, bytes, 1); read(0, bytes, 1);
+        assert(pread(ours, bytes, 1, 0) == -1 && errno == EIO);
+        int later = open(\"a/count\", O_RDONLY);
+        assert(read(later, bytes, 2) == 1 && bytes[0] == '1' && close(later) == 0);
+        assert(flock(ours, LOCK_UN) == -1 && errno == EIO);
+        assert(pread(ours, bytes, 1, 0) == 1); }";
+    mounts.compile("reader", source);
+    let mut reader =
+        mounts.shell("exec ./reader").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(reader.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let theirs = File::open(mounts.b.join("count")).unwrap();
     mounts.cluster.pause("mount0");
     flock(&theirs, FlockOperation::LockExclusive).unwrap();
     mounts.cluster.resume("mount0");
 
-    let read = || ours.read_at(&mut [0], 0).map_err(|error| error.raw_os_error());
-    assert_eq!(read(), Err(Some(Errno::IO.raw_os_error())));
-    assert_eq!(fs::read(mounts.a.join("count")).unwrap(), b"1", "a later opening has lost nothing");
-    assert_eq!(flock(&ours, FlockOperation::Unlock), Err(Errno::IO));
-    assert_eq!(read(), Ok(1));
+    assert!(reader.wait().unwrap().success(), "the reader got a wrong answer");
 }
 
 /// Linux ends the other threads of such a program as if they were killed, and the last of them closes its files.
