@@ -276,5 +276,6 @@ def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     signal_all(doomed, signal.SIGKILL), time.sleep(0.5), mend(), start_again(cluster)
     # As another job, since the one that has lost a change can make no other until it has heard.
     waits = [took(lambda: (os.setpgid(0, 0), (a / "other/new").touch()), 70), took(lambda: os.listdir(b / "job"), 10)]
+    waits.append(took(lambda: fails((a / "other/own").touch), 70))
     said = [f"took {wait:.1f} s" if wait else "hung" for wait in waits]
-    return all(waits), f"on that node a create in another directory {said[0]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"
+    return all(waits), f"on that node a create in another directory {said[0]}, and the losing job's {said[2]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"

@@ -471,15 +471,16 @@ def block_resent_by_librados_fails_the_write(cluster, a, b):
     sockets, before = subprocess.run(["ss", "-Htnp", "dport >= 6800 and dport <= 7568"], capture_output=True, text=True).stdout.splitlines(), blocks()
     ports = ", ".join(line.split()[3].split(":")[1] for line in sockets if f"pid={mount.pid}," in line)
     nft("add table ip case", "add chain ip case out { type filter hook output priority 0; }", "add rule ip case out tcp flags rst accept", f"add rule ip case out tcp dport {{ {ports} }} drop")
+    end = time.monotonic() + 120
     (job := multiprocessing.Process(target=lambda: results.put(took(lambda: output("result"), None)))).start(), time.sleep(1)
     nft("add rule ip case out meta skgid 7000 tcp dport 6800-7568 reject with tcp reset")
     [block], done = blocks() - before, 0
     while done < others:
         report = tool(cluster, "rados", "-p", DATA, "--object-locator", block, *"bench 5 write -t 32 -b 512 --no-cleanup".split())
         done += int(re.search(r"Total writes made: +(\d+)", report)[1])
-    # The others' writes can take minutes on a busy machine, so the limit counts from when the path is back.
-    nft("flush ruleset"), job.join(90)
-    well, seen = (False, "hung for 90 s after the path was back") if job.is_alive() else results.get()
+    # The others' writes can take minutes on a busy machine, so the fsync has at least 30 s once the path is back.
+    nft("flush ruleset"), job.join(max(end - time.monotonic(), 30))
+    well, seen = (False, "hung after the path was back") if job.is_alive() else results.get()
     return well, f"after {done} writes by others, the fsync {seen}; the mount's log: {re.findall('cannot write .*', (cluster.folder / 'log').read_text())}; status: {says(cluster)}"
 
 
