@@ -383,3 +383,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I7 | [Chaos excuses any error near a full store](bug-I7-chaos-excuses-a-full-store.md) | mended |
 | I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
 | I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **open** |
+| I12 | [One test stalls the others for 45 s](bug-I12-one-test-stalls-the-others.md) | mended |

@@ -13,4 +13,4 @@ State: mended
 **Cost.** One read of the block, only then.
 
 **Review.** Its test in `blocks` was seen to fail with the mend taken out.
-Its case failed on a very busy machine, with a limit of 120 s that included the 12,000 writes of others. It now has 90 s from when the path is back, and still fails without the mend.
+Its case failed on a very busy machine, with a limit of 120 s that included the 12,000 writes of others. It now has those 120 s, or 30 s from when the path is back if that is later. With a looser limit still, it failed without the mend.
