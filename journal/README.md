@@ -384,3 +384,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
 | I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **open** |
 | I12 | [One test stalls the others for 45 s](bug-I12-one-test-stalls-the-others.md) | mended |
+| I13 | [A run of `bench programs` did not count, once](bug-I13-a-run-of-programs-did-not-count.md) | **open** |
