@@ -72,7 +72,7 @@ int rankfs_setxattr(struct rankfs *fs, const char *path, const char *name, const
 int rankfs_removexattr(struct rankfs *fs, const char *path, const char *name);
 
 /* Opens a regular file. It heeds the access mode, O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_NOFOLLOW, O_SYNC
- * and O_DSYNC. O_CREAT does not create the target of a dangling link: that gives -ENOENT. */
+ * and O_DSYNC. O_CREAT makes the target of a dangling link. */
 int rankfs_open(struct rankfs *fs, const char *path, int flags, uint32_t mode);
 int rankfs_close(struct rankfs *fs, int fd);
 /* An `offset` of -1 uses and moves the descriptor's own. With O_APPEND every write goes to the end. */

@@ -164,6 +164,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
+        self.0.kernel.note_no_rename(req.pid());
         self.0.serve(req, reply, |call| call.readlink(id));
     }
 
@@ -177,6 +178,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
                reply: ReplyAttr) {
+        self.0.kernel.note_no_rename(req.pid());
         let set = convert::set_attr(set, file.is_some());
         let (kernel, pid) = (&self.0.kernel, req.pid());
         if !kernel.use_look_for_capabilities(id, pid) && file.is_some()
@@ -192,6 +194,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn statfs(&self, req: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.0.kernel.note_no_rename(req.pid());
         self.0.serve(req, reply, |call| call.statfs());
     }
 
@@ -202,6 +205,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
+        self.0.kernel.note_no_rename(req.pid());
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.listxattrs(id, room));
     }
 

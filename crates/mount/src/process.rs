@@ -183,13 +183,33 @@ pub async fn renames_without_replacing(pid: u32) -> bool {
         && words.nth(4).and_then(argument) == Some(libc::RENAME_NOREPLACE as i32)
 }
 
+/// False only if it is seen to wait in a call that is no rename.
+pub async fn may_be_renaming(pid: u32) -> bool {
+    waiting_call(pid).await.is_none_or(|call| may_be_a_rename(&call))
+}
+
+fn may_be_a_rename(call: &str) -> bool {
+    let words: Vec<_> = call.split_whitespace().collect();
+    let [number, _, _, _, _, _, _, stack, _] = words[..] else { return true };
+    // A program of 32 bits has other numbers. A worker of io_uring has no stack, and shows the call that started it.
+    let is_native = stack.len() > "0xffffffff".len();
+    let renames = [
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename,
+        libc::SYS_renameat,
+        libc::SYS_renameat2,
+    ];
+    !is_native || number.parse().is_ok_and(|number| renames.contains(&number))
+}
+
 /// Whether it waits in `sync`, which tells its caller of no error.
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
 }
 
-async fn waiting_call(pid: u32) -> Option<String> {
+/// The call's number, its arguments and its place in the program.
+pub async fn waiting_call(pid: u32) -> Option<String> {
     for _ in 0..LOOKS_FOR_SLEEP {
         // It says "running" until the thread has gone to sleep for the answer.
         match read_aside(pid, "syscall").await {

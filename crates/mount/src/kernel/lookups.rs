@@ -5,7 +5,7 @@
 //! that is also what it finds if another client makes the same rename in between. Then both would be told that they
 //! had made it. So the second name gets a [stand-in](super::stand_ins), and the rank decides.
 
-use std::time::Instant;
+use std::{mem, time::Instant};
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
@@ -40,8 +40,8 @@ enum Since {
     /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
     Nothing(Option<((INodeNo, Name), Entry)>),
     Removal,
-    /// Nothing, and it was given a directory that has [left](super::departures) that name.
-    Misled(INodeNo),
+    /// Nothing, and it was given a directory that has [left](super::departures) that name, in this call.
+    Misled(INodeNo, Option<String>),
     Other,
 }
 
@@ -56,7 +56,7 @@ impl LastLookup {
         match &self.since {
             Since::Nothing(source) if self.is_at(place) => source.clone(),
             Since::Nothing(_) => Some((self.place.clone(), self.found?)),
-            Since::Removal | Since::Misled(_) | Since::Other => None,
+            Since::Removal | Since::Misled(..) | Since::Other => None,
         }
     }
 }
@@ -132,28 +132,26 @@ impl Kernel {
     }
 
     /// For a look-up that found nothing, and is answered with this [departed](super::departures) directory.
-    pub fn note_misled(&self, pid: u32, found: &Found) {
+    pub fn note_misled(&self, pid: u32, found: &Found, call: Option<String>) {
         if let (Some(last), Node::Departed(id)) =
             (self.last_lookups.shard(pid).by_thread.get_mut(&pid), found.node)
         {
-            last.since = Since::Misled(id);
+            last.since = Since::Misled(id, call);
         }
     }
 
-    /// Fails the request that follows such a look-up. The thread may be in another call by now, so it is first made to
-    /// walk again.
-    pub fn check_not_misled(&self, pid: u32, id: INodeNo) -> Result<(), Errno> {
-        let mut shard = self.last_lookups.shard(pid);
-        let Some(last @ &mut LastLookup { since: Since::Misled(given), .. }) = shard.by_thread.get_mut(&pid)
-        else {
-            return Ok(());
+    /// Fails the request that follows such a look-up, and first makes the thread walk again. But its call may have ended
+    /// with no other request, as an `open` with `O_PATH` does. Then the directory is rightly its own.
+    pub async fn check_not_misled(&self, pid: u32, id: INodeNo) -> Result<(), Errno> {
+        let since = match self.last_lookups.shard(pid).by_thread.get_mut(&pid) {
+            Some(LastLookup { since: since @ Since::Misled(..), .. }) => mem::replace(since, Since::Other),
+            _ => return Ok(()),
         };
-        last.since = Since::Other;
-        drop(shard);
-        match given == id {
-            true if self.told_stale.has(pid) => Err(Errno::NotFound),
-            true => Err(Errno::Stale),
-            false => Ok(()),
+        match since {
+            Since::Misled(given, call) if given == id && call == process::waiting_call(pid).await => {
+                Err(if self.told_stale.has(pid) { Errno::NotFound } else { Errno::Stale })
+            }
+            _ => Ok(()),
         }
     }
 

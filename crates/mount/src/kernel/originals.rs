@@ -85,6 +85,10 @@ impl Kernel {
         self.originals.lock().differences(id, offset, bytes)
     }
 
+    pub fn may_have_any_stores(&self) -> bool {
+        self.originals.lock().files.values().any(|file| !file.pages.is_empty())
+    }
+
     pub fn may_have_stores(&self, id: INodeNo) -> bool {
         self.originals.lock().files.get(&id).is_some_and(|file| !file.pages.is_empty())
     }

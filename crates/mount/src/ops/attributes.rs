@@ -7,6 +7,7 @@ use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, file::CAPABILITIES};
 use rankfs_proto::{
     Attr, Errno, Name,
+    attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
 
@@ -46,8 +47,10 @@ impl Call {
             return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
         }
         self.check_job()?;
-        // A later write-back would move the time again. During a truncation the kernel writes nothing back.
-        if set.mtime.is_some() && set.size.is_none() {
+        // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
+        // nothing back.
+        let sets_id = set.mode.is_some_and(|mode| mode & (SET_UID | SET_GID) != 0);
+        if (set.mtime.is_some() || sets_id) && set.size.is_none() {
             kernel.write_back(id).await?;
         }
         Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
@@ -127,6 +130,10 @@ impl Call {
             _ => XattrMode::Any,
         };
         let handle = self.handle(id)?;
+        // A later write-back would take them away.
+        if value.is_some() && *name == *CAPABILITIES {
+            self.mount.kernel.write_back(id).await?;
+        }
         let takes_capabilities = value.is_none() && *name == *CAPABILITIES;
         let changed = self.mount.files.setxattr(&self.caller, handle, supported(&name)?, value, mode).await;
         match changed {

@@ -39,7 +39,7 @@ impl Call {
             }
             return Ok(Some(attr));
         };
-        kernel.check_not_misled(pid, id)?;
+        kernel.check_not_misled(pid, id).await?;
         if id == HELPER_DIRECTORY {
             return Ok(Some(known));
         }

@@ -7,7 +7,10 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::file::CAPABILITIES;
 use rankfs_client::file::File;
-use rankfs_proto::{Caller, Core, Errno};
+use rankfs_proto::{
+    Caller, Core, Errno,
+    ops::{SetAttr, SetTime},
+};
 use rustc_hash::FxHashMap;
 
 use super::OpenFile;
@@ -65,6 +68,11 @@ impl Call {
         let kernel = &self.mount.kernel;
         self.check_mappers(open).await?;
         let stored = kernel.stored_parts(open.id, offset, &pages);
+        if stored.is_empty() {
+            // Storing what was there already is still a write, and `make` goes by its time.
+            let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
+            self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
+        }
         let turn = kernel.turn_to_write(open.id).await;
         let longest_gap = if stored.len() > MAX_SEPARATE_PARTS { LONGEST_JOINED_GAP } else { 0 };
         for parts in stored.chunk_by(|one, next| next.start - one.end <= longest_gap) {

@@ -38,6 +38,14 @@ impl Call {
                 Some((from, old)) if !self.are_links([(from, &old), (dir, &name)]).await => Some(from),
                 _ => None,
             };
+        // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
+        let moved_from = match moved_from {
+            Some(_) if !process::may_be_renaming(self.pid).await => {
+                kernel.note_no_rename(self.pid);
+                None
+            }
+            from => from,
+        };
         // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
         if moved_from.is_some() && process::renames_without_replacing(self.pid).await {
             entry = Err(Errno::NotFound);
@@ -48,7 +56,7 @@ impl Call {
             && let Some(found) = kernel.departed_from(dir, &name)
             && process::waits_in(self.pid, "fuse_dentry_revalidate").await
         {
-            kernel.note_misled(self.pid, &found);
+            kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
             return Ok(found);
         }
         let mut node = node?;
@@ -160,6 +168,7 @@ impl Call {
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
         let file = self.handle(id)?;
         self.check_protected_link(file).await.map_err(|errno| self.gone_if_stale(errno))?;
+        _ = self.mount.kernel.write_back(id).await;
         self.mount.files.commit(file.ino).await;
         let linked = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await;
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use fuser::{INodeNo, RenameFlags};
 use rankfs_proto::{
-    Errno, Name,
+    Errno, Handle, Name,
     access::WRITE,
     ops::{Change, Expected, RenameMode},
 };
@@ -47,9 +47,9 @@ impl Call {
             _ => return Err(Errno::Invalid),
         };
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
-        self.mount.files.commit_named(&self.caller, source).await;
+        self.commit_named(source).await;
         if mode == RenameMode::Exchange {
-            self.mount.files.commit_named(&self.caller, target).await;
+            self.commit_named(target).await;
         }
         // An exchange leaves neither name empty.
         let leaves = mode != RenameMode::Exchange;
@@ -77,6 +77,17 @@ impl Call {
             self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
         }
         Ok(unlinked)
+    }
+
+    /// So that the file is whole when it appears under another name. Its writers hear of a failure.
+    async fn commit_named(&self, (dir, name): (Handle, &[u8])) {
+        let kernel = &self.mount.kernel;
+        if kernel.may_have_any_stores()
+            && let Ok(step) = self.mount.client.step(&self.caller, dir, name).await
+        {
+            _ = kernel.write_back(kernel.id(step.entry.handle.ino)).await;
+        }
+        self.mount.files.commit_named(&self.caller, (dir, name)).await;
     }
 
     async fn change_names(&self, change: Change) -> Result<()> {

@@ -79,7 +79,7 @@ impl Call {
         {
             unfinished.bytes.extend(&data);
             unfinished.next = end;
-            if (unfinished.bytes.len() as u64) < unfinished.call.length() {
+            if unfinished.call.goes_on(self.pid, unfinished.bytes.len(), end).await {
                 return Ok(());
             }
             self.finish_append(open, &mut writes).await?;
@@ -88,9 +88,10 @@ impl Call {
         }
         self.finish_append(open, &mut writes).await?;
         let (appends, call) = self.is_append(open, &mut writes.habit, offset, appends, data.len()).await;
-        let is_cut =
-            |call: &Transfer| (data.len() as u64 + 1..=LONGEST_WHOLE_APPEND).contains(&call.length());
-        if let Some(call) = call.filter(|call| appends && open.is_direct && is_cut(call)) {
+        if let Some(call) =
+            call.filter(|call| appends && open.is_direct && call.length() <= LONGEST_WHOLE_APPEND)
+            && call.goes_on(self.pid, data.len(), end).await
+        {
             // If the whole would be refused, this part must be.
             self.buffer(open, None, Bytes::new()).await?;
             writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
@@ -157,7 +158,7 @@ impl Call {
         writes.failure.map_or(Ok(()), Err)
     }
 
-    /// Writes the first parts of an append whose rest will never come, as after a bad address. Returns whether none wait.
+    /// Writes the first parts of an append whose rest will never come, as after a kill. Returns whether none wait.
     pub(super) async fn settle_appends(&self, open: &OpenFile) -> Result<bool> {
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &writes.unfinished

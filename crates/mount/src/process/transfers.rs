@@ -4,7 +4,20 @@
 //! the call has. The mount sees these only in threads that it could trace, and not for asynchronous calls. A thread can
 //! forge them, and so misplace only what it may write anyway.
 
-use std::{fs::File, io::ErrorKind, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
+use std::{
+    fs::File,
+    io::{ErrorKind, IoSliceMut},
+    ops::Range,
+    os::unix::fs::FileExt,
+    thread,
+    time::Duration,
+};
+
+use nix::{
+    errno::Errno,
+    sys::uio::{RemoteIoVec, process_vm_readv},
+    unistd::Pid,
+};
 
 use super::{LOOKS_FOR_SLEEP, field, read};
 use crate::readers::spawn_blocking;
@@ -43,6 +56,21 @@ impl Transfer {
 
     pub fn length(&self) -> u64 {
         self.buffers.iter().fold(0, |sum, buffer| sum.saturating_add(buffer.end - buffer.start))
+    }
+
+    /// Whether the kernel will send more of this write, once `sent` bytes have brought it to the offset `end`. It stops
+    /// early at the thread's limit on the size of files, and at an address that cannot be read.
+    pub async fn goes_on(&self, pid: u32, sent: usize, end: u64) -> bool {
+        let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
+        let goes_on = move || {
+            let limits = read(pid, "limits");
+            let limit =
+                field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
+            let (pid, byte) = (Pid::from_raw(pid as i32), RemoteIoVec { base: next as usize, len: 1 });
+            end < limit.unwrap_or(u64::MAX)
+                && process_vm_readv(pid, &mut [IoSliceMut::new(&mut [0])], &[byte]) != Err(Errno::EFAULT)
+        };
+        spawn_blocking(goes_on).await.unwrap_or(false)
     }
 
     /// Where in its file it begins. A descriptor's position moves only when the call ends.

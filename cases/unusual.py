@@ -1,0 +1,185 @@
+"""Legal calls in an unusual order or size, with no fault. A local disk passes each."""
+import ctypes, mmap, resource, signal, socket, struct, tempfile
+
+from access import mount_with
+from names import end, error_of, libc, start
+from rig import *
+
+CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
+
+
+def appender(path):
+    return os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o644)
+
+
+def before_a_bad_address(size):
+    memory = mmap.mmap(-1, size + mmap.PAGESIZE)
+    memory[:size] = b"x" * size
+    libc.mprotect(ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)) + size), mmap.PAGESIZE, 0)
+    return memory
+
+
+def stored_to(path):
+    file = create(path)
+    os.ftruncate(file, 6)
+    mapping = mmap.mmap(file, 0)
+    mapping[:] = b"result"
+    return file, mapping
+
+
+@case("B41")
+def a_short_append_is_held_back(cluster, a, b):
+    """An append ends early, at a bad address or at `ulimit -f`. What it wrote must show at once, and must not outlive a truncation."""
+    def sizes(name, buffers):
+        file = appender(a / name)
+        written, shown = os.writev(file, buffers), os.fstat(file).st_size
+        os.ftruncate(file, 0), os.close(file)
+        return written, shown, (b / name).stat().st_size
+
+    seen = [sizes("bad", [before_a_bad_address(mmap.PAGESIZE)])]
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    # The limit comes within the call's first part, at the end of that, and within its second.
+    for limit in (1000, 1024, 2000):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (limit, before[1]))
+        seen.append(sizes(f"limited{limit}", [b"line"] * 1000))
+    resource.setrlimit(resource.RLIMIT_FSIZE, before)
+    return all(written == shown and not left for written, shown, left in seen), f"written, shown, and left after a truncation: {seen}"
+
+
+@case("B42")
+def a_file_is_published_without_its_mapped_stores(cluster, a, b):
+    """A job fills a file through a mapping, and gives it its final name before it unmaps it."""
+    mappings, seen = [], []
+    for publish in (os.rename, os.link):
+        mappings.append(stored_to(a / "draft"))
+        publish(a / "draft", a / publish.__name__)
+        seen.append((b / publish.__name__).read_bytes())
+    return seen == [b"result"] * 2, f"after a rename and a link, another node read {seen}"
+
+
+@case("B42")
+def earlier_stores_take_a_programs_new_rights(cluster, a, b):
+    """A linker fills a program through a mapping, gives it a set-id bit or a capability, and then unmaps it."""
+    def link():
+        file, mapping = stored_to(a / "set-id")
+        os.fchmod(file, 0o4755), mapping.close(), os.close(file)
+
+    a.chmod(0o777), as_user(link).join()
+    file, mapping = stored_to(a / "capable")
+    os.setxattr(file, "security.capability", CAPABILITY), mapping.close(), os.close(file)
+    mode, names = (b / "set-id").stat().st_mode & 0o7777, os.listxattr(b / "capable")
+    return (mode, names) == (0o4755, ["security.capability"]), f"one has the mode {mode:o}, and the other has {names}"
+
+
+@case("B43")
+def storing_the_same_bytes_leaves_the_time(cluster, a, b):
+    """A step makes its output again in place, and that comes out the same. It must be newer than its input all the same."""
+    (a / "f").write_bytes(b"result"), os.utime(a / "f", (5, 5))
+    with mmap.mmap(create(a / "f"), 0) as mapping:
+        mapping[:] = b"result"
+        mapping.flush()
+    mtime = (b / "f").stat().st_mtime
+    return mtime > 5, f"the mtime is {mtime}, and was 5"
+
+
+@case("B44")
+@expected_to_fail
+def a_direct_read_from_a_local_disk_into_a_mapping_is_lost(cluster, a, b):
+    """A job reads its scratch file with O_DIRECT, straight into its mapped output, while another process maps that too."""
+    def keep_mapping():
+        while True:
+            mmap.mmap(output, mmap.PAGESIZE).close()
+
+    size, step, output = 32 * MIB, MIB // 4, create(a / "output")
+    with tempfile.NamedTemporaryFile(dir="/var/tmp") as scratch:
+        scratch.write(b"x" * size), scratch.flush()
+        source = os.open(scratch.name, os.O_RDONLY | os.O_DIRECT)
+    os.ftruncate(output, size)
+    mapping, other = mmap.mmap(output, 0), start(keep_mapping)
+    for offset in range(0, size, step):
+        assert os.preadv(source, [memoryview(mapping)[offset:offset + step]], offset) == step
+    end(other), mapping.flush()
+    lost = size - (b / "output").read_bytes().count(b"x")
+    return not lost, f"{lost} bytes were lost"
+
+
+@case("B45")
+@expected_to_fail
+def memory_that_cannot_be_pinned_is_refused(cluster, a, b):
+    """A key is read into the memory of `memfd_secret`, and written from there."""
+    secret = libc.syscall(447, 0)
+    os.ftruncate(secret, mmap.PAGESIZE), (a / "key").write_bytes(b"key")
+    memory = mmap.mmap(secret, 0)
+    errors = [error_of(os.readv, create(a / "key"), [memory]), error_of(os.write, create(a / "copy"), memory)]
+    return errors == [None, None], f"the read and the write gave {errors}"
+
+
+def after_anothers_rename(old, new, last_call):
+    last_call(old)
+    start(os.rename, old, new).join()
+    return new
+
+
+def only_look_up(name):
+    os.close(os.open(name, os.O_PATH))
+
+
+@case("C60")
+def a_file_that_was_moved_is_taken_for_a_rename(cluster, a, b):
+    """A process uses a name, a child renames that, and the process uses the new name. The kernel checks no permissions, as on a user's own mount."""
+    os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
+    seen = []
+    for number, last_call in enumerate((os.utime, only_look_up)):
+        os.mknod("file"), os.mkdir("dir"), (server := socket.socket(socket.AF_UNIX)).bind("socket"), server.listen()
+        seen.append(error_of(os.fstat, os.open(after_anothers_rename("file", f"file{number}", last_call), os.O_PATH)))
+        seen.append(error_of(socket.socket(socket.AF_UNIX).connect, after_anothers_rename("socket", f"socket{number}", last_call)))
+        os.chdir(after_anothers_rename("dir", f"dir{number}", last_call))
+        start(os.stat, mount / f"dir{number}").join()
+        seen.append(error_of(os.getcwd)), os.chdir(mount)
+    return not any(seen), f"fstat, connect and getcwd gave {seen}"
+
+
+@case("C60")
+@expected_to_fail
+def a_renames_first_look_up_is_taken_for_its_second(cluster, a, b):
+    """The same, but the process goes on to rename the directory again, while another works inside it."""
+    os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
+    os.mkdir("one")
+    worker = subprocess.Popen(["sleep", "60"], cwd="one")
+    os.rename(after_anothers_rename("one", "two", only_look_up), "three")
+    seen = os.readlink(f"/proc/{worker.pid}/cwd")
+    worker.kill()
+    return seen == str(mount / "three"), f"the other's working directory is {Path(seen).name}"
+
+
+@case("C61")
+def a_directory_that_is_opened_during_its_rename_has_gone(cluster, a, b):
+    """One process renames a directory to and fro. Another opens it with O_PATH, and must be able to use whatever it gets."""
+    def rename():
+        while True:
+            for old, new in (("one", "two"), ("two", "one")):
+                os.rename(old, new), time.sleep(0.002)
+
+    os.chdir(a), os.makedirs("one/inside")
+    renamer, errors, opened, until = start(rename), [], 0, time.monotonic() + 5
+    while time.monotonic() < until:
+        if (directory := libc.open(b"one", os.O_PATH)) >= 0:
+            opened += 1
+            errors.append(error_of(os.fstat, directory) if opened % 2 else error_of(lambda: os.stat("inside", dir_fd=directory)))
+            os.close(directory)
+    end(renamer)
+    errors = [error for error in errors if error]
+    return not errors, f"{len(errors)} of {opened} descriptors failed, with {set(errors) or 'nothing'}"
+
+
+@case("C62")
+@expected_to_fail
+def a_watcher_is_not_told_that_its_file_is_deleted(cluster, a, b):
+    """inotify must give IN_DELETE_SELF for a file that this very mount removes."""
+    (a / "f").touch()
+    watcher = libc.inotify_init1(os.O_NONBLOCK)
+    libc.inotify_add_watch(watcher, bytes(a / "f"), 0x400)
+    (a / "f").unlink(), time.sleep(1)
+    is_told = not fails(os.read, watcher, 4096)
+    return is_told, f"the watcher was {'told' if is_told else 'not told'}"

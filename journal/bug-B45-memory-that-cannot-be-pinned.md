@@ -1,0 +1,14 @@
+# B45. `read` and `write` give EFAULT for memory that cannot be pinned
+
+State: open
+
+**How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A `read` into the memory of `memfd_secret`, and a `write` from it, gave EFAULT.
+Memory that a device's driver maps should fare the same, which was not tried. So does a `read` at the end of a file whose buffer is bad, where a disk returns 0.
+
+**Cause.** For a call that goes round the cache, the kernel pins the caller's pages before it asks the mount. It refuses to pin those.
+
+**Mend.** None has been tried. The mount never hears of the call, and an opening's way is fixed before its program need have such memory. Go through an ordinary buffer.
+
+**Test.** The case of B45, which is expected to fail.
+
+**Cost.** None.

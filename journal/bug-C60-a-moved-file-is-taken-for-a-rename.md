@@ -1,0 +1,17 @@
+# C60. A file that another process has moved is taken for the second half of a rename
+
+State: partly mended
+
+**How it showed.** It came with the mend of [C1](bug-C1-two-renames-both-succeed.md), on mounts without `default_permissions`, as an ordinary user's are. A process set the
+mode of a name, a child renamed it, and the process used the new name. Each time `connect` was refused, an `O_PATH` descriptor gave ESTALE, or `getcwd` failed after `chdir`.
+
+**Cause.** The mount saw one inode at two names in a row, and gave the second a stand-in. Only a few kinds of request told it that the first look-up's call had ended.
+
+**Mend.** Before it gives a stand-in, it looks in `/proc` whether the thread is in a rename at all. More kinds of request end the pair, for threads that it may not trace.
+
+**What is left.** If the thread's earlier call made no request but its look-up, and its next is itself a rename of the moved name, or cannot be traced, the stand-in is
+still given. A process inside a directory that is renamed in that way loses `getcwd`. Mount with `default_permissions`.
+
+**Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second` is expected to fail.
+
+**Cost.** One look at `/proc` for each stand-in. Not measured.
