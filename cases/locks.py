@@ -371,3 +371,30 @@ def waiter_starves_behind_a_busy_worker(cluster, a, b):
     busy, turns = start(worker), multiprocessing.Value("i", 0)
     time.sleep(0.3), within(60, wait_in_turn), end(busy)
     return turns.value == 5, f"in 60 s the waiter got the lock {turns.value} times of the 5 that it asked for"
+
+
+@case("A9")
+@by_hand
+@on(own_network)
+def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
+    """A job locks a file on rank 1, to guard one on rank 0. Its node loses its path to rank 1 alone, which evicts it after 45 s. Another node gets the lock,
+    and writes and syncs. The first job's write must now wait or fail."""
+    node = mount_in_group(cluster, "node", 7000)
+    (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
+    here, there = multiprocessing.Pipe()
+
+    def store(mount, text):
+        table = create(mount / "table")
+        os.pwrite(table, text, 0), os.fsync(table)
+
+    def job():
+        fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX)
+        there.send(None), there.recv(), there.send(outcome(store, node, b"late"))
+
+    first = start(job)
+    here.recv(), firewall(f"meta skgid 7000 tcp dport {cluster.status()['ranks'][1]['address'].split(':')[1]} drop")
+    fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
+    here.send(None), time.sleep(5), firewall()
+    said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
+    end(first)
+    return left == "mine" and said != "waits", f"the first job's write and fsync: {said}, and the file holds {left}"

@@ -7,7 +7,7 @@ use rankfs_proto::{
 
 use crate::{
     Result,
-    client::{Fs, connected, paths},
+    client::{Fs, connected, paths, paths_to_change},
     count,
     pointers::{Input, Out, Output, Text, empty_stat, given},
     status,
@@ -50,7 +50,7 @@ extern "C" fn rankfs_lstat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
 }
 
 async fn setattr(fs: Fs<'_>, path: Text, set: SetAttr) -> Result<Attr> {
-    let paths = paths(fs)?;
+    let paths = paths_to_change(fs).await?;
     let node = paths.resolve(path.bytes()?, true).await?.handle;
     Ok(connected(fs)?.files.setattr(paths.caller(), node, set).await?)
 }
@@ -114,7 +114,7 @@ extern "C" fn rankfs_listxattr(fs: Fs, path: Text, list: Output, size: usize) ->
 }
 
 async fn setxattr(fs: Fs<'_>, path: Text, name: Text, value: Option<&[u8]>, mode: XattrMode) -> Result<()> {
-    let (paths, value) = (paths(fs)?, value.map(|value| value.to_vec().into()));
+    let (paths, value) = (paths_to_change(fs).await?, value.map(|value| value.to_vec().into()));
     let node = paths.resolve(path.bytes()?, true).await?.handle;
     Ok(connected(fs)?.files.setxattr(paths.caller(), node, name.bytes()?, value, mode).await?)
 }

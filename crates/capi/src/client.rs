@@ -46,6 +46,12 @@ pub fn paths(fs: Fs) -> Result<Paths> {
     Ok(connected(fs)?.paths.lock().clone())
 }
 
+/// For a change, which a lock that this client has lost may have guarded.
+pub async fn paths_to_change(fs: Fs<'_>) -> Result<Paths> {
+    connected(fs)?.files.check_locks().await?;
+    paths(fs)
+}
+
 thread_local! {
     static CONNECT_ERROR: RefCell<CString> = RefCell::default();
 }

@@ -77,6 +77,9 @@ fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>>
 
 async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<File> {
     let (paths, files) = (paths(fs)?, &connected(fs)?.files);
+    if flags & (libc::O_CREAT | libc::O_TRUNC) != 0 {
+        files.check_locks().await?;
+    }
     if flags & libc::O_CREAT != 0 {
         return create_file(paths, files, path, flags, mode).await;
     }
@@ -168,6 +171,7 @@ extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: 
 extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: i64) -> i64 {
     count(async {
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
+        connected(fs)?.files.check_locks().await?;
         if open.flags & libc::O_APPEND != 0 {
             open.file.append(bytes).await?;
             if offset == -1 {
@@ -210,6 +214,7 @@ extern "C" fn rankfs_fstat(fs: Fs, fd: i32, out: Out<libc::stat>) -> i32 {
 extern "C" fn rankfs_ftruncate(fs: Fs, fd: i32, size: i64) -> i32 {
     status(async {
         let (open, fs) = (opened_for(fs, fd, |access| access.write)?, connected(fs)?);
+        fs.files.check_locks().await?;
         Ok(fs.files.setattr(&fs.caller, open.file.handle(), truncation(size, true)?).await?)
     })
 }

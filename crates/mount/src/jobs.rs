@@ -3,6 +3,9 @@
 //! A lock often guards other files than its own, and nothing says which. Strangers share a mount, and their files may be on
 //! a rank that is down. So a lock's *job* is the process that took it or gives it up, for an `flock` the one that opened
 //! its file too, and whatever those have started. Callers that the mount cannot see are one job for each user.
+//!
+//! A process whose parent exits no longer shows where it came from. It stays in the job if that parent had the lock's
+//! descriptor, since the mount hears of its `close` while it still has its children, or if it is in a holder's process group.
 
 use std::{
     sync::Arc,
@@ -11,35 +14,86 @@ use std::{
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use rankfs_proto::{Ino, lock::FileLock};
-use rustc_hash::FxHashMap;
+use rankfs_proto::{
+    Ino,
+    lock::{FileLock, LockFamily},
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::process::{self, UNSEEN};
 
 /// How long a thread's number is trusted to mean the same thread.
 const LINEAGE_KEPT: Duration = Duration::from_secs(1);
 const MAX_ANCESTORS: usize = 64;
+/// The writes of earlier ones have long been on their way.
+const MAX_DEPARTED: usize = 256;
 
 /// A process, as it was when it made a call.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Process {
     pub uid: u32,
-    /// Its own number, and then its ancestors'. Empty if the mount cannot see it.
-    lineage: Arc<[u32]>,
+    /// Itself, and then its ancestors. Empty if the mount cannot see it.
+    lineage: Arc<[Generation]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Generation {
+    id: u32,
+    group: u32,
 }
 
 impl Process {
     pub fn id(&self) -> Option<u32> {
-        self.lineage.first().copied()
+        self.lineage.first().map(|own| own.id)
     }
 
     pub fn is(&self, other: &Process) -> bool {
         self.id() == other.id() && (self.id().is_some() || self.uid == other.uid)
     }
 
-    pub fn is_or_descends_from(&self, other: &Process) -> bool {
-        other.id().map_or_else(|| self.is(other), |id| self.lineage.contains(&id))
+    pub fn is_in_job_of(&self, holder: &Process) -> bool {
+        let descends = holder.id().map_or_else(|| self.is(holder), |id| self.has_in_lineage(id));
+        descends || self.is_orphan_of(holder)
     }
+
+    fn has_in_lineage(&self, id: u32) -> bool {
+        self.lineage.iter().any(|it| it.id == id)
+    }
+
+    fn is_orphan_of(&self, holder: &Process) -> bool {
+        self.lineage.windows(2).any(|pair| holder.may_have_left(pair[0], pair[1]))
+    }
+
+    /// Whether `child` is in this one's process group, and cannot have had that from the parent which it has now.
+    fn may_have_left(&self, child: Generation, parent: Generation) -> bool {
+        self.lineage.first().is_some_and(|own| own.group == child.group)
+            && ![UNSEEN, child.id, parent.group].contains(&child.group)
+            && !self.has_in_lineage(child.id)
+    }
+}
+
+/// The living processes of these holders' job. None if the mount cannot see them. It may take long.
+pub fn members(holders: &[Process]) -> Option<FxHashSet<u32>> {
+    let mut ahead: Vec<_> = holders.iter().map(Process::id).collect::<Option<_>>()?;
+    let mut ancestors = FxHashSet::default();
+    for holder in holders {
+        let group = holder.lineage[0].group;
+        // An orphan is adopted by one of its ancestors.
+        for &parent in
+            holder.lineage.iter().filter(|it| it.group != group && ancestors.insert((it.id, group)))
+        {
+            let is_orphan =
+                |&id: &u32| holder.may_have_left(Generation { id, group: process::group_of(id) }, parent);
+            ahead.extend(process::children(parent.id).into_iter().filter(is_orphan));
+        }
+    }
+    let mut members = FxHashSet::default();
+    while let Some(id) = ahead.pop() {
+        if members.insert(id) {
+            ahead.extend(process::children(id));
+        }
+    }
+    Some(members)
 }
 
 /// One owner's locks through one opening.
@@ -48,9 +102,44 @@ pub struct Tenure {
     pub opening: FileHandle,
     /// It names the owner and the family.
     pub lock: FileLock,
-    pub holders: Vec<Process>,
+    /// Who took it, and for an `flock` who opened its file.
+    pub takers: Vec<Process>,
+    /// Those, and any who may have to do without a parent in the job.
+    holders: Vec<Process>,
+    /// Holders that have exited, and whose numbers strangers may get.
+    departed: Vec<Process>,
     /// When the owner last went from having no lock to asking for one.
     pub since: Instant,
+}
+
+impl Tenure {
+    pub fn new(opening: FileHandle, lock: FileLock, takers: Vec<Process>) -> Tenure {
+        Tenure { opening, lock, holders: takers.clone(), takers, departed: Vec::new(), since: Instant::now() }
+    }
+
+    /// For a process that is making a call.
+    pub fn speaks_for(&self, caller: &Process) -> bool {
+        self.holders.iter().any(|holder| caller.is_in_job_of(holder))
+            || self.departed.iter().any(|holder| caller.is_orphan_of(holder))
+    }
+
+    /// Whose writes an unlock passes on. A killed holder may have left some.
+    pub fn all_holders(&self) -> impl Iterator<Item = Process> {
+        self.holders.iter().chain(&self.departed).cloned()
+    }
+
+    fn admit(&mut self, process: &Process) {
+        if process.id().is_some() && !self.holders.iter().any(|holder| holder.is(process)) {
+            self.holders.push(process.clone());
+        }
+    }
+}
+
+/// Who closes a descriptor of a locked file.
+pub struct Closer {
+    pub thread: u32,
+    pub process: Process,
+    pub opener: Process,
 }
 
 /// One process's writes through one opening, since the file was last flushed.
@@ -71,7 +160,7 @@ pub struct Jobs {
 
 #[derive(Default)]
 struct Lineages {
-    by_thread: FxHashMap<u32, Arc<[u32]>>,
+    by_thread: FxHashMap<u32, Arc<[Generation]>>,
     cleared_at: Option<Instant>,
 }
 
@@ -86,7 +175,7 @@ impl Jobs {
         Process { uid, lineage: self.lineage(thread, MAX_ANCESTORS) }
     }
 
-    fn lineage(&self, thread: u32, ancestors: usize) -> Arc<[u32]> {
+    fn lineage(&self, thread: u32, ancestors: usize) -> Arc<[Generation]> {
         if let Some(known) = self.lineages.lock().by_thread.get(&thread) {
             return known.clone();
         }
@@ -94,7 +183,8 @@ impl Jobs {
             return Arc::default();
         };
         let above = ancestors.checked_sub(1).map(|fewer| self.lineage(parent, fewer)).unwrap_or_default();
-        let lineage: Arc<[u32]> = [own].iter().chain(&*above).copied().collect();
+        let own = Generation { id: own, group: process::group_of(own) };
+        let lineage: Arc<[Generation]> = [own].iter().chain(&*above).copied().collect();
         self.lineages.lock().by_thread.insert(thread, lineage.clone());
         lineage
     }
@@ -127,6 +217,33 @@ impl Jobs {
             Some(_) if holds_any => {}
             Some(old) => *old = new,
             None => of_file.push(new),
+        }
+    }
+
+    /// For a `close` that these tenures outlast. Its caller may exit, and leave its children to a stranger. It may take long.
+    pub fn note_close(&self, file: Ino, outlasts: impl Fn(&Tenure) -> bool, closer: Closer) {
+        let Closer { thread, process: closer, opener } = closer;
+        let Some(id) = closer.id() else { return };
+        let children: Vec<_> =
+            process::children(id).into_iter().map(|it| self.process(it, closer.uid)).collect();
+        let is_exiting = process::is_exiting(thread);
+        for tenure in self.tenures.lock().get_mut(&file).into_iter().flatten().filter(|it| outlasts(it)) {
+            if tenure.lock.pid == id {
+                // It outlasts its taker's `close`, so it belongs to the opening.
+                tenure.admit(&opener);
+            }
+            if !tenure.speaks_for(&closer) {
+                if tenure.lock.family != LockFamily::Flock {
+                    continue;
+                }
+                tenure.admit(&closer);
+            }
+            children.iter().for_each(|child| tenure.admit(child));
+            let has_gone =
+                |it: &mut Process| it.id().is_some_and(|it| (it == id && is_exiting) || !process::exists(it));
+            let gone: Vec<_> = tenure.holders.extract_if(.., has_gone).collect();
+            tenure.departed.extend(gone);
+            tenure.departed.drain(..tenure.departed.len().saturating_sub(MAX_DEPARTED));
         }
     }
 

@@ -4,6 +4,7 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
+mod family;
 mod reading;
 mod transfers;
 
@@ -24,8 +25,9 @@ use rustix::{
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
+    family::{children, files_in_use},
     reading::{Reading, Readings},
-    transfers::{Mapping, Transfer, shared_mappings},
+    transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };
 use crate::readers::spawn_blocking;
 
@@ -65,6 +67,11 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
 pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
     let status = read(pid, "status");
     field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
+}
+
+/// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
+pub fn is_exiting(pid: u32) -> bool {
+    !runs_a_program(pid)
 }
 
 /// Whether the thread surely no longer has this descriptor of the file, which shows one of these inode numbers.

@@ -185,7 +185,7 @@ impl Shared {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.serve(request, reply, async move |call| {
-            call.check_job()?;
+            call.check_job().await?;
             call.with_groups(groups, operation).await
         });
     }

@@ -31,7 +31,7 @@ use shell::{Finished, Shell, Waiter};
 
 use crate::{
     ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
-    machine::{Call, ClientMachine, Config},
+    machine::{Call, ClientMachine, Config, LockTroubles},
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -262,6 +262,15 @@ impl Client {
     /// Whether they are sure to stand now, even if the client has been asleep or cut off.
     pub(crate) fn is_surely_live(&self, session: SessionId) -> bool {
         self.0.driver.read(|shell, now| shell.machine.is_surely_live(now.instant, session))
+    }
+
+    pub fn lock_troubles(&self) -> LockTroubles {
+        self.0.driver.read(|shell, now| shell.machine.lock_troubles(now.instant))
+    }
+
+    /// False while the inode's rank is known to be down, or out of reach.
+    pub fn is_connected_for(&self, node: rankfs_proto::Handle) -> bool {
+        self.machine(|machine| machine.is_connected_for(node))
     }
 
     pub(crate) fn machine<T>(&self, look: impl FnOnce(&ClientMachine) -> T) -> T {

@@ -56,6 +56,19 @@ impl Job for Files {
     }
 }
 
+impl Files {
+    /// For a change by such a program. It waits while an exclusive lock is in doubt, and fails if one has gone.
+    pub async fn check_locks(&self) -> Result<()> {
+        loop {
+            match self.0.client.lock_troubles() {
+                troubles if !troubles.lost.is_empty() => return Err(Errno::Io),
+                troubles if troubles.doubted.is_empty() => return Ok(()),
+                _ => sleep(MAX_PAUSE).await,
+            }
+        }
+    }
+}
+
 type Turn = tokio::sync::Mutex<()>;
 
 /// What this client has locked of one file.
@@ -225,10 +238,10 @@ impl File {
         self.inode.locks.table.lock().held.within(whole_file(self.with_true_owner(like))).next().is_some()
     }
 
-    /// Whether it believes in an exclusive one that has gone.
-    pub fn owner_has_lost_exclusive(&self, like: FileLock) -> bool {
-        let range = whole_file(self.with_true_owner(like));
-        self.inode.lost_locks(|lost| lost.within(range).any(|lock| lock.mode == LockMode::Exclusive))
+    /// Whether these locks, the first of which may have been asked for through this opening, have one owner.
+    pub fn has_same_owner(&self, like: FileLock, held: FileLock) -> bool {
+        let like = self.with_true_owner(like);
+        (like.family, like.owner) == (held.family, held.owner)
     }
 
     /// The owners on this client whose locks are in the way of this one.

@@ -61,6 +61,7 @@ impl ClientMachine {
         if why == Ending::Evicted {
             mark!("client: was evicted");
             self.env.stats.evictions += 1;
+            self.locks.evicted_at = self.env.now;
         }
         self.censuses.note_missed_holds();
         // Without a session, no census would ask what we hold open.

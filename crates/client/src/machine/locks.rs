@@ -4,10 +4,13 @@
 //! session, it ends with that. Otherwise the file has moved, and the request names the lock, for the rank to check.
 //! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{
-    Ino,
+    Handle, Ino, Instant,
     lock::{FileLock, LockMode, MAX_LOCKS_NAMED},
     mark,
     ops::{Change, SetAttr, WriteKind},
@@ -16,8 +19,21 @@ use rankfs_proto::{
 use super::{ClientMachine, SessionId, window::Order};
 use crate::{Error, lock_set::LockSet};
 
+/// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
+const DOUBTED_AFTER: Duration = Duration::from_secs(30);
+
+/// What may have become of the exclusive locks that their owners believe in, by file.
+#[derive(Default)]
+pub struct LockTroubles {
+    pub lost: Vec<(Ino, FileLock)>,
+    /// Their rank may have evicted this client, and be unable to say so.
+    pub doubted: Vec<(Ino, FileLock)>,
+}
+
 #[derive(Default)]
 pub(super) struct Locks {
+    /// When the client last learnt of an eviction. An administrator's is by all ranks at once.
+    pub evicted_at: Instant,
     /// Each is one row at the rank, with the same range.
     held: BTreeMap<Ino, LockSet<Grant>>,
     /// For files that are open.
@@ -138,6 +154,31 @@ impl ClientMachine {
     /// The open files whose owners still believe in a lock that has gone.
     pub fn files_with_lost_locks(&self) -> impl Iterator<Item = Ino> {
         self.locks.lost.iter().filter(|(_, lost)| !lost.believed_held.is_empty()).map(|(&file, _)| file)
+    }
+
+    /// Only the locked file is guarded by its rank. So a change to any other, by the job of one of these locks, must fail
+    /// or wait.
+    pub fn lock_troubles(&self, now: Instant) -> LockTroubles {
+        let mut troubles = LockTroubles::default();
+        for (&file, lost) in &self.locks.lost {
+            troubles.lost.extend(lost.believed_held.iter().map(|(lock, _)| (file, lock)));
+        }
+        let unsure_since = self.locks.evicted_at.max(now.minus(DOUBTED_AFTER));
+        for session in self.sessions.values().filter(|session| session.confirmed_at < unsure_since) {
+            for (&file, held) in &self.locks.held {
+                let through_it = held.iter().filter(|(_, by)| by.session == session.id);
+                troubles.doubted.extend(through_it.map(|(lock, _)| (file, lock)));
+            }
+        }
+        for locks in [&mut troubles.lost, &mut troubles.doubted] {
+            locks.retain(|(_, lock)| lock.mode == LockMode::Exclusive);
+        }
+        troubles
+    }
+
+    /// Whether the inode's rank has taken our session in, on a connection that still stands.
+    pub fn is_connected_for(&self, node: Handle) -> bool {
+        self.sessions.get(&self.rank_of(node)).is_some_and(|session| session.link.is_welcomed())
     }
 
     /// The rank of `session` lacks a lock that the order named.

@@ -55,7 +55,7 @@ use std::{
 };
 
 pub use call::*;
-pub use locks::LostLocks;
+pub use locks::{LockTroubles, LostLocks};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
@@ -379,6 +379,7 @@ impl ClientMachine {
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();
+                session.confirmed_at = session.confirmed_at.max(sent.min(env.now));
                 let had_lapsed = !session.cache.has_lease(env.now);
                 session.cache.renew(sent.min(env.now) + lease);
                 if had_lapsed {
@@ -404,6 +405,7 @@ impl ClientMachine {
     fn on_welcome(&mut self, rank: RankId) {
         let (session, _) = self.session(rank);
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
+        session.confirmed_at = session.confirmed_at.max(session.link.dialed_at);
         self.answer_from_cache(rank);
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));

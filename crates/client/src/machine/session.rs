@@ -72,6 +72,8 @@ pub(super) struct Session {
     busy_since: Instant,
     /// When the rank last showed that it serves.
     pub served_at: Instant,
+    /// A holder with a lease has heard something that was sent at this time.
+    pub confirmed_at: Instant,
     pub patience: Patience,
 }
 
@@ -94,6 +96,7 @@ impl Session {
             deferrals: Deferrals::default(),
             busy_since: env.now,
             served_at: env.now,
+            confirmed_at: env.now,
             patience: Patience::default(),
         }
     }

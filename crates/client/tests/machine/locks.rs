@@ -195,3 +195,26 @@ fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descript
         node.settle();
     }
 }
+
+#[test]
+fn a_lock_is_in_doubt_before_its_silent_rank_could_evict_and_from_any_other_eviction_until_that_answers() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let doubts = |stage: &Stage| stage.machine.lock_troubles(stage.now).doubted.len();
+    lock(&mut stage, 7, handle(5, 1), LockMode::Exclusive);
+    lock(&mut stage, 7, handle(6, 1), LockMode::Shared);
+    stage.renewing = vec![0, 1];
+    stage.pass(60_000);
+    assert_eq!(doubts(&stage), 0);
+
+    stage.pass(100);
+    stage.tell(0, EVICTED);
+    assert_eq!(doubts(&stage), 1);
+    stage.pass(5000);
+    assert_eq!(doubts(&stage), 0);
+
+    stage.renewing.clear();
+    stage.pass(20_000);
+    assert_eq!(doubts(&stage), 0);
+    stage.pass(15_000);
+    assert_eq!(doubts(&stage), 1);
+}

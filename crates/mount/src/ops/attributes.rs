@@ -46,7 +46,7 @@ impl Call {
         if kernel.is_touch(&set) {
             return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
         }
-        self.check_job()?;
+        self.check_job().await?;
         // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
         // nothing back.
         let sets_id = set.mode.is_some_and(|mode| mode & (SET_UID | SET_GID) != 0);

@@ -143,7 +143,7 @@ impl Call {
     }
 
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
-        self.check_job()?;
+        self.check_job().await?;
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         let is_direct = self.goes_round_cache(None, flags).await;
@@ -160,7 +160,7 @@ impl Call {
     pub async fn open(mut self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         if access.truncate {
-            self.check_job()?;
+            self.check_job().await?;
             self.learn_groups_if_set_gid(id);
         }
         let losses = self.mount.files.losses();
@@ -237,7 +237,7 @@ impl Call {
             Source::Program { appends, syncs } => {
                 self.learn_groups_if_set_gid(open.id);
                 open.note_in_use(&self.mount);
-                self.check_job()?;
+                self.check_job().await?;
                 self.name_process();
                 self.write_for_program(&open, offset, appends, data).await?;
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
@@ -271,7 +271,7 @@ impl Call {
         self.learn_groups_if_set_gid(open.id);
         let kernel = &self.mount.kernel;
         kernel.use_look_for_capabilities(open.id, self.pid);
-        self.check_job()?;
+        self.check_job().await?;
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);

@@ -9,10 +9,13 @@ use std::{
 };
 
 use fuser::INodeNo;
-use futures::future::join_all;
+use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use parking_lot::Mutex;
-use rankfs_client::file::{Access, Job};
-use rankfs_proto::Errno;
+use rankfs_client::{
+    file::{Access, Job},
+    machine::LockTroubles,
+};
+use rankfs_proto::{Errno, Ino, lock::FileLock};
 use rustc_hash::FxHashSet;
 use tokio::{
     sync::broadcast::error::RecvError,
@@ -21,17 +24,19 @@ use tokio::{
 
 use super::{OpenFile, locks::Closers};
 use crate::{
-    jobs::{Process, Tenure, Writing},
+    jobs::{self, Process, Tenure, Writing},
     process,
+    readers::spawn_blocking,
     serve::{Call, Result, Shared},
 };
 
-/// How long a grant waits for the rank of a file that its job may never have used.
-const RANK_PATIENCE: Duration = Duration::from_millis(50);
-/// And then for the kernel to drop that file's pages, which it cannot while somebody waits to read one.
-const DROP_PATIENCE: Duration = Duration::from_millis(150);
+/// How long a grant waits for all files, before it finds out which of them its job uses.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
 /// A process's mappings cannot be read while it is in `execve`, which may be waiting for this very unlock.
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
+/// For where a guess would hold up a job for strangers' files, or lose their stores.
+const LONG_PROC_PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(50);
 
 /// What locks, on whatever file, need to know of an opening.
 pub(super) struct Locking {
@@ -43,6 +48,8 @@ pub(super) struct Locking {
     /// Who opened it, if it can have a mapping that writes.
     mapper: Option<Process>,
     is_dropping_pages: AtomicBool,
+    /// A grant has left its renewal unfinished.
+    is_renewed_aside: AtomicBool,
 }
 
 impl Locking {
@@ -55,6 +62,7 @@ impl Locking {
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),
             is_dropping_pages: AtomicBool::new(false),
+            is_renewed_aside: AtomicBool::new(false),
         }
     }
 }
@@ -85,31 +93,53 @@ impl Closings {
         }
     }
 
-    fn holders_of_lost_locks(&self) -> Vec<Process> {
-        let closings: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
-        let lost = closings.iter().flat_map(|it| {
-            it.tenures.iter().filter(|tenure| it.open.file.owner_has_lost_exclusive(tenure.lock))
-        });
-        lost.flat_map(|tenure| tenure.holders.clone()).collect()
+    fn all(&self) -> Vec<Arc<Tenures>> {
+        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+/// For one file, after a grant.
+struct Renewal {
+    openings: Vec<Arc<OpenFile>>,
+    work: MaybeDone<BoxFuture<'static, ()>>,
+}
+
+impl Renewal {
+    /// Lets it go on with nobody waiting, unless another of that file does so already.
+    fn set_aside(self) {
+        let open = self.openings[0].clone();
+        if !open.locking.is_renewed_aside.swap(true, Relaxed) {
+            tokio::spawn(async move {
+                self.work.await;
+                open.locking.is_renewed_aside.store(false, Relaxed);
+            });
+        }
     }
 }
 
 impl Job for Leaving {
     async fn pass_on(&self) -> Result<()> {
         let (mount, tenures) = (&self.call.mount, &self.locks.tenures);
-        let mut holders: Vec<_> = tenures.iter().flat_map(|it| it.holders.iter().cloned()).collect();
         // The kernel tells of an opening's end in nobody's name.
-        holders.extend(Some(self.call.process()).filter(|caller| caller.id().is_some()));
+        let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
+        let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
         // Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
-        let drops = mount.mapped_by(&holders).await.into_iter().map(|id| mount.kernel.drop_all_pages(id));
+        let drops = mount
+            .mapped_by(&holders, PROC_PATIENCE)
+            .await
+            .into_iter()
+            .map(|id| mount.kernel.drop_all_pages(id));
         let written_back: Result<()> = join_all(drops).await.into_iter().collect();
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
         let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);
         // A scheduler with a lock of its own must not wait for what its tasks wrote before.
         let writings = mount.jobs.writings(|writing| {
-            let is_in_job = if is_under_lock(writing) { Process::is_or_descends_from } else { Process::is };
-            holders.iter().any(|holder| is_in_job(&writing.writer, holder))
+            if is_under_lock(writing) {
+                holders.iter().any(|holder| writing.writer.is_in_job_of(holder))
+            } else {
+                tenures.iter().flat_map(|it| &it.takers).chain(&caller).any(|it| writing.writer.is(it))
+            }
         });
         let committed =
             join_all(writings.iter().map(async |writing| match mount.open_files.get(writing.opening) {
@@ -144,101 +174,171 @@ impl Call {
     }
 
     /// Refuses a change by a job that believes in an exclusive lock which has gone, whatever file that lock is on.
-    pub fn check_job(&self) -> Result<()> {
-        let is_callers = |holder| self.process().is_or_descends_from(holder);
-        if self.mount.holders_of_lost_locks().iter().any(is_callers) { Err(Errno::Io) } else { Ok(()) }
+    /// It waits while the mount cannot know.
+    pub async fn check_job(&self) -> Result<()> {
+        let is_callers = |locks| self.mount.tenures_of(locks).iter().any(|it| it.speaks_for(&self.process()));
+        loop {
+            let LockTroubles { lost, doubted } = self.mount.client.lock_troubles();
+            if is_callers(lost) {
+                return Err(Errno::Io);
+            }
+            if !is_callers(doubted) {
+                return Ok(());
+            }
+            sleep(LOOK_AT_DOUBTS_EVERY).await;
+        }
     }
 
     /// The same for a write-back, which comes in nobody's name.
     pub(super) async fn check_mappers(&self, open: &OpenFile) -> Result<()> {
-        let holders =
-            [self.mount.holders_of_lost_locks(), self.mount.closings.holders_of_lost_locks()].concat();
-        if holders.is_empty() || !self.mount.mapped_by(&holders).await.contains(&open.id) {
-            return Ok(());
+        loop {
+            let LockTroubles { lost, doubted } = self.mount.client.lock_troubles();
+            if self.mount.is_mapped_under(&lost, open).await {
+                tracing::warn!(ino = %open.file.handle().ino, "stores through a mapping were lost with their job's lock");
+                return Err(Errno::Io);
+            }
+            if !self.mount.is_mapped_under(&doubted, open).await {
+                return Ok(());
+            }
+            sleep(LOOK_AT_DOUBTS_EVERY).await;
         }
-        tracing::warn!(ino = %open.file.handle().ino, "stores through a mapping were lost with their job's lock");
-        Err(Errno::Io)
     }
 
-    /// For a grant. The job may go on to read any file that it has open, and it may have inherited that from its
-    /// user's other processes, or from root's.
-    pub(super) async fn refresh_others(&self, locked: &OpenFile) {
-        let mut files = self.mount.open_files.filter(|open| {
+    /// For a grant. The job may go on to read any file that it has open or mapped, and it may have had that from its
+    /// user's other processes, or from root's. Most are fresh already, so it is asked what it uses only if some are not.
+    pub(super) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
+        let mount = &self.mount;
+        let mut files = mount.open_files.filter(|open| {
             open.locking.is_readable
                 && !open.is_sealed
-                && open.id != locked.id
+                && open.id != locked
                 && [0, self.caller.uid].contains(&open.locking.opener_uid)
         });
         files.sort_unstable_by_key(|open| open.id);
-        join_all(files.chunk_by(|one, next| one.id == next.id).map(|openings| self.refresh_other(openings)))
-            .await;
+        let mut renewals: Vec<_> =
+            files.chunk_by(|one, next| one.id == next.id).map(|openings| self.renewal(openings)).collect();
+        // The kernel writes dirty pages back one by one to drop them, for as long as their job goes on storing.
+        let has_strangers_stores = |it: &Renewal| {
+            mount.kernel.may_have_stores(it.openings[0].id)
+                && !it.openings.iter().any(|open| open.locking.was_opened_to_store_by(holders))
+        };
+        let mut untried: Vec<_> = renewals.extract_if(.., |it| has_strangers_stores(it)).collect();
+        _ = timeout(RENEWAL_PATIENCE, join_all(renewals.iter_mut().map(|it| &mut it.work))).await;
+        renewals.retain(|it| !it.work.is_terminated());
+        if renewals.is_empty() && untried.is_empty() {
+            return;
+        }
+        let used = look_at_job(holders, LONG_PROC_PATIENCE, process::files_in_use).await;
+        let used: Option<FxHashSet<_>> = used.map(|files| files.into_iter().collect());
+        let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.openings[0].is_among(used));
+        renewals.extract_if(.., |it| !is_used(it)).for_each(Renewal::set_aside);
+        untried.retain(is_used);
+        join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it))).await;
     }
 
-    /// The file's rank may be down, and the job may have nothing to do with it. Then the kernel drops the pages without
-    /// asking, so that only those who do read it wait.
-    async fn refresh_other(&self, openings: &[Arc<OpenFile>]) {
-        let (mount, open) = (&self.mount, &openings[0]);
-        let silence = async {
-            while timeout(RANK_PATIENCE, mount.client.core(&self.caller, open.file.handle())).await.is_ok() {
-                sleep(RANK_PATIENCE).await;
-            }
-            let caller = self.process();
-            if openings.iter().any(|open| {
-                mount.jobs.process(open.locking.opener_thread, open.locking.opener_uid).is(&caller)
-            }) {
-                std::future::pending().await
+    fn renewal(&self, openings: &[Arc<OpenFile>]) -> Renewal {
+        let (call, open) = (self.clone(), openings[0].clone());
+        let work = async move {
+            if call.refresh(&open).await.is_err() {
+                _ = call.mount.kernel.drop_all_pages(open.id).await;
             }
         };
-        let is_fresh = tokio::select! {
-            biased;
-            refreshed = self.refresh(open) => refreshed.is_ok(),
-            () = silence => false,
-        };
-        if !is_fresh {
-            _ = timeout(DROP_PATIENCE, mount.drop_pages_aside(open.clone())).await;
+        Renewal { openings: openings.to_vec(), work: maybe_done(work.boxed()) }
+    }
+
+    /// A job that merely has the file open need not wait for a rank that is down, since each of its reads would.
+    async fn finish_renewal(&self, mut renewal: Renewal) {
+        let (mount, open) = (&self.mount, renewal.openings[0].clone());
+        let reads_unasked = mount.kernel.may_have_pages(open.id)
+            || renewal.openings.iter().any(|open| !open.is_direct || open.following.is_needed());
+        while reads_unasked || mount.client.is_connected_for(open.file.handle()) {
+            if timeout(RENEWAL_PATIENCE, &mut renewal.work).await.is_ok() {
+                return;
+            }
         }
+        renewal.set_aside();
     }
 }
 
+impl Locking {
+    fn was_opened_to_store_by(&self, holders: &[Process]) -> bool {
+        self.mapper.as_ref().is_some_and(|mapper| holders.iter().any(|holder| mapper.is_in_job_of(holder)))
+    }
+}
+
+impl OpenFile {
+    /// `/proc` may show either of its numbers.
+    fn is_among(&self, inodes: &FxHashSet<u64>) -> bool {
+        [self.file.handle().ino.0, self.id.0].iter().any(|ino| inodes.contains(ino))
+    }
+}
+
+/// What `look` finds in each of the job's processes. None if that cannot be had from all of them in time.
+async fn look_at_job<T: Send + 'static>(
+    holders: &[Process],
+    patience: Duration,
+    look: fn(u32) -> Option<Vec<T>>,
+) -> Option<Vec<T>> {
+    let holders = holders.to_vec();
+    let looking = spawn_blocking(move || {
+        let found: Option<Vec<_>> = jobs::members(&holders)?.into_iter().map(look).collect();
+        Some(found?.into_iter().flatten().collect())
+    });
+    timeout(patience, looking).await.ok()?.ok()?
+}
+
 impl Shared {
-    /// Those who believe in an exclusive lock that has gone.
-    fn holders_of_lost_locks(&self) -> Vec<Process> {
-        let is_lost = |tenure: &Tenure| {
-            self.open_files
-                .get(tenure.opening)
-                .is_ok_and(|open| open.file.owner_has_lost_exclusive(tenure.lock))
-        };
-        let tenures =
-            self.files.with_lost_locks().into_iter().flat_map(|file| self.jobs.tenures(file, |_| true));
-        tenures.filter(is_lost).flat_map(|tenure| tenure.holders).collect()
+    /// Those under which these locks were taken.
+    fn tenures_of(&self, mut locks: Vec<(Ino, FileLock)>) -> Vec<Tenure> {
+        locks.dedup_by_key(|(file, lock)| (*file, lock.family, lock.owner));
+        let mut found = Vec::new();
+        for (file, lock) in locks {
+            let is_its = |it: &Tenure| {
+                self.open_files.get(it.opening).is_ok_and(|open| open.file.has_same_owner(it.lock, lock))
+            };
+            found.extend(self.jobs.tenures(file, |_| true).into_iter().filter(is_its));
+        }
+        found
     }
 
-    /// The files that these holders' job may have stored to: those that it opened, which any of its processes may have
-    /// mapped, and those that it is seen to have mapped.
-    async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
+    async fn is_mapped_under(&self, locks: &[(Ino, FileLock)], open: &OpenFile) -> bool {
+        if locks.is_empty() {
+            return false;
+        }
+        let mut tenures = self.tenures_of(locks.to_vec());
+        for Tenures { open, tenures: ended } in self.closings.all().iter().map(Arc::as_ref) {
+            let of_file = locks.iter().filter(|(file, _)| *file == open.file.handle().ino);
+            let is_among =
+                |it: &&Tenure| of_file.clone().any(|&(_, lock)| open.file.has_same_owner(it.lock, lock));
+            tenures.extend(ended.iter().filter(is_among).cloned());
+        }
+        let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
+        !holders.is_empty() && self.mapped_by(&holders, LONG_PROC_PATIENCE).await.contains(&open.id)
+    }
+
+    /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
+    /// seen to have mapped.
+    async fn mapped_by(&self, holders: &[Process], patience: Duration) -> FxHashSet<INodeNo> {
         let mut files = self.open_files.filter(|open| open.locking.mapper.is_some());
         files.retain(|open| self.kernel.may_have_pages(open.id));
-        let is_in_job = |it: &Process| holders.iter().any(|holder| it.is_or_descends_from(holder));
-        let (own, mut others): (Vec<_>, Vec<_>) =
-            files.into_iter().partition(|open| open.locking.mapper.as_ref().is_some_and(is_in_job));
-        let openers = own.iter().filter_map(|open| open.locking.mapper.as_ref());
-        let processes: FxHashSet<_> = holders.iter().chain(openers).map(Process::id).collect();
-        let (mut mapped, mut is_unsure) = (FxHashSet::default(), false);
-        for id in processes.into_iter().filter(|_| !others.is_empty()) {
-            match timeout(PROC_PATIENCE, process::shared_mappings(id)).await {
-                Ok(Some(mappings)) => {
-                    let here = mappings.iter().filter(|mapping| mapping.device == self.kernel.device());
-                    mapped.extend(here.map(|mapping| mapping.ino));
-                }
-                _ => is_unsure = true,
+        let own = files.iter().filter(|open| open.locking.was_opened_to_store_by(holders));
+        let mut found: FxHashSet<_> = own.map(|open| open.id).collect();
+        files.retain(|open| !found.contains(&open.id));
+        if files.is_empty() {
+            return found;
+        }
+        match look_at_job(holders, patience, process::read_shared_mappings).await {
+            Some(mappings) => {
+                let here = mappings.iter().filter(|mapping| mapping.device == self.kernel.device());
+                let mapped = here.map(|mapping| mapping.ino).collect();
+                files.retain(|open| open.is_among(&mapped));
+            }
+            None => {
+                files.retain(|open| holders.iter().any(|it| [0, it.uid].contains(&open.locking.opener_uid)))
             }
         }
-        let is_users = |open: &OpenFile| holders.iter().any(|holder| holder.uid == open.locking.opener_uid);
-        others.retain(|open| {
-            [open.file.handle().ino.0, open.id.0].iter().any(|ino| mapped.contains(ino))
-                || (is_unsure && is_users(open))
-        });
-        own.iter().chain(&others).map(|open| open.id).collect()
+        found.extend(files.iter().map(|open| open.id));
+        found
     }
 
     /// It goes on if nobody waits for it. It takes a thread, so an opening has only one at a time.

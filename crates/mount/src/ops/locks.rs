@@ -1,9 +1,6 @@
 //! `flock` and `fcntl` locks. Waiting for one is the only call that a harmless signal interrupts.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
@@ -19,8 +16,9 @@ use super::{
     handover::{Leaving, Tenures},
 };
 use crate::{
-    jobs::Tenure,
+    jobs::{Closer, Process, Tenure},
     process,
+    readers::spawn_blocking,
     serve::{Call, Result},
 };
 
@@ -134,7 +132,8 @@ impl Call {
         // A close by another thread may have ended the tenure meanwhile.
         self.note_locking(file, &open, lock);
         let own = async { if open.is_sealed { Ok(()) } else { self.refresh(&open).await } };
-        futures::join!(own, self.refresh_others(&open)).0.map(|()| Locked::Yes)
+        let takers = self.takers(&open, lock);
+        futures::join!(own, self.refresh_others(open.id, &takers)).0.map(|()| Locked::Yes)
     }
 
     /// For a `close`, which ends its process's record locks.
@@ -147,11 +146,18 @@ impl Call {
     /// For a `close` by the holder of a lock that ends with the opening, since it may be the last. Nobody waits for that
     /// end, so if the job passed on only then, the lock would outlast the `close` for as long as that takes.
     pub(super) async fn pass_on_before_the_end(&self, file: FileHandle, open: &Arc<OpenFile>, owner: u64) {
-        let of_opening =
-            |it: &Tenure| it.opening == file && (it.lock.family, it.lock.owner) != (LockFamily::Fcntl, owner);
-        let job = self.leaving(open, of_opening);
+        let outlasts = move |it: &Tenure| {
+            it.opening == file && (it.lock.family, it.lock.owner) != (LockFamily::Fcntl, owner)
+        };
+        let (mount, ino) = (self.mount.clone(), open.file.handle().ino);
+        if !mount.jobs.tenures(ino, outlasts).iter().any(|it| open.file.owner_holds_any(it.lock)) {
+            return;
+        }
+        let closer = Closer { thread: self.pid, process: self.process(), opener: self.opener(open) };
+        _ = spawn_blocking(move || mount.jobs.note_close(ino, outlasts, closer)).await;
+        let job = self.leaving(open, outlasts);
         let is_callers = |it: &Tenure| {
-            open.file.owner_holds_any(it.lock) && it.holders.iter().any(|holder| holder.is(&self.process()))
+            open.file.owner_holds_any(it.lock) && it.takers.iter().any(|taker| taker.is(&self.process()))
         };
         if job.locks.tenures.iter().any(is_callers) {
             // Apart from this call, whose caller may be killed while the others live. Each writer hears of its own loss.
@@ -163,14 +169,21 @@ impl Call {
         open.file.unlock_opening_for(&self.ending(open, |it| it.opening == file)).await
     }
 
-    fn note_locking(&self, opening: FileHandle, open: &OpenFile, lock: FileLock) {
-        let (jobs, mut holders) = (&self.mount.jobs, vec![self.process()]);
+    fn opener(&self, open: &OpenFile) -> Process {
+        self.mount.jobs.process(open.locking.opener_thread, open.locking.opener_uid)
+    }
+
+    fn takers(&self, open: &OpenFile, lock: FileLock) -> Vec<Process> {
         // A shell opens the file, and a child that exits at once takes the lock for it.
-        let opener = (lock.family == LockFamily::Flock)
-            .then(|| jobs.process(open.locking.opener_thread, open.locking.opener_uid));
-        holders.extend(opener.filter(|opener| opener.id().is_some()));
-        let tenure = Tenure { opening, lock, holders, since: Instant::now() };
-        jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
+        let opener = (lock.family == LockFamily::Flock).then(|| self.opener(open));
+        let caller = self.process();
+        let opener = opener.filter(|opener| opener.id().is_some() && !opener.is(&caller));
+        [caller].into_iter().chain(opener).collect()
+    }
+
+    fn note_locking(&self, opening: FileHandle, open: &OpenFile, lock: FileLock) {
+        let tenure = Tenure::new(opening, lock, self.takers(open, lock));
+        self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
     }
 
     fn leaving(&self, open: &Arc<OpenFile>, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {

@@ -29,6 +29,12 @@ pub(super) struct Following {
     is_asking: AtomicBool,
 }
 
+impl Following {
+    pub fn is_needed(&self) -> bool {
+        self.is_needed.load(Relaxed)
+    }
+}
+
 impl Shared {
     pub(super) async fn reading(&self, pid: u32) -> Reading {
         self.readings.of(pid, self.kernel.device()).await

@@ -85,8 +85,12 @@ impl Transfer {
 
 /// Those on any file system. None if we may not see them.
 pub async fn shared_mappings(pid: Option<u32>) -> Option<Vec<Mapping>> {
-    let path = format!("/proc/{}/maps", pid?);
-    let maps = match spawn_blocking(move || std::fs::read(path)).await.ok()? {
+    spawn_blocking(move || read_shared_mappings(pid?)).await.ok()?
+}
+
+/// The same on this thread.
+pub fn read_shared_mappings(pid: u32) -> Option<Vec<Mapping>> {
+    let maps = match std::fs::read(format!("/proc/{pid}/maps")) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return None,
         // A process that has gone has written its pages back.
         read => read.unwrap_or_default(),

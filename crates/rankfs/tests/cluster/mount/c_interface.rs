@@ -12,6 +12,11 @@ fn the_example_and_every_call_work() {
     run(&mounts.cluster, "crates/rankfs/tests/cluster/mount/forks.c");
 }
 
+#[test]
+fn a_program_that_has_lost_its_lock_changes_nothing() {
+    run(&Mounts::start().cluster, "crates/rankfs/tests/cluster/mount/lost_lock.c");
+}
+
 pub async fn librados_has_stopped_before_exit_destroys_it(cluster: &mut Harness) {
     run(cluster, "crates/rankfs/tests/cluster/mount/exits.c");
 }

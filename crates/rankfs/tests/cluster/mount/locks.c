@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
@@ -116,6 +117,57 @@ static void mapped_by_child(void) {
     assert(seen == 'A');
 }
 
+/* The descriptor comes from outside the job, and only a child of the holder maps it. */
+static void mapped_by_grandchild(void) {
+    int file = opened("a/f"), stored[2];
+    MUST(ftruncate(file, 1));
+    MUST(pipe(stored));
+    if (fork()) return assert(status_of_child() == 0);
+    int lock = opened("a/lock");
+    MUST(flock(lock, LOCK_EX));
+    pid_t child = fork();
+    if (!child) {
+        *(volatile char *)mmap(NULL, 1, PROT_WRITE, MAP_SHARED, file, 0) = 'A';
+        MUST(write(stored[1], "", 1));
+        for (;;) pause();
+    }
+    MUST(read(stored[0], &(char){0}, 1));
+    MUST(flock(lock, LOCK_UN));
+    char seen = first_byte(opened("b/f"));
+    kill(child, SIGKILL);
+    assert(seen == 'A');
+}
+
+static int grant_writes_back(char byte) {
+    int ready[2], stored[2];
+    MUST(pipe(ready) + pipe(stored));
+    pid_t child = fork();
+    if (!child) {
+        MUST(read(stored[0], &(char){0}, 1));
+        MUST(flock(opened("a/lock"), LOCK_EX));
+        MUST(write(ready[1], "", 1));
+        for (;;) pause();
+    }
+    int file = opened("a/f"), theirs = opened("b/f");
+    MUST(ftruncate(file, 1));
+    volatile char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    /* This raises the file's version, so the page is an old one. */
+    MUST(pwrite(theirs, "0", 1, 0));
+    MUST(fsync(theirs));
+    *page = byte;
+    MUST(write(stored[1], "", 1));
+    MUST(read(ready[0], &(char){0}, 1));
+    char seen = first_byte(theirs);
+    kill(child, SIGKILL), status_of_child();
+    munmap((void *)page, 1), close(file), close(theirs);
+    return seen == byte;
+}
+
+/* The kernel may write a page back by itself, but not every time. */
+static void mapped_by_stranger(void) {
+    for (char byte = 'A'; grant_writes_back(byte); byte++) assert(byte < 'E');
+}
+
 /* Both mounts. It returns once `a` has heard, which a read under the lock shows. */
 static void evict(int locked) {
     assert(system("$RANKFS client evict $(cut -d. -f1 /proc/sys/kernel/hostname)") == 0);
@@ -175,6 +227,58 @@ static void evicted(void) {
     FAILS(mkdir("a/new", 0755), EIO);
     FAILS(flock(reader, LOCK_UN), EIO);
     MUST(mkdir("a/new", 0755));
+}
+
+/* The first process waits for what the last says. That is a daemon, whose parents took the lock and have exited. */
+static int as_daemon(int *lock) {
+    int ends[2];
+    MUST(pipe(ends));
+    if (fork()) {
+        close(ends[1]);
+        exit(read(ends[0], &(char){0}, 1) != 1);
+    }
+    MUST(flock(*lock = opened("a/lock"), LOCK_EX));
+    for (int generation = 0; generation < 2; generation++) {
+        pid_t parent = getpid();
+        if (fork()) _exit(0);
+        setsid();
+        while (getppid() == parent) usleep(1000);
+    }
+    /* For this long the mount remembers a process's ancestors. */
+    sleep(2);
+    return ends[1];
+}
+
+static void daemon_evicted(void) {
+    int lock, done = as_daemon(&lock);
+    evict(lock);
+    FAILS(mkdir("a/new", 0755), EIO);
+    MUST(write(done, "", 1));
+}
+
+static void daemon_closes(void) {
+    int lock, done = as_daemon(&lock);
+    int closed[2];
+    MUST(pipe(closed));
+    /* The last `close` is its child's. */
+    if (!fork()) _exit(read(closed[0], &(char){0}, 1));
+    MUST(write(opened("a/output"), "A", 1));
+    MUST(close(lock));
+    MUST(write(closed[1], "", 1));
+    MUST(flock(opened("b/lock"), LOCK_EX));
+    assert(first_byte(opened("b/output")) == 'A');
+    MUST(write(done, "", 1));
+}
+
+/* As `system("worker &")` leaves it: with no parent in the job, and no descriptor of the lock. */
+static void orphan_evicted(void) {
+    MUST(setpgid(0, 0));
+    int lock = opened("a/lock");
+    MUST(record(lock, F_SETLK, F_WRLCK, 0, 0));
+    FILE *worker = popen("(until [ -e evicted ]; do sleep .1; done; sleep 2; mkdir a/new; echo $?) &", "r");
+    evict(lock);
+    MUST(creat("evicted", 0644));
+    assert(fgetc(worker) == '1');
 }
 
 /* The kernel reads the page for the `write`, which fails with no signal. */
@@ -242,6 +346,7 @@ static void stuck(void) {
     MUST(write(file, "new", 3));
     MUST(creat("written", 0644));
     MUST(read(0, &(char){0}, 1));
+    MUST(flock(opened("a/other"), LOCK_EX));
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
     ualarm(100000, 100000);
     FAILS(flock(lock, LOCK_EX), EINTR);
@@ -258,6 +363,11 @@ int main(int count, char **arguments) {
     SCENE(renewed);
     SCENE(mapped_by_child);
     SCENE(mapped_and_evicted);
+    SCENE(mapped_by_grandchild);
+    SCENE(mapped_by_stranger);
+    SCENE(daemon_evicted);
+    SCENE(daemon_closes);
+    SCENE(orphan_evicted);
     SCENE(closes);
     SCENE(stale_page);
     SCENE(execs);

@@ -139,6 +139,31 @@ fn an_unlock_passes_on_a_childs_stores_to_a_file_that_it_inherited() {
 }
 
 #[test]
+fn an_unlock_passes_on_a_childs_stores_to_a_file_from_outside_the_job() {
+    scene("mapped_by_grandchild");
+}
+
+#[test]
+fn a_grant_does_not_write_back_a_strangers_stores() {
+    scene("mapped_by_stranger");
+}
+
+#[test]
+fn a_daemon_that_has_inherited_a_lock_changes_nothing_once_that_is_lost() {
+    scene("daemon_evicted");
+}
+
+#[test]
+fn a_daemon_that_closes_an_inherited_lock_passes_on_its_other_files() {
+    scene("daemon_closes");
+}
+
+#[test]
+fn an_orphan_in_a_holders_process_group_changes_nothing_once_the_lock_is_lost() {
+    scene("orphan_evicted");
+}
+
+#[test]
 fn stores_under_a_lost_lock_are_not_written_back() {
     scene("mapped_and_evicted");
 }
