@@ -398,3 +398,19 @@ def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
     said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
     end(first)
     return left == "mine" and said != "waits", f"the first job's write and fsync: {said}, and the file holds {left}"
+
+
+@case("A9")
+@expected_to_fail
+def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
+    """A job takes a lock, and starts a worker through a shell that exits at once, with a session of its own and no descriptor of the lock. The mount is
+    evicted. The worker's change should be refused, as the job's own is."""
+    go, lock = cluster.folder / "go", create(a / "lock")
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    script = f"(until [ -e {go} ]; do sleep .1; done; mkdir {a}/new; echo $?) &"
+    worker = subprocess.Popen(script, shell=True, start_new_session=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    evict(cluster, a), time.sleep(5)
+    own = outcome(os.mkdir, a / "own")
+    go.touch()
+    status = worker.stdout.read().strip()
+    return status != "0", f"the job's own mkdir: {own}; its worker's exited with {status}"

@@ -82,7 +82,8 @@ int64_t rankfs_lseek(struct rankfs *fs, int fd, int64_t offset, int whence);
 int rankfs_fstat(struct rankfs *fs, int fd, struct stat *out);
 int rankfs_ftruncate(struct rankfs *fs, int fd, int64_t size);
 int rankfs_fsync(struct rankfs *fs, int fd);
-/* An unlock first commits all that this connection has written. It fails with -EIO if an eviction had taken the lock. */
+/* An unlock first commits all that this connection has written. It fails with -EIO if an eviction had taken the lock.
+ * If that was exclusive, so does every change until then. */
 int rankfs_flock(struct rankfs *fs, int fd, int operation);
 
 int rankfs_opendir(struct rankfs *fs, const char *path, struct rankfs_dir **dir);

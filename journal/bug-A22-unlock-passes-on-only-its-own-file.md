@@ -16,4 +16,4 @@ Committing all of the user's files would be simpler. But one user runs most jobs
 
 **What is left.** An unrelated process that writes on the holder's behalf must `close` or `fsync` by itself.
 
-**Review.** A holder's `close` came to leave its `flock` held for long: [C26](bug-C26-flock-outlasts-its-close.md). Four SQLite writers with a write-ahead log on one mount lost no update. From reading, a daemon that has outlived the lock's taker belongs to the job only when it unlocks or exits by itself.
+**Review.** A holder's `close` came to leave its `flock` held for long: [C26](bug-C26-flock-outlasts-its-close.md). Four SQLite writers with a write-ahead log on one mount lost no update. A daemon that had outlived the lock's taker was left out: [A43](bug-A43-daemons-writes-are-not-passed-on.md).

@@ -11,3 +11,5 @@ State: mended
 **Test.** `stores_under_a_lost_lock_are_not_written_back`.
 
 **Cost.** A page is shared by all who map it on one mount, so other jobs' stores to that file fail too. If `/proc` cannot be read in time, so do the user's stores to other files.
+
+**Review.** From reading, a busy machine could fail a stranger's stores, since `/proc` had only 100 ms. It now has 2 s. A descendant's mapping of a descriptor from outside the job was not refused, which went with [A41](bug-A41-unlock-misses-a-childs-mapping.md). A write-back now also waits while the lock is in doubt.

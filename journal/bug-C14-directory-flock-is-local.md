@@ -2,16 +2,22 @@
 
 State: partly mended
 
-**How it showed.** Two mounts both held an exclusive `flock` on one directory. One mount granted two, after another node had moved a directory above it.
+**How it showed.** Two mounts both held an exclusive `flock` on one directory, and jobs that counted under it lost updates. One mount granted two, after another node had moved a directory above it.
 
-**Cause.** Linux passes a lock to a file system only if the file's operations have `flock` or `lock`. `fuse_dir_operations`, in `fs/fuse/dir.c`, has neither, so the kernel
-keeps the lock on its own inode and sends no request.
+**Cause.** Linux's `flock` calls the file's `f_op->flock` if there is one, and otherwise `locks_lock_file_wait`, which keeps the lock on the kernel's own inode (`fs/locks.c`). `fuse_dir_operations`, in `fs/fuse/dir.c`, has neither `flock` nor `lock`.
+So no request is sent, and a mount can neither delay the call nor refuse it.
 
-**Mend.** None is possible between mounts with stock FUSE, since a mount hears nothing when such a lock is asked for, and so can neither delay nor refuse it. Lock a file in the directory instead.
+**Mend.** The call cannot be held up, but all that its job does next can. Before each request of a job that has a directory open, the mount looks in `/proc/PID/fdinfo` whether that is locked. If so, the request waits until the mount has the same lock from the rank.
+That is then like any other: it passes on its job's writes, renews its files, and refuses its changes if it is lost. The mount looks every 20 ms whether the kernel's lock has ended (`mount/src/ops/directory_locks.rs`).
 Within one mount, an open directory that is found under a new parent keeps its kernel inode if `/proc/locks` shows an `flock` on it.
 
-**Test.** The case `directory_lock_fails_on_its_own_mount`, and `directory_flock_is_local`, which is expected to fail.
+**Test.** `a_counter_under_a_lock_on_its_directory_loses_no_increment`, `shared_locks_on_a_directory_do_not_wait_for_each_other`, and the case `directory_lock_fails_on_its_own_mount`. `directory_flock_is_local` is expected to fail.
 
-**Cost.** The kernel must move its entry for such a directory. So the first path through its new place can fail with ESTALE, if a rename between directories is under way on that mount.
+**Cost.** While a job has a directory open that it has not listed, each of its requests reads `/proc` on another thread, and the first reads all its descriptors. Not measured. It needs Linux 5.14.
+The kernel must move its entry for a locked directory. So the first path through its new place can fail with ESTALE, if a rename between directories is under way on that mount.
 
-**What is left.** On one mount too, a job that had the directory open or was inside it before the move, and locks it only afterwards, does not exclude one that comes by the new path.
+**What is left.** The call itself succeeds, for the reason above. So with `LOCK_NB` a job is not refused: it waits at its next call on the mount, as do its other threads, and only a fatal signal ends that.
+What it does elsewhere before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see.
+Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
+
+**Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.

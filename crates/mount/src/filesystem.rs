@@ -293,12 +293,12 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.lock(file, lock, waits.then_some(req.request_id())));
     }
 
-    fn opendir(&self, req: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         self.0.kernel.note_no_rename(req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir_sealed(node.clone())),
-            None => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id)),
+            None => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id, flags.0)),
         }
     }
 

@@ -56,7 +56,7 @@ impl Process {
         descends || self.is_orphan_of(holder)
     }
 
-    fn has_in_lineage(&self, id: u32) -> bool {
+    pub fn has_in_lineage(&self, id: u32) -> bool {
         self.lineage.iter().any(|it| it.id == id)
     }
 
@@ -214,7 +214,13 @@ impl Jobs {
         let mut tenures = self.tenures.lock();
         let of_file = tenures.entry(file).or_default();
         match of_file.iter_mut().find(|old| key(old) == key(&new)) {
-            Some(_) if holds_any => {}
+            Some(old) if holds_any => {
+                for taker in &new.takers {
+                    if !old.speaks_for(taker) {
+                        old.admit(taker);
+                    }
+                }
+            }
             Some(old) => *old = new,
             None => of_file.push(new),
         }

@@ -25,7 +25,7 @@ use rustix::{
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{children, files_in_use},
+    family::{Descriptor, children, descriptors_of, files_in_use, flock_in},
     reading::{Reading, Readings},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };

@@ -4,7 +4,6 @@
 
 use std::{
     path::PathBuf,
-    pin::Pin,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,7 +13,7 @@ use std::{
 };
 
 use fuser::{INodeNo, Request};
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
@@ -28,7 +27,7 @@ use crate::{
     jobs::Jobs,
     kernel::Kernel,
     kills::Kills,
-    ops::{Closings, ListingShares, LockWaits, Mappers, OpenDirectory, OpenFile},
+    ops::{Closings, DirectoryLocks, ListingShares, LockWaits, Mappers, OpenDirectory, OpenFile},
     process::{self, Readings},
     readers::Readers,
     sealed::Sealed,
@@ -65,6 +64,7 @@ pub struct Shared {
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
     pub closings: Closings,
+    pub directory_locks: DirectoryLocks,
     pub mappers: Mappers,
     pub readings: Readings,
     pub sealed: Sealed,
@@ -120,6 +120,7 @@ impl Shared {
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
             closings: Closings::default(),
+            directory_locks: DirectoryLocks::default(),
             mappers: Mappers::default(),
             readings: Readings::default(),
             sealed,
@@ -216,7 +217,16 @@ impl Shared {
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
         let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
-        let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
+        let call = Call { mount: self.clone(), caller, pid };
+        let may_hold_directory = if_killed == IfKilled::Abandon && self.directory_locks.may_have_any();
+        let (holder, operation) = (may_hold_directory.then(|| call.clone()), Box::pin(operation(call)));
+        let mut work: BoxFuture<_> = match holder {
+            Some(call) => Box::pin(async move {
+                call.copy_directory_locks().await?;
+                operation.await
+            }),
+            None => operation,
+        };
         match (&mut work).now_or_never() {
             Some(result) => {
                 let mount = self.clone();
@@ -249,7 +259,7 @@ impl Shared {
         pid: u32,
         if_killed: IfKilled,
         reply: R,
-        mut work: Pin<Box<impl Future<Output = Result<T>>>>,
+        mut work: BoxFuture<'static, Result<T>>,
     ) {
         tokio::select! {
             biased;

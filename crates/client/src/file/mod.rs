@@ -118,6 +118,11 @@ impl Files {
         Ok(self.share(caller, attr.handle, access).kept_to_sealed(attr.core))
     }
 
+    /// An opening of anything that the caller has open in another way, such as a directory.
+    pub fn open_to_lock(&self, caller: &Caller, handle: Handle) -> File {
+        self.share(caller, handle, Access::default())
+    }
+
     fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {
         match core.kind {
             Kind::File => self.0.client.may(caller, access.wanted(), core),

@@ -42,11 +42,16 @@ impl Kernel {
     }
 
     /// Whether the directory that shows this inode number has an `flock`. It can take some milliseconds.
-    pub(super) fn has_flock(&self, shown: INodeNo) -> bool {
+    pub fn has_flock(&self, shown: INodeNo) -> bool {
+        let (name, locks) =
+            (self.name_in_locks(shown), fs::read_to_string("/proc/locks").unwrap_or_default());
+        locks.lines().any(|line| crate::process::flock_in(line, &name).is_some())
+    }
+
+    /// What the kernel's lists of locks call it.
+    pub fn name_in_locks(&self, shown: INodeNo) -> String {
         let numbers = self.device().split(':').filter_map(|it| it.parse::<u32>().ok());
-        let name: String = numbers.map(|it| format!("{it:02x}:")).chain([shown.0.to_string()]).collect();
-        let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
-        locks.lines().any(|line| line.contains("FLOCK") && line.split_whitespace().any(|word| word == name))
+        numbers.map(|it| format!("{it:02x}:")).chain([shown.0.to_string()]).collect()
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Name};
+use rankfs_proto::{Errno, Handle, Name};
 
 use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
@@ -86,6 +86,13 @@ impl OpenFile {
             locking: Locking::new(call, access),
             following: Following::default(),
         }
+    }
+
+    /// For a directory, of which the kernel has nothing that a lock must renew.
+    pub(super) fn only_to_lock(call: &Call, dir: Handle) -> OpenFile {
+        let (file, version) =
+            (call.mount.files.open_to_lock(&call.caller, dir), Version { losses: 0, file: 0 });
+        OpenFile { is_sealed: true, ..OpenFile::new(call, file, version, libc::O_RDONLY, false) }
     }
 
     /// Counts it as open, until its release.

@@ -1,16 +1,22 @@
 //! Reading directories.
 
+use std::sync::Arc;
+
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rankfs_client::file::{Directory, Listing, ListingShare};
 use rustc_hash::FxHashMap;
 
+use super::directory_locks::Watched;
 use crate::{
     sealed::NO_OPENING,
     serve::{Call, Result},
 };
 
-pub type OpenDirectory = tokio::sync::Mutex<Directory>;
+pub struct OpenDirectory {
+    directory: tokio::sync::Mutex<Directory>,
+    watched: Mutex<Option<Arc<Watched>>>,
+}
 
 /// Each user's share of the memory for open directories.
 #[derive(Default)]
@@ -27,11 +33,12 @@ impl ListingShares {
 }
 
 impl Call {
-    pub async fn opendir(self, id: INodeNo) -> Result<OpenDirectory> {
+    pub async fn opendir(self, id: INodeNo, flags: i32) -> Result<OpenDirectory> {
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
-        Ok(OpenDirectory::new(directory.sharing(self.mount.listing_shares.of(self.caller.uid))))
+        let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
+        Ok(OpenDirectory { directory, watched: self.watch_directory(self.handle(id)?, flags).into() })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
@@ -42,7 +49,9 @@ impl Call {
     }
 
     pub async fn readdir(self, dir: FileHandle, offset: u64, attrs: bool) -> Result<Listing> {
-        self.mount.open_directories.get(dir)?.lock().await.read(offset, attrs).await
+        let open = self.mount.open_directories.get(dir)?;
+        open.watched.lock().take_if(|watched| !watched.was_locked());
+        open.directory.lock().await.read(offset, attrs).await
     }
 
     pub async fn fsyncdir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
@@ -53,6 +62,13 @@ impl Call {
                 .sync_as(&self.caller, Some(self.handle(id)?), self.is_listening())
                 .await?);
         }
-        self.mount.open_directories.get(dir)?.lock().await.fsync_as(&self.caller, self.is_listening()).await
+        self.mount
+            .open_directories
+            .get(dir)?
+            .directory
+            .lock()
+            .await
+            .fsync_as(&self.caller, self.is_listening())
+            .await
     }
 }

@@ -1,6 +1,9 @@
 //! `flock` and `fcntl` locks. Waiting for one is the only call that a harmless signal interrupts.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
@@ -134,6 +137,24 @@ impl Call {
         let own = async { if open.is_sealed { Ok(()) } else { self.refresh(&open).await } };
         let takers = self.takers(&open, lock);
         futures::join!(own, self.refresh_others(open.id, &takers)).0.map(|()| Locked::Yes)
+    }
+
+    /// For the rank's copy of a [directory's lock](super::directory_locks). It fails with `Again` after `patience`.
+    pub(super) async fn lock_directory(
+        &self,
+        opening: FileHandle,
+        mode: LockMode,
+        takers: Vec<Process>,
+        patience: Duration,
+    ) -> Result<()> {
+        let (open, began) = (self.mount.open_files.get(opening)?, Instant::now());
+        let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
+        let tenure = Tenure::new(opening, lock, takers.clone());
+        self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
+        let job = self.leaving(&open, |it| it.opening == opening);
+        open.file.lock_for(&job, lock, || began.elapsed() > patience).await?;
+        self.refresh_others(open.id, &takers).await;
+        Ok(())
     }
 
     /// For a `close`, which ends its process's record locks.

@@ -2,6 +2,8 @@
 
 use std::{fs, io::ErrorKind};
 
+use rankfs_proto::lock::LockMode;
+
 use super::{field, read};
 
 /// Those of all its threads.
@@ -11,19 +13,53 @@ pub fn children(pid: u32) -> Vec<u32> {
     lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|child| child.parse().ok()).collect()
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Descriptor {
+    pid: u32,
+    number: u32,
+}
+
+impl Descriptor {
+    /// On any file system.
+    pub fn leads_to(self, ino: u64) -> bool {
+        ino_in(&self.info()) == Some(ino)
+    }
+
+    /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks.
+    pub fn flock(self, name: &str) -> Option<LockMode> {
+        self.info().lines().find_map(|line| flock_in(line.strip_prefix("lock:")?, name))
+    }
+
+    /// Empty if it has been closed.
+    fn info(self) -> String {
+        read(self.pid, &format!("fdinfo/{}", self.number))
+    }
+}
+
+/// For a line of a list of locks.
+pub fn flock_in(line: &str, name: &str) -> Option<LockMode> {
+    let has = |wanted| line.split_whitespace().any(|word| word == wanted);
+    (has("FLOCK") && has(name)).then(|| if has("WRITE") { LockMode::Exclusive } else { LockMode::Shared })
+}
+
+pub fn descriptors_of(pid: u32, ino: u64) -> Vec<Descriptor> {
+    descriptors(pid).into_iter().flatten().filter(|it| it.leads_to(ino)).collect()
+}
+
 /// None if we may not see them.
-pub fn descriptors(pid: u32) -> Option<Vec<u32>> {
-    numbers_in(pid, "fd")
+fn descriptors(pid: u32) -> Option<impl Iterator<Item = Descriptor>> {
+    Some(numbers_in(pid, "fd")?.into_iter().map(move |number| Descriptor { pid, number }))
+}
+
+/// Linux has shown it since 5.14.
+fn ino_in(info: &str) -> Option<u64> {
+    field(info, "ino:").parse().ok()
 }
 
 /// The inode numbers of all that it has open or mapped, on any file system. None if we may not see them.
 pub fn files_in_use(pid: u32) -> Option<Vec<u64>> {
-    let open = descriptors(pid)?.into_iter().map(|descriptor| read(pid, &format!("fdinfo/{descriptor}")));
-    let mut files = Vec::new();
-    for info in open.filter(|info| !info.is_empty()) {
-        // Linux has shown it since 5.14.
-        files.push(field(&info, "ino:").parse().ok()?);
-    }
+    let open = descriptors(pid)?.map(Descriptor::info).filter(|info| !info.is_empty());
+    let mut files: Vec<_> = open.map(|info| ino_in(&info)).collect::<Option<_>>()?;
     let maps = read(pid, "maps");
     files.extend(maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse::<u64>().ok()));
     Some(files)

@@ -38,6 +38,26 @@ fn a_counter_under_a_lock_loses_no_increment_through_a_takeover() {
 }
 
 #[test]
+fn a_counter_under_a_lock_on_its_directory_loses_no_increment() {
+    let script = r#"
+        echo 0 > a/one/count
+        add() { count=$(cat $1/count); sleep .02; echo $((count + 1)) > $1/count; }
+        export -f add
+        by_command() { for _ in {1..10}; do flock $1 bash -c "add $1"; done; }
+        by_descriptor() { exec 9< $1; for _ in {1..10}; do flock 9; add $1; flock -u 9; done; }
+        for mount in a b; do
+            by_command $mount/one & by_descriptor $mount/one &
+        done
+        wait; cat b/one/count"#;
+    assert_eq!(Mounts::start().sh(script), "40\n");
+}
+
+#[test]
+fn shared_locks_on_a_directory_do_not_wait_for_each_other() {
+    Mounts::start().sh("timeout -s KILL 600 flock -s a/one flock -s b/one flock -s a/one ls a/one b/one");
+}
+
+#[test]
 fn the_two_families_ignore_each_other_and_end_with_close() {
     use FlockOperation::{NonBlockingLockExclusive as Exclusive, NonBlockingLockShared as Shared};
     let mounts = Mounts::start();

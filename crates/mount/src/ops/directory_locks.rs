@@ -1,0 +1,230 @@
+//! An `flock` on a directory, which the kernel grants by itself and tells no FUSE file system of.
+//!
+//! But a job can neither see nor change anything here without a request. So before each one, the mount looks in `/proc`
+//! whether the job has locked a directory that it has open. If so, the request waits until the mount has that lock from
+//! the rank too, and the mount keeps it for as long as the kernel's stands.
+//!
+//! Looking is dear, so it leaves out the openings that are there to be listed.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use rankfs_proto::{Errno, Handle, Ino, lock::LockMode};
+use rustc_hash::FxHashMap;
+use tokio::time::sleep;
+
+use super::OpenFile;
+use crate::{
+    jobs::Process,
+    process::{self, Descriptor, UNSEEN},
+    readers::spawn_blocking,
+    serve::{Call, Result},
+};
+
+/// The C library's `opendir` has both, as do the programs that walk trees.
+const FLAGS_FOR_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+const LOOK_FOR_THE_END_EVERY: Duration = Duration::from_millis(20);
+/// How long a request waits for the rank's lock, before it looks whether its job still has the kernel's.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct DirectoryLocks {
+    watched: Mutex<Vec<Weak<Watched>>>,
+    may_have_any: AtomicBool,
+    copies: Mutex<FxHashMap<Ino, Weak<RankLock>>>,
+}
+
+/// An opening of a directory, which its opener's job may lock.
+pub struct Watched {
+    dir: Handle,
+    opener: Process,
+    /// Where it was last found.
+    descriptors: Mutex<Vec<Descriptor>>,
+    was_locked: AtomicBool,
+}
+
+/// The rank's lock on one directory. The kernel keeps this mount's jobs apart, so they share it.
+type RankLock = tokio::sync::Mutex<Option<Held>>;
+
+struct Held {
+    opening: FileHandle,
+    /// None until it has been granted.
+    mode: Option<LockMode>,
+    /// Those through which jobs were seen to have the kernel's lock.
+    descriptors: Vec<Descriptor>,
+}
+
+impl DirectoryLocks {
+    pub fn may_have_any(&self) -> bool {
+        self.may_have_any.load(SeqCst)
+    }
+
+    fn watched(&self) -> Vec<Arc<Watched>> {
+        let mut watched = self.watched.lock();
+        watched.retain(|it| it.strong_count() > 0);
+        self.may_have_any.store(!watched.is_empty(), SeqCst);
+        watched.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn copy_of(&self, dir: Ino) -> Arc<RankLock> {
+        let mut copies = self.copies.lock();
+        copies.retain(|_, copy| copy.strong_count() > 0);
+        let known = copies.entry(dir).or_default();
+        let copy = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&copy);
+        copy
+    }
+}
+
+impl Watched {
+    pub fn was_locked(&self) -> bool {
+        self.was_locked.load(SeqCst)
+    }
+
+    /// The kernel's lock, by its `name` there. The opener may have left the descriptor to the caller.
+    fn find_lock(&self, ino: u64, name: &str, caller: u32) -> Option<(Descriptor, LockMode)> {
+        let mut descriptors = self.descriptors.lock().clone();
+        if descriptors.is_empty() || !descriptors.iter().all(|it| it.leads_to(ino)) {
+            let mut found =
+                self.opener.id().into_iter().chain([caller]).map(|it| process::descriptors_of(it, ino));
+            descriptors = found.find(|found| !found.is_empty()).unwrap_or_default();
+            self.descriptors.lock().clone_from(&descriptors);
+        }
+        descriptors.into_iter().find_map(|it| Some((it, it.flock(name)?)))
+    }
+}
+
+impl Call {
+    /// For a new opening, which is watched for as long as the result is kept.
+    pub(super) fn watch_directory(&self, dir: Handle, flags: i32) -> Option<Arc<Watched>> {
+        // A snapshot can store no locks.
+        if flags & FLAGS_FOR_LISTING == FLAGS_FOR_LISTING
+            || self.pid == UNSEEN
+            || self.mount.client.snapshot().is_some()
+        {
+            return None;
+        }
+        let (descriptors, was_locked) = Default::default();
+        let watched = Arc::new(Watched { dir, opener: self.process(), descriptors, was_locked });
+        let locks = &self.mount.directory_locks;
+        let mut all = locks.watched.lock();
+        all.push(Arc::downgrade(&watched));
+        locks.may_have_any.store(true, SeqCst);
+        Some(watched)
+    }
+
+    /// For before any request of a program's.
+    pub async fn copy_directory_locks(&self) -> Result<()> {
+        let mut watched = self.mount.directory_locks.watched();
+        let caller = self.process();
+        // A grant waits for the helper, and whoever started the mount may hold a lock.
+        let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
+            return Ok(());
+        };
+        watched.retain(|it| caller.is_in_job_of(&it.opener));
+        loop {
+            let mut has_all = true;
+            for (watched, descriptor, mode) in self.find_locks(watched.clone(), id).await? {
+                watched.was_locked.store(true, SeqCst);
+                has_all = has_all && self.copy_lock(&watched, descriptor, mode).await?;
+            }
+            if has_all {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn find_locks(
+        &self,
+        watched: Vec<Arc<Watched>>,
+        caller: u32,
+    ) -> Result<Vec<(Arc<Watched>, Descriptor, LockMode)>> {
+        if watched.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mount = self.mount.clone();
+        let find = move |watched: Arc<Watched>| {
+            let shown = mount.kernel.id(watched.dir.ino);
+            let (descriptor, mode) =
+                watched.find_lock(shown.0, &mount.kernel.name_in_locks(shown), caller)?;
+            Some((watched, descriptor, mode))
+        };
+        spawn_blocking(move || watched.into_iter().filter_map(find).collect()).await.map_err(|_| Errno::Io)
+    }
+
+    /// False if the rank has yet to grant it.
+    async fn copy_lock(&self, watched: &Watched, descriptor: Descriptor, mode: LockMode) -> Result<bool> {
+        let copy = self.mount.directory_locks.copy_of(watched.dir.ino);
+        let mut guard = copy.lock().await;
+        match &*guard {
+            Some(held) if held.mode == Some(mode) && held.descriptors.contains(&descriptor) => {
+                return Ok(true);
+            }
+            // One job here has followed another, and those on other mounts should have their turn.
+            Some(held) if !self.shows_lock(watched.dir, held).await => self.end_copy(guard.take()).await,
+            _ => {}
+        }
+        let held = guard.get_or_insert_with(|| {
+            let opening = self.mount.open_files.insert(OpenFile::only_to_lock(self, watched.dir));
+            tokio::spawn(self.clone().end_copy_in_time(watched.dir, copy.clone(), opening));
+            Held { opening, mode: None, descriptors: Vec::new() }
+        });
+        if !held.descriptors.contains(&descriptor) {
+            held.descriptors.push(descriptor);
+        }
+        held.mode = None;
+        let takers = vec![self.process(), watched.opener.clone()];
+        match self.lock_directory(held.opening, mode, takers, LOOK_AGAIN_AFTER).await {
+            // No rank locks a directory that has been removed.
+            Ok(()) | Err(Errno::Stale) => held.mode = Some(mode),
+            Err(Errno::Again) => {}
+            Err(errno) => return Err(errno),
+        }
+        Ok(held.mode.is_some())
+    }
+
+    async fn shows_lock(&self, dir: Handle, held: &Held) -> bool {
+        let kernel = &self.mount.kernel;
+        let (name, descriptors) = (kernel.name_in_locks(kernel.id(dir.ino)), held.descriptors.clone());
+        spawn_blocking(move || descriptors.iter().any(|it| it.flock(&name).is_some())).await.unwrap_or(false)
+    }
+
+    /// Nothing tells the mount of an unlock either.
+    async fn end_copy_in_time(self, dir: Handle, copy: Arc<RankLock>, opening: FileHandle) {
+        loop {
+            sleep(LOOK_FOR_THE_END_EVERY).await;
+            let mut guard = copy.lock().await;
+            let Some(held) = guard.as_ref().filter(|held| held.opening == opening) else { return };
+            if self.shows_lock(dir, held).await {
+                continue;
+            }
+            // The descriptor may have been moved, or left to another process.
+            let mount = self.mount.clone();
+            let is_open = mount.directory_locks.watched().iter().any(|it| it.dir.ino == dir.ino);
+            if !(is_open
+                && spawn_blocking(move || mount.kernel.has_flock(mount.kernel.id(dir.ino)))
+                    .await
+                    .unwrap_or(false))
+            {
+                return self.end_copy(guard.take()).await;
+            }
+            drop(guard);
+            // Reading all of the machine's locks holds up everybody's.
+            sleep(10 * LOOK_FOR_THE_END_EVERY).await;
+        }
+    }
+
+    async fn end_copy(&self, held: Option<Held>) {
+        if let Some(Held { opening, .. }) = held {
+            // Apart from this call, whose caller may be killed, and is not the one that gives the lock up.
+            _ = tokio::spawn(Call { pid: UNSEEN, ..self.clone() }.release(opening)).await;
+        }
+    }
+}
