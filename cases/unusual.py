@@ -1,5 +1,5 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
-import ctypes, mmap, resource, signal, socket, struct, tempfile
+import ctypes, errno, mmap, resource, signal, socket, struct, tempfile
 
 from access import mount_with
 from names import end, error_of, libc, start
@@ -113,6 +113,31 @@ def memory_that_cannot_be_pinned_is_refused(cluster, a, b):
     memory = mmap.mmap(secret, 0)
     errors = [error_of(os.readv, create(a / "key"), [memory]), error_of(os.write, create(a / "copy"), memory)]
     return errors == [None, None], f"the read and the write gave {errors}"
+
+
+@case("B46")
+def synced_appends_by_io_uring_are_not_in_their_files(cluster, a, b):
+    """An event loop appends to several logs by io_uring, and waits in `read` meanwhile. Then it syncs them."""
+    parameters = ctypes.create_string_buffer(120)
+    if (ring := libc.syscall(425, 64, parameters)) < 0:
+        return True, "this machine has no io_uring"
+    tail, array = (struct.unpack_from("I", parameters, at)[0] for at in (44, 64))
+    queue, entries = mmap.mmap(ring, array + 64 * 4), mmap.mmap(ring, 64 * 64, offset=0x10000000)
+    logs, record, (inlet, outlet) = [appender(a / f"log{n}") for n in range(8)], ctypes.create_string_buffer(1000), os.pipe()
+    submitted = missing = 0
+    for rounds in range(1, 5):
+        start(lambda: (time.sleep(0.3), os.write(outlet, b"x")))
+        for log in logs:
+            struct.pack_into("=BBHiqQI", entries, 64 * submitted, 23, 0, 0, log, -1, ctypes.addressof(record), len(record))
+            struct.pack_into("I", queue, array + 4 * submitted, submitted)
+            submitted += 1
+        struct.pack_into("I", queue, tail, submitted)
+        libc.syscall(426, ring, len(logs), 0, 0, None, None), os.read(inlet, 65536)
+        while libc.syscall(426, ring, 0, submitted, 1, None, None) < 0:
+            assert ctypes.get_errno() == errno.EINTR
+        [os.fsync(log) for log in logs]
+        missing += sum((b / f"log{n}").stat().st_size != rounds * len(record) for n in range(len(logs)))
+    return not missing, f"another node missed {missing} of {submitted} synced appends"
 
 
 def after_anothers_rename(old, new, last_call):

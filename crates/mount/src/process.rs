@@ -192,21 +192,16 @@ pub async fn renames_without_replacing(pid: u32) -> bool {
 
 /// False only if it is seen to wait in a call that is no rename.
 pub async fn may_be_renaming(pid: u32) -> bool {
-    waiting_call(pid).await.is_none_or(|call| may_be_a_rename(&call))
-}
-
-fn may_be_a_rename(call: &str) -> bool {
-    let words: Vec<_> = call.split_whitespace().collect();
-    let [number, _, _, _, _, _, _, stack, _] = words[..] else { return true };
-    // A program of 32 bits has other numbers. A worker of io_uring has no stack, and shows the call that started it.
-    let is_native = stack.len() > "0xffffffff".len();
     let renames = [
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename,
         libc::SYS_renameat,
         libc::SYS_renameat2,
     ];
-    !is_native || number.parse().is_ok_and(|number| renames.contains(&number))
+    // A program of 32 bits has other numbers for its calls.
+    let call = waiting_call(pid).await.filter(|call| stack_of(call) > Some(u32::MAX.into()));
+    let number = call.and_then(|call| call.split_whitespace().next()?.parse().ok());
+    number.is_none_or(|number| renames.contains(&number))
 }
 
 /// Whether it waits in `sync`, which tells its caller of no error.
@@ -221,10 +216,19 @@ pub async fn waiting_call(pid: u32) -> Option<String> {
         // It says "running" until the thread has gone to sleep for the answer.
         match read_aside(pid, "syscall").await {
             call if call.starts_with("running") => sleep(Duration::from_millis(1)).await,
-            call => return Some(call),
+            call => return Some(call).filter(|call| can_be_believed(call)),
         }
     }
     None
+}
+
+/// A worker of io_uring has no stack, and shows for good the call that its program was in when it began.
+fn can_be_believed(call: &str) -> bool {
+    stack_of(call).is_some_and(|stack| stack != 0)
+}
+
+fn stack_of(call: &str) -> Option<u64> {
+    u64::from_str_radix(call.split_whitespace().nth_back(1)?.strip_prefix("0x")?, 16).ok()
 }
 
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.

@@ -100,10 +100,11 @@ pub fn read_shared_mappings(pid: u32) -> Option<Vec<Mapping>> {
 
 /// It says "running" until the thread has gone to sleep for the answer.
 fn sleeping_call(pid: u32) -> Option<String> {
-    (0..LOOKS_FOR_SLEEP).find_map(|look| {
+    let call = (0..LOOKS_FOR_SLEEP).find_map(|look| {
         thread::sleep(Duration::from_micros(u64::from(look) * 20));
         Some(read(pid, "syscall")).filter(|call| !call.starts_with("running"))
-    })
+    });
+    call.filter(|call| super::can_be_believed(call))
 }
 
 fn parse_call(call: &str, buffers_at: impl Fn(u64, u64) -> Option<Vec<Range<u64>>>) -> Option<Transfer> {
