@@ -343,7 +343,7 @@ def firewall(*rules):
 @by_hand
 @on(own_network)
 def moved_file_is_written_under_a_lost_lock(cluster, a, b):
-    """A job locks a file on rank 1, and its directory then moves to rank 0. The node loses its path to rank 1 alone, which evicts it after 45 s. Another node
+    """A job locks a file on rank 1, and its directory then moves to rank 0. The node keeps a path only to rank 0, so that rank 1 evicts it after 45 s. Another node
     gets the lock, and writes and syncs. The first job's write or `fsync` must now wait or fail, as it does for a file that has not moved."""
     node, names = mount_with(cluster, "node", "rw", group=7000), ("moved", "unmoved")
     for name in names:
@@ -368,7 +368,8 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     first = multiprocessing.Process(target=job, daemon=True)
     first.start(), here.recv()
     cluster.run("pin", "/moved", 0).check_returncode(), here.send(b"once"), here.recv()
-    firewall(f"meta skgid 7000 tcp dport {cluster.status()['ranks'][1]['address'].split(':')[1]} drop")
+    status = cluster.status()
+    firewall(*(f"meta skgid 7000 tcp dport {it['address'].split(':')[1]} drop" for it in (status["ranks"][1], *status["monitors"], *status["standbys"])))
     began, files = time.monotonic(), {}
     if outcome(lambda: files.update(lock(b)), within=100) != "ok":
         return True, "the first job kept its locks"

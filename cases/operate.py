@@ -1,5 +1,5 @@
 """The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
-import ctypes, errno, fcntl, glob, re, shutil, signal, socket, threading
+import ctypes, errno, fcntl, glob, re, resource, shutil, signal, socket, threading
 
 from rig import *
 
@@ -391,7 +391,7 @@ def automount_deadlocks(cluster, a, b):
     return not has_left, f"the process that is to mount has {'left' if has_left else 'kept'} its caller's group"
 
 
-def at_the_limit_on_threads(cluster, a, wait):
+def at_the_limit_on_threads(cluster, a, wait, room=1):
     status, user = cluster.status(), {"user": 4321, "group": 4321}
     cluster.run("credential", "issue", "limited", "--role", "server", "--out", kit := cluster.folder / "kit").check_returncode()
     subprocess.run(["chown", "-R", "4321", kit], check=True)
@@ -401,7 +401,8 @@ def at_the_limit_on_threads(cluster, a, wait):
     before = within(10, save, a / "before")
     time.sleep(12)  # Idle threads end.
     limit = lambda count: [subprocess.run(["prlimit", "--pid", str(it.pid), f"--nproc={count}:"], stderr=subprocess.DEVNULL, **user) for it in servers]
-    limit(1), wait(30), limit(10000)
+    cluster.servers = servers
+    limit(room), wait(30), limit(10000)
     dead = sum(it.poll() is not None for it in servers)
     return dead == 0, f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*|pthread_create failed', log.read_text()))}"
 
@@ -425,3 +426,54 @@ def thread_limit_and_an_outage_kill_the_servers(cluster, a, b):
         [os.kill(osd, signal.SIGSTOP) for osd in osds], time.sleep(seconds), [os.kill(osd, signal.SIGCONT) for osd in osds]
 
     return at_the_limit_on_threads(cluster, a, outage)
+
+
+@case("G9")
+@expected_to_fail
+@on(ceph_of_its_own)
+def room_for_threads_goes_just_after_it_was_tried(cluster, a, b):
+    """The OSDs are silent. Each server finds room for the threads of a new connection to Ceph, and loses it a moment later."""
+    osds = [int(path.read_text()) for path in cluster.ceph.glob("run/osd.*.pid")]
+
+    def snatch(pid):
+        become(4321)
+        threads = lambda: os.stat(f"/proc/{pid}/task").st_nlink
+        usual = threads()
+        while threads() < usual + 24:
+            pass
+        resource.prlimit(pid, resource.RLIMIT_NPROC, (1, resource.prlimit(pid, resource.RLIMIT_NPROC)[1]))
+
+    def outage(seconds):
+        thieves = [multiprocessing.Process(target=snatch, args=[it.pid], daemon=True) for it in cluster.servers]
+        [thief.start() for thief in thieves], [os.kill(osd, signal.SIGSTOP) for osd in osds], time.sleep(seconds)
+        [thief.kill() for thief in thieves], [os.kill(osd, signal.SIGCONT) for osd in osds]
+
+    return at_the_limit_on_threads(cluster, a, outage, room=10000)
+
+
+@case("G15")
+@by_hand
+def holder_whose_store_is_read_only(cluster, a, b):
+    """The local store turns read-only for one standby, as a mount does after an error, and that standby gets a rank. Another should take it over."""
+    status, store = cluster.status(), cluster.folder / "cluster/store"
+    apart = ["unshare", "-m", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', store]
+    [again(cluster, server, before=apart) for server in status["standbys"] + status["ranks"]]
+    save(a / "before"), time.sleep(4)
+    status, before = cluster.status(), epochs(cluster)
+    next_holder = next(it["pid"] for it in status["standbys"] if it["following"] == 0)
+    subprocess.run(["nsenter", "-m", "-t", str(next_holder), "mount", "-o", "remount,bind,ro", store], check=True)
+    os.kill(status["ranks"][0]["pid"], signal.SIGKILL)
+    said = within(60, save, a / "after")
+    return said == "worked", f"fsync {said}, and the epochs went from {before} to {epochs(cluster)}"
+
+
+@case("G23")
+@expected_to_fail
+def request_that_gets_each_holder_killed(cluster, a, b):
+    """One request ends each holder without a word, as the kernel does for lack of memory. Only a debug build has the planted crash."""
+    status, fatal = cluster.status(), {**os.environ, "RANKFS_DIE_AT": "rank: refuses a rename that would make a cycle"}
+    servers = [again(cluster, server, env=fatal) for server in status["standbys"] + status["ranks"]]
+    (a / "outer/inner").mkdir(parents=True), sync(a / "outer/inner")
+    within(15, lambda: cluster.run("fs", "mv", "/outer", "/outer/inner/outer", timeout=20).returncode)
+    said = within(10, save, b / "bystander")
+    return said == "worked", f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}"

@@ -10,7 +10,7 @@ State: partly mended
 
 librados aborts if it cannot start a thread, so before each new connection the process tries whether it can start 24, and otherwise waits as in an outage.
 
-What is left: another process may take that room in the moment between. No case stages that, and a mount was not tried at the limit.
+What is left: another process may take that room in the moment between. The case `room_for_threads_goes_just_after_it_was_tried` shows that, and is expected to fail. A mount was not tried at the limit.
 
 **Test.** The cases `thread_limit_kills_the_servers` and `thread_limit_and_an_outage_kill_the_servers`.
 

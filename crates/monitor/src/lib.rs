@@ -143,6 +143,11 @@ impl Monitor {
         self.waits.expire(now.instant);
         if let Some(record) = self.map_store.record() {
             self.appeals.review(now.instant, &record.map);
+            for (rank, clients) in self.appeals.vouch(now.instant, &record.map, &record.key) {
+                if let Some(holder) = &record.map.ranks[usize::from(rank)].holder {
+                    self.watch.tell(now.instant, holder, &Control::Vouch(clients), out);
+                }
+            }
         }
         let view = self.view(now.instant);
         self.quorum.poll(now.instant, &view, self.map_store.record(), out);
@@ -158,6 +163,11 @@ impl Monitor {
         self.map_store.poll(now.instant, out);
     }
 
+    /// With a shorter list of monitors than the cluster's, it may be a majority by itself beside the real leader.
+    fn is_stray(&self, record: &Record) -> bool {
+        self.config.monitors.len() < record.monitors
+    }
+
     fn lead(&mut self, now: Now, view: &View, out: &mut Out) {
         let Some(record) = self.map_store.writable(now.instant) else { return };
         let survey = Survey::new(self.quorum.views(now.instant, view), self.quorum.majority());
@@ -165,17 +175,14 @@ impl Monitor {
         if survey.all_living().any(|beacon| beacon.orders_version > record.version) {
             return;
         }
-        // It knows nothing that the record does not. It may be a stray, whose list of monitors makes it a majority by itself.
-        if survey.all_living().next().is_none()
-            && record.holders().next().is_some()
-            && !self.requests.any_open()
-        {
+        let knows_nothing = survey.all_living().next().is_none() && record.holders().next().is_some();
+        if (knows_nothing || self.is_stray(record)) && !self.requests.any_open() {
             return;
         }
         let mut draft = plan::Draft::new(record, &survey, now.wall);
         // Even a request that changes nothing is answered by a swap, which proves the record current.
         let asked = self.requests.decide(|action| draft.act(action));
-        let next = draft.finish();
+        let next = Record { monitors: self.config.monitors.len(), ..draft.finish() };
         let (changed, deposes) = (next != **record, next.deposes_since(record));
         // A swap cannot be recalled. Sent into a stall, it would land long after the holder had come back.
         if deposes && !self.map_store.check_store(now.instant) {

@@ -16,7 +16,7 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"RKMP";
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 
@@ -35,6 +35,8 @@ pub struct Record {
     pub takeovers: VecDeque<Takeover>,
     /// For each rank that is known to have served. It is brought up to date only when the record changes anyway.
     pub reached: BTreeMap<RankId, Reached>,
+    /// How many monitors the last leader's list had.
+    pub monitors: usize,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.

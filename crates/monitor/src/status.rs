@@ -29,6 +29,16 @@ impl Monitor {
         }
     }
 
+    fn short_list(&self) -> Option<String> {
+        let record = self.map_store.record().filter(|record| self.is_stray(record))?;
+        Some(format!(
+            "its configuration lists {} of the cluster's {} monitors, so it moves no rank. If the others have gone for \
+             good, give it any order, such as `rankfs rank fail 0`",
+            self.config.monitors.len(),
+            record.monitors
+        ))
+    }
+
     fn monitor_info(&self, now: Instant, index: usize, own: &View) -> MonitorInfo {
         let view = if index == self.config.index { Some(own) } else { self.quorum.view_of(now, index) };
         MonitorInfo {
@@ -37,7 +47,7 @@ impl Monitor {
             pid: view.map(|view| view.pid),
             address: self.config.monitors[index].clone(),
             subscribers: view.map_or(0, |view| view.subscribers),
-            trouble: view.and_then(|view| view.trouble.clone()),
+            trouble: view.and_then(|view| view.trouble.clone().or_else(|| self.short_list())),
         }
     }
 }

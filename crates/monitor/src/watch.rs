@@ -155,6 +155,14 @@ impl Watch {
         }
     }
 
+    /// Only if it is being heard, so that nothing piles up behind a paused server.
+    pub fn tell(&self, now: Instant, server: &ServerId, control: &Control, out: &mut Out) {
+        if self.servers.get(server).is_some_and(|watched| watched.is_alive(now)) {
+            let links = self.links.iter().filter(|(_, link)| link.server == *server);
+            links.for_each(|(conn, _)| send(out, *conn, control.clone()));
+        }
+    }
+
     fn news(&self, now: Instant, appeals: &[AppealCount]) -> News {
         let mut living: Vec<_> = self.servers.values().filter(|watched| watched.is_alive(now)).collect();
         living.sort_by_key(|watched| !watched.holds_rank);

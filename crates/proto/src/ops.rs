@@ -303,6 +303,28 @@ pub enum Change {
     },
 }
 
+impl Query {
+    /// The inode that it is about, or the first of them.
+    pub fn subject(&self) -> Option<Ino> {
+        use Query::*;
+        match *self {
+            Lookup { dir, .. }
+            | Shadow { dir, .. }
+            | Parent { dir }
+            | List { dir, .. }
+            | Directory { dir, .. }
+            | Sealed { dir, .. }
+            | Outermost { dir } => Some(dir),
+            GetAttr { node, .. } | ReadLink { node } | GetXattr { node, .. } | ListXattrs { node } => {
+                Some(node)
+            }
+            Extents { file, .. } | TestLock { file, .. } => Some(file),
+            Layouts { ref files } => files.first().copied(),
+            _ => None,
+        }
+    }
+}
+
 impl Change {
     /// It takes whatever has the name, as do the next two.
     pub fn unlink(dir: Handle, name: Name) -> Change {

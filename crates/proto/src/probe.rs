@@ -35,20 +35,28 @@ macro_rules! mark {
 /// Set by a process whose log may lag, so that a planned crash comes last there.
 pub static FLUSH_LOG: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
 
-/// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT` and `RANKFS_HANG_AT` are alike.
+/// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT`, `RANKFS_HANG_AT` and
+/// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike.
 #[cfg(debug_assertions)]
 #[doc(hidden)]
 pub fn die_if_asked(mark: &str) {
-    static FATAL: std::sync::LazyLock<[Option<String>; 3]> = std::sync::LazyLock::new(|| {
-        ["RANKFS_DIE_AT", "RANKFS_PANIC_AT", "RANKFS_HANG_AT"].map(|name| std::env::var(name).ok())
+    static FATAL: std::sync::LazyLock<[Option<String>; 4]> = std::sync::LazyLock::new(|| {
+        ["RANKFS_DIE_AT", "RANKFS_PANIC_AT", "RANKFS_HANG_AT", "RANKFS_OVERFLOW_AT"]
+            .map(|name| std::env::var(name).ok())
     });
-    let [dies, panics, hangs] = FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
+    let [dies, panics, hangs, overflows] = FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
     if dies {
         FLUSH_LOG.get().inspect(|flush| flush());
         eprintln!("dying, as asked, at: {mark}");
         std::process::abort();
     }
     assert!(!panics, "panicking, as asked, at: {mark}");
+    fn descend(depth: u64) -> u64 {
+        if std::hint::black_box(true) { std::hint::black_box(descend(depth + 1)) } else { depth }
+    }
+    if overflows {
+        descend(0);
+    }
     if hangs {
         loop {
             std::thread::park();

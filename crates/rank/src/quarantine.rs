@@ -1,18 +1,20 @@
 //! Keeps a successor from dying as its predecessors did.
 //!
-//! A successor finds the same background work in the same rows, so a task that hangs or crashes one holder would
-//! use up every standby. A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
+//! A successor finds the same background work in the same rows, and clients send it the same requests. So a task that
+//! hangs or crashes one holder would use up every standby.
+//!
+//! A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
 //! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
 //! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
 
-use std::{collections::BTreeMap, fmt::Debug, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rankfs_namespace::{
     TaskName,
-    rows::{self},
+    rows::{self, SessionNo},
 };
 use rankfs_proto::{Epoch, Instant, RankId, machine::Job};
 use rankfs_store::{SharedStore, StoreError};
@@ -27,23 +29,51 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_INCIDENTS: usize = 256;
 const MAX_SHOWN: usize = 8;
 
+/// What can be set aside. Every holder gives the same work the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspect {
+    Background(TaskName),
+    /// One session's requests of one kind about one inode, so that no client can get another's refused.
+    Requests(SessionNo, TaskName),
+}
+
+impl fmt::Display for Suspect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Suspect::Background(task) => write!(f, "{task}"),
+            Suspect::Requests(session, task) => write!(f, "session {session}'s {task}"),
+        }
+    }
+}
+
+impl From<TaskName> for Suspect {
+    fn from(task: TaskName) -> Suspect {
+        Suspect::Background(task)
+    }
+}
+
 /// One run of a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Running {
     pub rank: RankId,
     pub epoch: Epoch,
-    pub task: TaskName,
+    pub task: Suspect,
     /// Tells this run from the next one of the same task.
     pub serial: u64,
 }
 
-/// Shows other threads the background task that a server is in.
+/// Shows other threads the task that a server is in.
 #[derive(Clone, Default)]
 pub struct Activity(Arc<Mutex<(u64, Option<Running>)>>);
 
 impl Activity {
     pub fn running(&self) -> Option<Running> {
         self.0.lock().1
+    }
+
+    /// It never waits, so a signal handler may ask. In doubt it says yes.
+    pub fn is_in_a_task(&self) -> bool {
+        self.0.try_lock().is_none_or(|shown| shown.1.is_some())
     }
 }
 
@@ -161,7 +191,7 @@ impl Quarantine {
         self.reading = if holds_any { Reading::SecondDue { at: now + HOLD } } else { Reading::Last };
     }
 
-    /// Whether it is known which background work is safe to look for, or too late to wait for that.
+    /// Whether it is known which work is safe to begin, or too late to wait for that.
     pub(crate) fn is_ready(&self, now: Instant) -> bool {
         match self.reading {
             Reading::NotBegun => false,
@@ -172,7 +202,8 @@ impl Quarantine {
 
     /// Says whether the task may run, and if so shows it as running until the next `begin` or `end`.
     #[must_use]
-    pub(crate) fn begin(&self, task: TaskName) -> bool {
+    pub(crate) fn begin(&self, task: impl Into<Suspect>) -> bool {
+        let task = task.into();
         if !self.verdicts.is_empty() && self.verdicts.contains_key(&task.to_string()) {
             return false;
         }
@@ -190,8 +221,8 @@ impl Quarantine {
         self.resume_wanted = true;
     }
 
-    pub(crate) fn is_set_aside(&self, task: TaskName) -> bool {
-        !self.verdicts.is_empty() && self.verdicts.get(&task.to_string()) == Some(&Verdict::SetAside)
+    pub(crate) fn is_set_aside(&self, task: impl Into<Suspect>) -> bool {
+        !self.verdicts.is_empty() && self.verdicts.get(&task.into().to_string()) == Some(&Verdict::SetAside)
     }
 
     pub(crate) fn set_aside(&self) -> Vec<String> {

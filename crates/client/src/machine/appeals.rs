@@ -1,7 +1,7 @@
 //! Saying that a holder cannot be reached. The monitors hear its beacons, and could not know otherwise.
 //!
 //! The appeal goes to the standbys, and so also shows which of them would do better. It goes to the monitors too, so that
-//! a holder with no standby learns that its clients' silence is not their fault.
+//! they can tell the holder that this client lives, and is not to be evicted.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -54,11 +54,11 @@ impl Appeals {
         }
         self.next_at = env.now + APPEAL_EVERY;
         env.wake_by(self.next_at);
-        monitors.tell(&appeal(unreachable.iter().chain(&silent)), env);
+        monitors.tell(&appeal(unreachable.iter().chain(&silent), env), env);
         if !unreachable.is_empty() {
             // Each monitor counts by itself, and would otherwise hear only its own share of the clients.
             monitors.worry(env.now);
-            self.tell_standbys(&appeal(unreachable.iter()), map, env);
+            self.tell_standbys(&appeal(unreachable.iter(), env), map, env);
         }
     }
 
@@ -82,6 +82,6 @@ impl Appeals {
     }
 }
 
-fn appeal<'a>(seats: impl Iterator<Item = &'a Seat>) -> Control {
-    Control::Appeal(seats.take(MAX_APPEALED).copied().collect())
+fn appeal<'a>(seats: impl Iterator<Item = &'a Seat>, env: &Env) -> Control {
+    Control::Appeal { seats: seats.take(MAX_APPEALED).copied().collect(), secret: env.secret }
 }

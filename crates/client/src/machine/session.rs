@@ -36,7 +36,11 @@ pub(super) struct Asked {
     pub query: Query,
 }
 
-impl Placed for Asked {}
+impl Placed for Asked {
+    fn process_group(&self) -> Option<u32> {
+        self.caller.process_group
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {

@@ -1,15 +1,21 @@
 //! A fixed number of places, such as a session's open requests, shared among the users of a node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 /// A user may have this many places for each one that is still free. So a user alone gets three quarters of them,
 /// and however many of its calls are stuck, there are places left for others.
+/// Likewise a job, for each that its user has left.
 const PLACES_FOR_EACH_FREE: usize = 3;
 
 /// Most things take one place.
 pub(super) trait Placed {
     fn places(&self) -> usize {
         1
+    }
+
+    /// Which of its user's jobs it is for, if that is known.
+    fn process_group(&self) -> Option<u32> {
+        None
     }
 }
 
@@ -25,6 +31,8 @@ pub(super) struct Shares<T> {
 
 struct User<T> {
     places: usize,
+    /// By process group.
+    jobs: BTreeMap<u32, usize>,
     waiting: VecDeque<T>,
 }
 
@@ -54,18 +62,30 @@ impl<T: Placed> Shares<T> {
     /// The next item that can have a place. It keeps that until its user releases one.
     pub fn pop(&mut self) -> Option<T> {
         let free = self.all.saturating_sub(self.taken);
-        let may_go = |user: &User<T>| !user.waiting.is_empty() && user.places < PLACES_FOR_EACH_FREE * free;
         let later = self.users.range(self.last..).skip_while(|(uid, _)| **uid == self.last);
-        self.last = *later.chain(self.users.range(..=self.last)).find(|(_, user)| may_go(user))?.0;
-        let item = self.user(self.last).waiting.pop_front()?;
+        let mut in_turn = later.chain(self.users.range(..=self.last));
+        let (uid, position) = in_turn.find_map(|(&uid, user)| Some((uid, user.next(free)?)))?;
+        self.last = uid;
+        let user = self.user(uid);
+        let item = user.waiting.remove(position)?;
+        user.places += item.places();
+        if let Some(job) = item.process_group() {
+            *user.jobs.entry(job).or_default() += item.places();
+        }
         self.taken += item.places();
-        self.user(self.last).places += item.places();
         Some(item)
     }
 
     pub fn release(&mut self, uid: u32, item: &T) {
         self.taken -= item.places();
-        self.user(uid).places -= item.places();
+        let user = self.user(uid);
+        user.places -= item.places();
+        if let Some(Entry::Occupied(mut job)) = item.process_group().map(|job| user.jobs.entry(job)) {
+            *job.get_mut() -= item.places();
+            if *job.get() == 0 {
+                job.remove();
+            }
+        }
     }
 
     /// Says whether it dropped any of those that wait.
@@ -84,11 +104,22 @@ impl<T: Placed> Shares<T> {
     }
 
     fn user(&mut self, uid: u32) -> &mut User<T> {
-        self.users.entry(uid).or_insert_with(|| User { places: 0, waiting: VecDeque::new() })
+        self.users.entry(uid).or_insert_with(|| User {
+            places: 0,
+            jobs: BTreeMap::new(),
+            waiting: VecDeque::new(),
+        })
     }
 }
 
-impl<T> User<T> {
+impl<T: Placed> User<T> {
+    /// The position of the first that waits and can have a place.
+    fn next(&self, free: usize) -> Option<usize> {
+        let left = (PLACES_FOR_EACH_FREE * free).checked_sub(self.places).filter(|left| *left > 0)?;
+        let places_of = |item: &T| item.process_group().and_then(|job| self.jobs.get(&job).copied());
+        self.waiting.iter().position(|item| places_of(item).unwrap_or(0) < PLACES_FOR_EACH_FREE * left)
+    }
+
     fn is_idle(&self) -> bool {
         self.places == 0 && self.waiting.is_empty()
     }

@@ -46,6 +46,10 @@ impl Placed for Order {
     fn places(&self) -> usize {
         1 + self.change.check().unwrap_or_default() / BYTES_PER_PLACE
     }
+
+    fn process_group(&self) -> Option<u32> {
+        self.caller.process_group
+    }
 }
 
 impl Order {

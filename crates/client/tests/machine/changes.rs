@@ -68,6 +68,31 @@ fn a_user_whose_share_of_the_window_is_full_waits_until_one_of_its_changes_is_sa
     assert_eq!(stage.request(0).change, unlink("another user's"));
 }
 
+fn is_a_change_sent_beside(stuck_jobs: u32) -> bool {
+    let mut stage = Stage::new(1).joined(&[0]);
+    let by = |job, name: &str| {
+        let caller = Caller { process_group: Some(job), ..Caller::root() };
+        Call::Change { caller, change: unlink(name), session: None }
+    };
+    for job in 1..=stuck_jobs {
+        (0..WINDOW).for_each(|n| _ = stage.call(by(job, &format!("{job}.{n}"))));
+    }
+    stage.requests(0);
+    stage.call(by(99, "another job's"));
+    stage.requests(0).iter().any(|request| request.change == unlink("another job's"))
+}
+
+#[test]
+fn a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs() {
+    assert!(is_a_change_sent_beside(1));
+}
+
+#[test]
+#[should_panic(expected = "D16 is open")]
+fn many_jobs_whose_changes_are_stuck_leave_places_for_one_more() {
+    assert!(is_a_change_sent_beside(4), "D16 is open");
+}
+
 #[test]
 fn a_change_that_waits_holds_only_its_own_place() {
     let mut stage = Stage::new(1).joined(&[0]);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     RankId,
-    control::{Beacon, Cause, Duty, Path, Reach},
+    control::{Beacon, Cause, Duty, Path, Reach, Takeover},
 };
 
 use super::Draft;
@@ -38,7 +38,7 @@ impl<'a> Draft<'a> {
                         && between(standby, peer) == Path::Steady
                 };
                 let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
-                lost > 0 && doubtful().count() < lost && !self.is_shunned(standby)
+                lost > 0 && doubtful().count() < lost && !self.keeps_being_shunned(standby)
             }
         }
     }
@@ -67,11 +67,21 @@ impl<'a> Draft<'a> {
     }
 
     pub(super) fn is_shunned(&self, standby: &Beacon) -> bool {
-        self.record.takeovers.iter().any(|past| {
-            past.cause == Cause::Unreachable
-                && past.from.as_ref() == Some(&standby.server.name)
-                && past.at.seconds.abs_diff(self.wall.seconds) < SHUNNED_FOR.as_secs()
-        })
+        self.ousted(standby).any(|ago| ago < SHUNNED_FOR)
+    }
+
+    /// Only a try shows whether clients reach it again, and each try stops their jobs. So tries for its peers' sake get rarer.
+    fn keeps_being_shunned(&self, standby: &Beacon) -> bool {
+        (0..).zip(self.ousted(standby)).any(|(earlier, ago)| ago < SHUNNED_FOR * 6u32.pow(earlier.min(3)))
+    }
+
+    /// How long ago it lost a rank for its clients' sake, for each time that is on record, the first one first.
+    fn ousted(&self, standby: &Beacon) -> impl Iterator<Item = Duration> {
+        let is_it = |past: &&Takeover| {
+            past.cause == Cause::Unreachable && past.from.as_ref() == Some(&standby.server.name)
+        };
+        let times = self.record.takeovers.iter().filter(is_it);
+        times.map(|past| Duration::from_secs(past.at.seconds.abs_diff(self.wall.seconds)))
     }
 
     /// How many holders have lost their path to the standby. The last word of one that has just died counts too.

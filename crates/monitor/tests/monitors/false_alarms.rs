@@ -1,6 +1,7 @@
 //! Troubles that must move no rank.
 
-use rankfs_proto::control::{Phase, Reach};
+use rankfs_proto::Role;
+use rankfs_proto::control::{Action, AdminRequest, Phase, Reach};
 
 use crate::world::{
     MONITORS,
@@ -220,12 +221,25 @@ fn a_stray_monitor_that_is_a_majority_by_itself_leaves_the_map_alone() {
 }
 
 #[test]
-#[should_panic(expected = "G16 is open")]
 fn a_stray_monitor_that_hears_one_standby_leaves_the_map_alone() {
     let mut world = World::new(2, 4);
     let (before, standby) = (world.status().map_version, world.followers(0)[0]);
     world.start_monitor_among(7, &[7]);
     world.further_monitors.insert(standby, 7);
     world.run(10_000);
-    assert_eq!(world.status().map_version, before, "G16 is open");
+    assert_eq!(world.status().map_version, before);
+}
+
+#[test]
+fn a_shorter_list_of_monitors_takes_effect_by_an_order() {
+    let mut world = World::new(1, 2);
+    MONITORS.into_iter().for_each(|monitor| _ = world.kill(Monitor(monitor)));
+    world.start_monitor_among(0, &[0]);
+    world.run(5000);
+    world.kill(Server(0));
+    world.run(5000);
+    assert!(world.status().monitors[0].trouble.as_ref().unwrap().contains("lists 1 of the cluster's 3"));
+    assert_eq!(world.epochs(), [1]);
+    world.ask(0, Role::Admin, AdminRequest::Act(Action::Fail { rank: 0, epoch: 1 }));
+    assert_eq!((world.epochs(), &world.status().monitors[0].trouble), (vec![2], &None));
 }

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
 use rankfs_proto::time::PATH_TIMEOUT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -15,6 +16,7 @@ use tokio::{net::TcpStream, time::timeout};
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const HEAD_START: Duration = Duration::from_millis(250);
 const LINGER: Duration = Duration::from_secs(2);
 /// Keepalive only clears away dead sockets. Machines notice silence much sooner, by their own timers.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -44,16 +46,23 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// Tries each of the name's addresses in turn.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in super::names::resolve(address).await? {
-        result = connect_to(address).await;
-        if result.is_ok() {
-            break;
+    connect_to_any(super::names::resolve(address).await?).await
+}
+
+/// Each address gets only a head start on the next, since most machines give a dial up before it times out.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        attempts.extend(untried.next().map(connect_to));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
         }
     }
-    result
 }
 
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
@@ -144,6 +153,18 @@ mod tests {
         };
         let (dialed, accepted) = tokio::try_join!(dialed, accepted).unwrap();
         [dialed.socket, accepted]
+    }
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_does_not_hold_up_the_next() {
+        let [deaf, sound] = [(); 2].map(|()| listen("127.0.0.1:0").unwrap());
+        let addresses = [&deaf, &sound].map(|it| it.local_addr().unwrap());
+        // The kernel ignores those who come to a full backlog.
+        SockRef::from(&deaf).listen(0).unwrap();
+        let _filler = std::net::TcpStream::connect(addresses[0]).unwrap();
+        // On a busy machine the dial may be late, but it gets its turn before the limit does.
+        let dialed = timeout(CONNECT_TIMEOUT * 2 / 3, connect_to_any(addresses.into())).await;
+        assert!(dialed.is_ok_and(|socket| socket.is_ok()) || sound.accept().is_ok());
     }
 
     #[tokio::test]

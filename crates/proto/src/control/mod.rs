@@ -61,5 +61,11 @@ pub enum Control {
         address: String,
     },
     /// From a client to the standbys and the monitors, every [`APPEAL_EVERY`] while it cannot connect to these holders.
-    Appeal(Vec<Seat>),
+    /// The secret is that of its hellos.
+    Appeal {
+        seats: Vec<Seat>,
+        secret: u64,
+    },
+    /// From a monitor or a standby to a holder, every [`VOUCH_EVERY`]: these clients live, and cannot connect to it.
+    Vouch(Vec<Vouched>),
 }

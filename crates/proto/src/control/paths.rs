@@ -8,10 +8,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::RankMap;
-use crate::{Epoch, Identity, Instant, RankId, access::Node, machine::Conn};
+use crate::{Epoch, Identity, Instant, RankId, access::Node, machine::Conn, token::ClusterKey};
 
 /// A client repeats its appeal this often, for as long as it cannot connect.
 pub const APPEAL_EVERY: Duration = Duration::from_secs(2);
+/// A holder is told this often which clients appeal against it.
+pub const VOUCH_EVERY: Duration = Duration::from_secs(4);
 /// How many ranks one appeal may name.
 pub const MAX_APPEALED: usize = 16;
 /// An appeal counts once it has stood this long. After an outage, a client may find a standby a little before the holder.
@@ -75,17 +77,27 @@ pub struct AppealCount {
     pub is_limited: bool,
 }
 
+/// A client that has lately appealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouched {
+    /// No client can appeal under another's id.
+    pub client: u64,
+    pub is_limited: bool,
+}
+
 /// The appeals that one standby or monitor has had.
 #[derive(Default)]
 pub struct Appeals {
     appellants: BTreeMap<Conn, Appellant>,
     counts: Vec<AppealCount>,
     next_count: Instant,
+    next_vouching: Instant,
 }
 
 struct Appellant {
     node: Node,
     credential: String,
+    secret: u64,
     is_limited: bool,
     heard: Instant,
     /// With when each was first named.
@@ -104,6 +116,7 @@ impl Appeals {
             self.appellants.entry(conn).or_insert(Appellant {
                 node,
                 credential: peer.name.clone(),
+                secret: 0,
                 is_limited,
                 heard: now,
                 seats: Vec::new(),
@@ -112,8 +125,9 @@ impl Appeals {
         self.has(conn)
     }
 
-    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat]) {
+    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64) {
         let Some(appellant) = self.appellants.get_mut(&conn) else { return };
+        appellant.secret = secret;
         if now - std::mem::replace(&mut appellant.heard, now) >= FORGET_AFTER {
             appellant.seats.clear();
         }
@@ -161,6 +175,23 @@ impl Appeals {
         over
     }
 
+    /// What to tell each rank's holder, if it is time to. An appeal that is full may have left any rank out.
+    pub fn vouch(&mut self, now: Instant, map: &RankMap, key: &ClusterKey) -> BTreeMap<RankId, Vec<Vouched>> {
+        let mut vouched = BTreeMap::<_, Vec<_>>::new();
+        if self.appellants.is_empty() || now < self.next_vouching {
+            return vouched;
+        }
+        self.next_vouching = now + VOUCH_EVERY;
+        for Appellant { credential, secret, is_limited, seats, .. } in self.appellants.values() {
+            let it = Vouched { client: key.client_id(credential, *secret), is_limited: *is_limited };
+            let is_meant = |rank| seats.len() == MAX_APPEALED || seats.iter().any(|(seat, _)| seat.0 == rank);
+            for rank in map.living().filter(|rank| is_meant(*rank)) {
+                vouched.entry(rank).or_default().push(it);
+            }
+        }
+        vouched
+    }
+
     /// As of the last review.
     pub fn counts(&self) -> &[AppealCount] {
         &self.counts
@@ -181,7 +212,7 @@ mod tests {
         for now in (0..=seconds).map(|second| Instant(0) + Duration::from_secs(second)) {
             for (conn, peer) in (0..).map(Conn::Accepted).zip(peers) {
                 appeals.admit(now, conn, peer);
-                appeals.hear(now, conn, &[(0, epoch); 3]);
+                appeals.hear(now, conn, &[(0, epoch); 3], 0);
             }
             appeals.review(now, &map);
         }

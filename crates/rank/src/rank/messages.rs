@@ -2,8 +2,10 @@
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Identity, Instant, Message,
+    Identity, Instant, Message, Now,
     control::Control,
+    control::Vouched,
+    hash::HashMap,
     machine::Conn,
     session::{Deferred, Hello, ToClient, ToRank},
     time::CACHE_LEASE,
@@ -66,6 +68,24 @@ impl Rank {
             self.takeover.reconnected(no);
             self.background.session_connected(&mut self.cx, no, conn);
             self.expect_answers(no, Heard::Hello);
+        }
+    }
+
+    /// These clients live, and cannot connect. A limited one may be lying to hold up a census, so that counts it as in
+    /// touch, unless this holder `is_out_of_reach` of most nodes.
+    pub fn hear_vouching(&mut self, now: Now, clients: &[Vouched], is_out_of_reach: bool) {
+        if self.has_stopped() {
+            return;
+        }
+        self.cx.now = now;
+        let limited: HashMap<_, _> = clients.iter().map(|it| (it.client, it.is_limited)).collect();
+        let sessions = self.cx.db.ledger().sessions.iter();
+        let vouched = sessions.filter_map(|(&no, record)| Some((no, *limited.get(&record.client)?)));
+        for (no, is_limited) in vouched.collect::<Vec<_>>() {
+            self.sessions.vouch_for(&mut self.cx, no);
+            if is_limited && !is_out_of_reach {
+                self.expect_answers(no, Heard::Other);
+            }
         }
     }
 

@@ -186,7 +186,7 @@ impl Rank {
         self.cx.map = map;
     }
 
-    /// Most of its clients' nodes say that they cannot connect to it, or it hears no monitor that could tell it so.
+    /// It hears no monitor that could tell it which clients live and cannot connect to it.
     pub fn set_may_be_out_of_reach(&mut self, may: bool) {
         self.may_be_out_of_reach = may;
     }
@@ -221,7 +221,9 @@ impl Rank {
 
     /// Whether requests may be worked on. Their answers may still have to wait for the lease.
     fn is_serving(&self) -> bool {
-        self.takeover.phase() >= Phase::ClientReplay && self.cx.outbox.has_room()
+        self.takeover.phase() >= Phase::ClientReplay
+            && self.cx.outbox.has_room()
+            && self.cx.quarantine.is_ready(self.cx.now.instant)
     }
 
     fn has_stopped(&self) -> bool {
@@ -316,12 +318,11 @@ impl Rank {
         let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         let active = self.takeover.phase() == Phase::Active;
         let snapshot_due = self.snapshots.poll(&mut self.cx, &mut self.txns, active);
-        let background_due =
-            if active && self.is_serving() && self.cx.quarantine.is_ready(self.cx.now.instant) {
-                self.background.look(&mut self.cx, &mut self.coherence, &self.sessions, &mut self.txns)
-            } else {
-                Instant::NEVER
-            };
+        let background_due = if active && self.is_serving() {
+            self.background.look(&mut self.cx, &mut self.coherence, &self.sessions, &mut self.txns)
+        } else {
+            Instant::NEVER
+        };
         if active && self.handover == Handover::Wanted {
             self.handover = Handover::Begun;
             // The successor then needs no witness, and expects no replay.

@@ -92,6 +92,14 @@ impl Rank {
         Ok(())
     }
 
+    pub(super) fn refuse(&mut self, task: &QueryTask) {
+        if self.sessions.is_welcomed_on(task.session, task.conn) {
+            let answer = Answer::Error(Errno::Io);
+            self.cx.send_after(0, task.conn, ToClient::Answer { id: task.id, answer });
+            self.sessions.query_answered(task.session);
+        }
+    }
+
     fn run_query(
         &mut self,
         task: &QueryTask,

@@ -28,19 +28,29 @@ impl Rank {
             let (is_limited, spent_before) = (task.tenant.is_limited(), self.cx.budget.spent_in_turn());
             self.cx.budget.count_request(task.goal.request_bytes());
             self.cx.budget.begin_task();
-            match &task.goal {
-                Goal::Background(background) if self.cx.quarantine.begin(background.work.name()) => {
+            match task.goal.suspect() {
+                Some(suspect) if self.cx.quarantine.begin(suspect) => {
                     self.run(task);
                     self.cx.quarantine.end();
                 }
-                Goal::Background(_) => self.background.skip(&mut self.cx, task),
-                _ => self.run(task),
+                Some(suspect) => self.skip(task, self.cx.quarantine.is_set_aside(suspect)),
+                None => self.run(task),
             }
             let spent = self.cx.budget.spent_in_turn();
             self.cx.tasks.charge(spent);
             if is_limited {
                 left_for_limited = left_for_limited.saturating_sub(spent - spent_before);
             }
+        }
+    }
+
+    /// For a task in quarantine. A request that is set aside fails, or its job could never be rid of it.
+    fn skip(&mut self, task: Task, is_set_aside: bool) {
+        match &task.goal {
+            Goal::Background(_) => self.background.skip(&mut self.cx, task),
+            _ if !is_set_aside => self.cx.tasks.park(Wait::Quarantine, task),
+            Goal::Query(query) => self.refuse(query),
+            _ => self.cx.tasks.fail_for_damage(self.cx.now, task),
         }
     }
 

@@ -102,6 +102,12 @@ impl Calls {
         }
     }
 
+    /// Only if it answers its calls.
+    pub fn tell(&self, address: &str, control: Control, out: &mut Out) {
+        let current = self.callees.get(address).and_then(|callee| callee.current);
+        out.extend(current.map(|(conn, _)| Effect::Send { conn, message: control.into() }));
+    }
+
     pub fn is_caller(&self, conn: Conn) -> bool {
         self.callers.contains_key(&conn)
     }

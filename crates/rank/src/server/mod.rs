@@ -18,7 +18,7 @@ use rankfs_proto::{
     Epoch, Instant, Message, Now, RankId, Role,
     control::{
         Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Seat,
-        ServerId, Standing,
+        ServerId, Standing, Vouched,
     },
     machine::{Conn, Effect, Event, Machine},
 };
@@ -207,7 +207,11 @@ impl Server {
 
     fn hear_monitor(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
         let Message::Control(control) = message else { return };
-        let Control::Orders(orders) = *control else { return };
+        let orders = match *control {
+            Control::Orders(orders) => orders,
+            Control::Vouch(clients) => return self.hear_vouching(now, &clients),
+            _ => return,
+        };
         self.monitors.heard(self.now.awake, conn, out);
         self.probes.compare(self.now, &orders.probe);
         self.audience.hear_of_appeals(self.now.awake, orders.missed_by);
@@ -231,8 +235,9 @@ impl Server {
             Control::Here { address } if Calls::owns(conn) => {
                 self.calls.hear_answer(self.now, conn, &address, out)
             }
-            Control::Appeal(seats) if self.appeals.has(conn) || self.backlog.has(conn) => {
-                self.hear_appeal(now.instant, conn, &seats, out)
+            Control::Vouch(clients) if self.calls.is_caller(conn) => self.hear_vouching(now, &clients),
+            Control::Appeal { seats, secret } if self.appeals.has(conn) || self.backlog.has(conn) => {
+                self.hear_appeal(now.instant, conn, &seats, secret, out)
             }
             other => self.pass_to_post(now, conn, other.into(), out),
         }
@@ -246,23 +251,35 @@ impl Server {
         }
     }
 
-    fn hear_appeal(&mut self, now: Instant, conn: Conn, seats: &[Seat], out: &mut Out) {
+    fn hear_appeal(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, out: &mut Out) {
         if let Some(peer) = self.backlog.take_newcomer(conn) {
             let stands = self.orders.as_ref().is_some_and(|orders| !orders.map.revoked.contains(&peer.name));
             if !(stands && self.appeals.admit(now, conn, &peer)) {
                 out.push(Effect::Close { conn });
             }
         }
-        self.appeals.hear(now, conn, seats);
+        self.appeals.hear(now, conn, seats, secret);
+    }
+
+    fn hear_vouching(&mut self, now: Now, clients: &[Vouched]) {
+        let is_out_of_reach = self.audience.is_out_of_reach(self.now.awake);
+        if let Some(rank) = self.post.rank_mut() {
+            rank.hear_vouching(now, clients, is_out_of_reach);
+        }
     }
 
     fn watch_paths(&mut self, out: &mut Out) {
         self.calls.poll(self.now, out);
         self.audience.count(self.now.awake, self.post.rank());
-        if let Some(Orders { map, .. }) = &self.orders {
+        if let Some(Orders { map, key, .. }) = &self.orders {
             out.extend(
                 self.appeals.review(self.now.real, map).into_iter().map(|conn| Effect::Close { conn }),
             );
+            for (rank, clients) in self.appeals.vouch(self.now.real, map, key) {
+                if let Some(holder) = &map.ranks[usize::from(rank)].holder {
+                    self.calls.tell(&holder.address, Control::Vouch(clients), out);
+                }
+            }
         }
     }
 
@@ -335,7 +352,7 @@ impl Machine for Server {
     fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
         match event {
             Event::Accepted { conn, peer } => {
-                if peer.role == Role::Client {
+                if matches!(peer.role, Role::Client | Role::Admin) {
                     self.audience.note_newcomer(self.now.awake, &peer);
                 }
                 self.backlog.enter(now.instant, conn, peer, out)
@@ -379,8 +396,7 @@ impl Machine for Server {
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
-        let may_be_out_of_reach =
-            !self.monitors.any_heard(self.now.awake) || self.audience.is_out_of_reach(self.now.awake);
+        let may_be_out_of_reach = !self.monitors.any_heard(self.now.awake);
         let wake = self.post.poll(now, may_be_out_of_reach, &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);

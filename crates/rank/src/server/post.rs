@@ -359,6 +359,10 @@ impl Post {
         if let State::Holding { rank, .. } = &self.state { Some(rank) } else { None }
     }
 
+    pub fn rank_mut(&mut self) -> Option<&mut Rank> {
+        if let State::Holding { rank, .. } = &mut self.state { Some(rank) } else { None }
+    }
+
     pub fn duty(&self) -> Duty {
         match self.state {
             State::Idle => Duty::Standby { following: None, warm: false },

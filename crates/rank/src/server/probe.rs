@@ -6,12 +6,14 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
+use futures::future::join;
 use rankfs_proto::{
     Instant,
     control::{MAP_OBJECT, MAX_PROBED, Pool, Probed, Reach},
     machine::{Effect, Job},
 };
-use rankfs_store::{Pending, SharedStore, StoreError};
+use rankfs_store::{Guard, Pending, SharedStore, StoreError};
 
 use super::{
     Done, Out, ServerDone,
@@ -29,6 +31,11 @@ const PATIENCE: Patience = Patience {
 const KEEP_FOR: Duration = Duration::from_secs(2);
 /// Of the objects that hold up this server's own work, in each pool.
 const MAX_SUSPECTS: usize = 4;
+
+/// A path may lose only large packets, so a question carries more than a jumbo frame's worth.
+static BALLAST: [u8; 12 << 10] = [0; _];
+/// No object ever has it, so a write that expects it is refused, and changes nothing.
+const IMPOSSIBLE: Guard = Guard { epoch: 1 << 62, position: 1 << 62 };
 
 pub struct Probes {
     metadata: SharedStore,
@@ -77,10 +84,17 @@ impl Probes {
         for (object, probe) in [(None, &mut self.map)].into_iter().chain(others) {
             if probe.start(now) {
                 let asked = match object {
-                    None => is_answered(self.metadata.guard(MAP_OBJECT)),
-                    // The store may answer reads and no writes. A seal with the lowest epoch is a write that changes nothing.
-                    Some(Probed { pool: Pool::Metadata, name }) => is_answered(self.metadata.seal(name, 0)),
-                    Some(Probed { pool: Pool::Data, name }) => is_answered(self.data.guard(name)),
+                    None => Job::light(is_verdict(self.metadata.guard(MAP_OBJECT))),
+                    // The store may answer reads and no writes, or the other way round.
+                    Some(Probed { pool: Pool::Metadata, name }) => {
+                        let read = is_verdict(self.metadata.read(name, 0, BALLAST.len()));
+                        let write =
+                            is_verdict(self.metadata.swap(name, IMPOSSIBLE, Bytes::from_static(&BALLAST)));
+                        Job::light(async { join(read, write).await == (true, true) })
+                    }
+                    Some(Probed { pool: Pool::Data, name }) => {
+                        Job::light(is_verdict(self.data.read(name, 0, BALLAST.len())))
+                    }
                 };
                 let object = object.cloned();
                 out.push(Effect::Run(asked.map(|answered| ServerDone(Done::Probe { object, answered }))));
@@ -124,8 +138,8 @@ impl Probes {
     }
 }
 
-fn is_answered<T: 'static>(asked: Pending<T>) -> Job<bool> {
-    Job::light(asked).map(|result| !matches!(result, Err(StoreError::Unknown(_))))
+async fn is_verdict<T>(asked: Pending<T>) -> bool {
+    !matches!(asked.await, Err(StoreError::Unknown(_)))
 }
 
 /// The questions about one object.

@@ -54,6 +54,8 @@ struct Session {
     identity: Arc<Identity>,
     account: Account,
     heard: Instant,
+    /// Until when it is known to live by its appeals, and not by what this holder has heard.
+    vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
     inherited_silence: Option<Absence>,
     /// Changes that have no result yet, and where to send it.
@@ -92,6 +94,7 @@ impl Session {
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
             account,
             heard: now,
+            vouched_until: Instant(0),
             inherited_silence: None,
             running: HashMap::default(),
             open_queries: 0,

@@ -1,6 +1,7 @@
 //! Telling a dead client from one that this rank has not got round to.
 //!
-//! An eviction can lose early replies, so silence is held against nobody while the rank is paused, behind or cut off.
+//! An eviction can lose early replies, so silence is held against nobody while the rank is paused, behind or cut off,
+//! nor against a client that tells the monitors or the standbys that it cannot connect.
 //! It is journaled as it grows, so that takeovers do not keep a dead client's locks for ever.
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Instant,
     access::Node,
+    control::VOUCH_EVERY,
     mark,
     probe::Breach,
     time::{EVICT_AFTER, RENEW_EVERY},
@@ -35,13 +37,15 @@ const JOURNAL_EVERY: Duration = Duration::from_secs(2);
 const JOURNAL_WHILE_BEHIND: Duration = Duration::from_secs(1);
 
 impl Session {
+    /// For administrators, who should see it grow although the client appeals.
     pub fn silence(&self, now: Instant) -> Duration {
-        self.absence(now).proven
+        self.inherited_silence.unwrap_or_default().proven + (now - self.heard)
     }
 
     /// As a holder that is caught up would journal it.
     fn absence(&self, now: Instant) -> Absence {
-        let (earlier, since) = (self.inherited_silence.unwrap_or_default(), now - self.heard);
+        let (earlier, since) =
+            (self.inherited_silence.unwrap_or_default(), now - self.heard.max(self.vouched_until));
         Absence { proven: earlier.proven + since, total: earlier.total + since }
     }
 
@@ -67,6 +71,11 @@ impl Session {
             || Breach::HastyEviction.planted() && (now - self.heard).as_secs() > 0
     }
 
+    fn excuse(&mut self, time: Duration, now: Instant) {
+        self.heard = (self.heard + time).min(now);
+        self.vouched_until = (self.vouched_until + time).min(now).max(self.vouched_until);
+    }
+
     /// Returns whether it is a straggler, as each is that follows a takeover.
     pub fn hear(&mut self, now: Instant) -> bool {
         let silence = now - std::mem::replace(&mut self.heard, now);
@@ -79,7 +88,7 @@ impl Sessions {
     pub fn excuse_silence(&mut self, cx: &mut Context, pause: Duration) {
         self.last_straggler = cx.now.instant;
         for session in self.sessions.values_mut() {
-            session.heard = (session.heard + pause).min(cx.now.instant);
+            session.excuse(pause, cx.now.instant);
         }
     }
 
@@ -90,8 +99,17 @@ impl Sessions {
             return;
         }
         for session in self.sessions.values_mut() {
-            session.heard = (session.heard + time).min(now);
+            session.excuse(time, now);
         }
+    }
+
+    /// Its client lives, so its silence starts afresh, for this holder and for the next.
+    pub fn vouch_for(&mut self, cx: &mut Context, no: SessionNo) {
+        let Some(session) = self.sessions.get_mut(&no) else { return };
+        mark!("rank: keeps a client that appeals");
+        session.vouched_until = cx.now.instant + VOUCH_EVERY;
+        session.inherited_silence.iter_mut().for_each(|earlier| *earlier = Absence::default());
+        self.end_absence(cx, no);
     }
 
     pub fn nodes_heard_since(&self, time: Instant) -> impl Iterator<Item = Node> {
@@ -100,9 +118,11 @@ impl Sessions {
         heard.map(|session| session.identity.node())
     }
 
-    /// Only those whose connection stands. One that was closed was most likely closed by its process's death.
+    /// Only those that appeal, or whose connection stands. One that was closed was most likely closed by its process's death.
     pub fn silent_clients(&self, cx: &Context) -> Option<String> {
-        let is_silent = |it: &Session| it.conn.is_some() && cx.now.instant - it.heard >= REPORT_AFTER;
+        let now = cx.now.instant;
+        let appeals = |it: &Session| it.vouched_until > it.heard && now - it.vouched_until < REPORT_AFTER;
+        let is_silent = |it: &Session| (it.conn.is_some() || appeals(it)) && now - it.heard >= REPORT_AFTER;
         let mut silent = self.sessions.iter().filter(|(_, session)| is_silent(session));
         let (first, count) = (cx.name_of(*silent.next()?.0), 1 + silent.count());
         Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use rankfs_namespace::rows::{Key, SessionNo};
+use rankfs_namespace::{
+    TaskName,
+    rows::{Key, SessionNo},
+};
 use rankfs_proto::{
     Caller, Identity, Timestamp, TxnId, machine::Conn, ops::Query, session::Request, snapshot::SnapshotId,
 };
 
 use super::{BackgroundTask, Batch, Work};
-use crate::accounts::Charge;
+use crate::{accounts::Charge, quarantine::Suspect};
 
 #[expect(clippy::large_enum_variant, reason = "changes are the common case, and boxing each would cost more")]
 pub enum Goal {
@@ -41,7 +44,7 @@ pub struct ChangeTask {
     pub request: Request,
     /// The time in the early reply that a predecessor gave.
     pub replay: Option<Timestamp>,
-    /// An earlier attempt needed a row that cannot be read, so the next one ends it.
+    /// An earlier attempt needed a row that cannot be read, or it has been set aside, so the next one ends it.
     pub met_damage: bool,
     pub charge: Charge,
 }
@@ -62,6 +65,24 @@ impl Goal {
                 charge.field_bytes()
             }
             _ => 0,
+        }
+    }
+
+    /// None for what is never set aside.
+    pub fn suspect(&self) -> Option<Suspect> {
+        let requests = |session, what, ino| Some(Suspect::Requests(session, TaskName(what, ino)));
+        match self {
+            Goal::Background(task) => Some(task.work.name().into()),
+            // The order to resume is among these.
+            Goal::Query(QueryTask { query: Query::Manage(_), .. }) => None,
+            Goal::Query(task) => match task.query.subject() {
+                None => requests(task.session, "other queries", None),
+                subject => requests(task.session, "queries about", subject),
+            },
+            // It is only to be failed.
+            Goal::Change(ChangeTask { met_damage: true, .. }) => None,
+            Goal::Change(task) => requests(task.session, "changes to", Some(task.request.change.home().ino)),
+            _ => None,
         }
     }
 

@@ -235,7 +235,7 @@ fn a_standby_stops_counting_the_appeals_of_a_credential_that_is_revoked() {
     let conn = rig.accept(Role::Client);
     let appeal = |rig: &mut Rig| {
         for _ in 0..8 {
-            rig.say(conn, Control::Appeal(vec![(0, 1)]));
+            rig.say(conn, Control::Appeal { seats: vec![(0, 1)], secret: 0 });
             rig.run(1000);
         }
         (rig.beacons.last().unwrap().paths.appeals.len(), rig.closed.contains(&conn))
@@ -243,4 +243,16 @@ fn a_standby_stops_counting_the_appeals_of_a_credential_that_is_revoked() {
     assert_eq!(appeal(&mut rig), (1, false));
     rig.order("old", 1, |orders| Arc::make_mut(&mut orders.map).revoked.extend(["client".to_owned()]));
     assert_eq!(appeal(&mut rig), (0, true));
+}
+
+/// A rank at the end of a drain turns newcomers away for up to 16 s, and they appeal.
+#[test]
+fn whoever_may_appeal_counts_as_reaching_a_server_once_it_has_connected() {
+    for role in [Role::Client, Role::Admin] {
+        let mut rig = Rig::new("new", &MemoryStore::new());
+        rig.order("old", 1, |_| {});
+        rig.accept(role);
+        rig.run(2000);
+        assert_eq!(rig.beacons.last().unwrap().paths.audience, 1, "{role:?}");
+    }
 }

@@ -1,4 +1,4 @@
-//! Ends a server that hangs, and tells a server's successors which background task it hung or panicked in: see `rankfs_rank::quarantine`.
+//! Ends a server that hangs, and tells a server's successors which task it hung or crashed in: see `rankfs_rank::quarantine`.
 
 use std::{sync::mpsc, thread, time::Duration};
 
@@ -40,15 +40,25 @@ fn until_stuck(probe: impl Fn() + Send + 'static, look_every: Duration) {
 }
 
 pub fn start(activity: Activity, metadata: SharedStore) {
-    let (watched, die) = (activity.clone(), std::panic::take_hook());
-    std::panic::set_hook(Box::new(move |panic| {
-        // To the watchdog this is a hang, which it has time to report.
-        if watched.running().is_some() {
+    // A crash that a test has planned stands for one from outside, which accuses no task.
+    if std::env::var_os("RANKFS_DIE_AT").is_none() {
+        linger_on_abort(activity.clone());
+    }
+    thread::spawn(move || watch(&activity, &metadata));
+}
+
+/// A panic, an overflow of the stack and a failed allocation all abort. If a task is running, this makes that look like a
+/// hang for long enough that the watchdog reports it.
+#[expect(unsafe_code, reason = "a signal handler")]
+fn linger_on_abort(activity: Activity) {
+    let linger = move || {
+        if activity.is_in_a_task() {
             thread::sleep(2 * LOOKS_BEFORE_REPORT * LOOK_EVERY);
         }
-        die(panic);
-    }));
-    thread::spawn(move || watch(&activity, &metadata));
+    };
+    // SAFETY: the handler neither allocates nor waits for a lock.
+    let registered = unsafe { signal_hook::low_level::register(libc::SIGABRT, linger) };
+    registered.expect("SIGABRT can be handled");
 }
 
 fn watch(activity: &Activity, metadata: &SharedStore) -> ! {

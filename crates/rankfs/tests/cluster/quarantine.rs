@@ -54,3 +54,20 @@ async fn a_task_that_hangs_each_holder_is_set_aside() {
 async fn a_task_that_panics_in_each_holder_is_set_aside() {
     a_bad_survey_is_set_aside("RANKFS_PANIC_AT").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_that_overflows_each_holders_stack_fails_and_the_rank_serves() {
+    // The report of a crash is lost if the store takes over a second, so a slow machine may need a spare.
+    let mut cluster = Harness::start(Plan { standbys: 4, ..small_plan() }).await;
+    for name in cluster.nodes().into_iter().filter(|name| name.starts_with('s')) {
+        cluster.kill(&name).await;
+    }
+    let mark = "rank: refuses a rename that would make a cycle";
+    cluster.launch.environment.push(("RANKFS_OVERFLOW_AT".into(), mark.into()));
+    cluster.heal().await;
+    cluster.run("fs mkdir /a");
+    cluster.run("fs mkdir /a/b");
+    cluster.refuses("fs mv /a /a/b/c", "Input/output error");
+    cluster.run("fs mkdir /served");
+    assert!(cluster.run("status --json").contains("changes to inode 1, because two holders"));
+}

@@ -130,7 +130,9 @@ impl Upheavals {
                 self.inflict(cluster, Fault::Isolate { node, from: vec![STORE], ways }, lasts)
             }
             (Kind::CutOffFromServers, _) => {
-                self.inflict(cluster, Fault::Isolate { node, from: cluster.servers.clone(), ways }, lasts)
+                // A client that reached a monitor would never be evicted.
+                let from = [cluster.servers.clone(), cluster.monitors.clone()].concat();
+                self.inflict(cluster, Fault::Isolate { node, from, ways }, lasts)
             }
             (Kind::StallBlocks, _) => {
                 self.inflict(cluster, Fault::StoreStall(Objects::Named("block.")), lasts)

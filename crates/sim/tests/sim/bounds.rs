@@ -12,7 +12,7 @@ use rankfs_proto::{
 };
 use rankfs_rank::{
     Limits,
-    quarantine::{self, Running},
+    quarantine::{self, Running, Suspect},
     server::Server,
 };
 use rankfs_sim::{
@@ -223,7 +223,7 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
         ["a", "b", "c"].map(|name| scene.by(A).make(Handle::ROOT, name, Kind::Directory));
     for (dir, epoch) in [(twice, 1), (once, 1), (twice, 2)] {
         let running =
-            Running { rank: 0, epoch, task: TaskName("the migration of", Some(dir.ino)), serial: 0 };
+            Running { rank: 0, epoch, task: TaskName("the migration of", Some(dir.ino)).into(), serial: 0 };
         quarantine::report(std::sync::Arc::new(scene.metadata.clone()), running).now_or_never().unwrap();
     }
     scene.fail_over(0);
@@ -244,4 +244,31 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
     scene.run_for(seconds(1));
     assert_eq!(status(&scene, 0).set_aside, [""; 0]);
     scene.end();
+}
+
+#[test]
+fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
+    let mut scene = Scene::new(1, 1);
+    let [twice, once] = ["twice", "once"].map(|name| scene.by(A).make(Handle::ROOT, name, Kind::Directory));
+    scene.exists(B, Handle::ROOT, "any");
+    let Ok(Value::Raw(Answer::Report(Report::Clients(clients)))) =
+        scene.by(A).read(Read::Raw { rank: 0, query: Query::Manage(Manage::Clients { after: 0 }) })
+    else {
+        panic!("the rank lists its clients")
+    };
+    let session = clients.iter().find(|it| Some(it.client) == scene.client_id(scene.clients[B]));
+    let session = session.unwrap().session;
+    for (dir, epoch) in [(twice, 1), (once, 1), (twice, 2)] {
+        for what in ["changes to", "queries about"] {
+            let task = Suspect::Requests(session, TaskName(what, Some(dir.ino)));
+            let store = std::sync::Arc::new(scene.metadata.clone());
+            quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
+        }
+    }
+    scene.fail_over(0);
+    assert_eq!(scene.by(B).change(create(twice, "b")), Outcome::Error(Errno::Io));
+    assert_eq!(scene.by(B).read(Read::GetAttr { node: twice }).err(), Some(Errno::Io.into()));
+    for (client, dir) in [(B, once), (A, twice)] {
+        assert!(matches!(scene.by(client).change(create(dir, "f")), Outcome::Node(_)));
+    }
 }

@@ -106,13 +106,15 @@ fn a_holder_whose_reads_work_and_whose_writes_hang_is_replaced_unless_all_fare_a
 }
 
 #[test]
-#[should_panic(expected = "G15 is open")]
 fn a_holder_whose_path_to_the_store_loses_only_large_packets_is_replaced() {
     let mut scene = Scene::new(1, 1);
     scene.run_for(seconds(5));
     let (dir, holder) = (scene.dirs[0], scene.server(0));
     scene.inflict(Fault::StoreStall(Objects::BytesFrom(holder)));
     let made = scene.begin(A, create(dir, "f"));
+    scene.run_for(seconds(15));
+    assert!(scene.is_answered(made));
     scene.run_for(seconds(60));
-    assert!(scene.is_answered(made), "G15 is open");
+    assert_eq!(scene.epoch(0), 2);
+    scene.end();
 }

@@ -159,7 +159,8 @@ fn a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended
             |size| Change::SetAttr { node: file, set: SetAttr { size: Some(size), ..SetAttr::default() } };
         assert!(matches!(scene.by(A).change(resize(1)), Outcome::Node(attr) if attr.handle.rank == 0));
 
-        let (node, from) = (scene.clients[A], vec![scene.server(1)]);
+        // A monitor would tell rank 1 that the client lives.
+        let (node, from) = (scene.clients[A], [&[scene.server(1)], &scene.monitors[..]].concat());
         scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
         scene.run_for(seconds(60));
         let last = 3 * (ranges - 1);

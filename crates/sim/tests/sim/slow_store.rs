@@ -6,10 +6,11 @@ use rankfs_proto::{
     Kind,
     control::{Action, Phase},
     ops::Outcome,
+    time::SLOWEST_STORE,
 };
 use rankfs_sim::{
     check::history::CallId,
-    cluster::{Cluster, Fault},
+    cluster::{Cluster, Fault, Shape},
     dice::{millis, seconds},
 };
 
@@ -123,4 +124,21 @@ fn an_administrator_is_answered_and_a_rank_is_handed_over() {
         let moved = |cluster: &Cluster| cluster.epoch(1) == 2 && cluster.is_active();
         scene.expect("the rank has moved", latency * 18 + seconds(1), moved);
     });
+}
+
+#[test]
+fn a_change_outlives_its_holder_within_a_minute_on_the_slowest_store() {
+    for (witnesses, moment) in [0, 1].into_iter().flat_map(|it| (0..8).map(move |moment| (it, moment))) {
+        let mut scene =
+            Scene::with(Shape { witnesses, tuning: Default::default(), ..Shape::new(1, 1) }, moment);
+        let dir = scene.dirs[0];
+        scene.by(B).change(create(dir, "before"));
+        scene.inflict(Fault::StoreSlow(SLOWEST_STORE));
+        scene.run_for(seconds(30) + millis(700 * moment));
+        scene.kill(0);
+        let made = scene.begin(B, create(dir, "f"));
+        scene.expect("the change is answered", seconds(60), |cluster| {
+            cluster.history.records[made].is_finished()
+        });
+    }
 }

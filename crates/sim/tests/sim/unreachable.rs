@@ -115,7 +115,7 @@ fn a_client_with_a_broken_link_deposes_nobody_however_many_it_poses_as() {
         scene.inflict(Fault::Isolate { node, from: vec![holder], ways: Ways::Both });
     }
     scene.run_for(seconds(100));
-    assert_eq!((scene.epoch(0), evictions(&scene)), (1, 10));
+    assert_eq!((scene.epoch(0), evictions(&scene)), (1, 0));
     scene.end();
 }
 
@@ -250,13 +250,99 @@ fn limited_credentials_cannot_keep_a_rank_moving() {
 }
 
 #[test]
-#[should_panic(expected = "G22 is open")]
 fn limited_credentials_cannot_keep_a_dead_clients_session_alive() {
     let mut scene = settled(1, 0);
     let (node, from) = (scene.server(0), add_hecklers(&mut scene));
     scene.inflict(Fault::Shut { node, from, barrier: Barrier::Refuses });
     let dead = scene.clients[A];
     scene.inflict(Fault::Death(dead));
-    scene.run_for(seconds(700));
-    assert!(evictions(&scene) > 0, "G22 is open");
+    scene.run_for(seconds(60));
+    assert_eq!(evictions(&scene), 1);
+}
+
+#[test]
+fn a_minority_that_cannot_reach_the_holder_keeps_its_sessions() {
+    for paths_time_out in [true, false] {
+        let stage = || {
+            let mut scene = settled(1, 1);
+            scene.world.weather.paths_time_out = paths_time_out;
+            let (holder, from) = (scene.server(0), nodes(&scene, &[A]));
+            (scene, holder, from)
+        };
+        in_every_way(stage, |scene| {
+            scene.run_for(seconds(100));
+            assert_eq!((scene.epoch(0), evictions(scene)), (1, 0));
+        });
+    }
+}
+
+#[test]
+fn a_client_that_reaches_only_a_standby_is_kept_through_takeovers_and_until_it_dies() {
+    let mut scene = settled(1, 2);
+    let (node, spared) = (scene.clients[A], scene.add_server());
+    scene.run_for(seconds(15));
+    let from = scene.others(node, false).into_iter().filter(|it| *it != spared).collect();
+    let cut = scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    for _ in 0..2 {
+        scene.run_for(seconds(350));
+        assert_eq!(evictions(&scene), 0);
+        scene.fail_over(0);
+        assert_ne!(scene.server(0), spared);
+    }
+    scene.inflict(Fault::Death(node));
+    scene.lift(cut);
+    scene.run_for(seconds(60));
+    assert_eq!(evictions(&scene), 1);
+    scene.end();
+}
+
+/// Five of the eight nodes have a limited credential. So many of them are shut out, and a deleted file waits for them.
+fn a_census_that_waits_for(appealing: usize) -> Scene {
+    let mut scene = settled(1, 0);
+    let (dir, node, from) = (scene.dirs[0], scene.server(0), add_hecklers(&mut scene));
+    scene.inflict(Fault::Shut { node, from: from[..appealing].into(), barrier: Barrier::Refuses });
+    scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
+    scene.by(A).change(unlink(dir, "f"));
+    scene
+}
+
+#[test]
+#[should_panic(expected = "G1 is open")]
+fn a_limited_client_that_cannot_reach_the_holder_is_never_evicted() {
+    let mut scene = a_census_that_waits_for(1);
+    scene.run_for(seconds(650));
+    assert_eq!(evictions(&scene), 0, "G1 is open");
+}
+
+#[test]
+fn appeals_let_a_limited_credential_hold_up_a_census_for_ten_minutes_unless_most_nodes_appeal() {
+    for (appealing, evicted) in [(1, 1), (5, 0)] {
+        let mut scene = a_census_that_waits_for(appealing);
+        scene.run_for(seconds(590));
+        assert_eq!(evictions(&scene), 0);
+        scene.run_for(seconds(60));
+        assert_eq!(evictions(&scene), evicted);
+    }
+}
+
+/// No client reaches rank 0's holder, and the only standby does not reach rank 1's.
+fn moves_while_no_server_suits_all(for_seconds: u64) -> u64 {
+    let mut scene = settled(2, 1);
+    let (first, peer, standby) = (scene.server(0), scene.server(1), standbys(&scene)[0]);
+    let from = scene.clients.clone();
+    scene.inflict(Fault::Shut { node: first, from, barrier: Barrier::Drops });
+    scene.inflict(Fault::Partition(vec![standby], vec![peer], Ways::Both));
+    scene.run_for(seconds(for_seconds));
+    scene.epoch(0) + scene.epoch(1) - 2
+}
+
+#[test]
+fn a_server_that_clients_have_turned_out_twice_is_not_tried_again_ten_minutes_later() {
+    assert_eq!(moves_while_no_server_suits_all(1400), 3);
+}
+
+#[test]
+#[should_panic(expected = "G24 is open")]
+fn a_rank_never_goes_back_to_a_server_that_its_clients_still_cannot_reach() {
+    assert_eq!(moves_while_no_server_suits_all(700), 1, "G24 is open");
 }

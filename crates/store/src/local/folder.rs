@@ -84,6 +84,11 @@ impl Folder {
         fs::create_dir_all(&self.drafts)
     }
 
+    /// Servers probe the store with a swap that is to be refused, and must not take that for a sign that they can write.
+    pub fn ensure_writable(&self) -> io::Result<()> {
+        Ok(rustix::fs::access(&self.drafts, rustix::fs::Access::WRITE_OK)?)
+    }
+
     fn remove_abandoned_drafts(&self) -> io::Result<()> {
         for entry in fs::read_dir(&self.drafts)? {
             let path = entry?.path();

@@ -155,6 +155,7 @@ impl Store for LocalStore {
 
     fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
         self.run(name, move |shared, name| {
+            shared.folder.ensure_writable()?;
             shared.ensure_room(data.len())?;
             shared.folder.object(name)?.swap(expected, &data)
         })

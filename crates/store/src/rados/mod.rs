@@ -96,7 +96,8 @@ impl RadosStore {
             };
             let same_epoch = Step::MustEqual(EPOCH, expected.epoch);
             let written = write(&[same_epoch.clone(), Step::MustEqual(POSITION, expected.position)]).await;
-            if written != Err(StoreError::Refused) {
+            // A server's probe names a position beyond any object's length, and must take only one trip.
+            if written != Err(StoreError::Refused) || expected.position > u32::MAX.into() {
                 return written;
             }
             // It may have been put there by hand, and lack the attributes. Only one writer can find it so.

@@ -335,7 +335,8 @@ impl Storm {
                 let mut all = cluster.others(server, false);
                 all.retain(|node| !cluster.monitors.contains(node));
                 let (peers, clients) = all.iter().partition(|node| cluster.servers.contains(node));
-                let from = self.dice.one_of(&[all, peers, clients]);
+                let some_clients = self.some_of(cluster.clients.clone());
+                let from = self.dice.one_of(&[all, peers, clients, some_clients]);
                 lasts = self.dice.one_of(&[lasts, PAST_EVICTION]);
                 match self.dice.one_of(&[None, Some(Barrier::Drops), Some(Barrier::Refuses)]) {
                     Some(barrier) => Fault::Shut { node: server, from, barrier },

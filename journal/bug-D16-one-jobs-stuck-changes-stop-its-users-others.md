@@ -1,0 +1,15 @@
+# D16. One job's stuck changes stop its user's other jobs
+
+State: partly mended
+
+**How it showed.** [Journal 130](130-why-bystanders-waited.md) admitted it. With 768 of a user's changes waiting at one rank for another that was down, that user's further changes there were not sent.
+
+**Cause.** A session's places for open requests were shared among users, and no further.
+
+**Mend.** A user's places are shared among its jobs by the same rule, for queries too. A job alone gets 709, and leaves 59.
+
+What is left: four such jobs still use up their user's places, and so does one program that uses the library, whose calls name no job. A rank keeps each open request, so some bound must remain.
+
+**Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` in `client`. `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
+
+**Cost.** While a job is at its limit, each attempt to send looks through its user's waiting requests. Not measured.

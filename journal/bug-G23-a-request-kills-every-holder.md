@@ -1,0 +1,16 @@
+# G23. A request that crashes its holder uses up every standby
+
+State: partly mended
+
+**How it showed.** [Journal 85](85-a-successor-must-not-die-the-same-way.md) admitted it. With an overflow of the stack planted in one rename, its client sent that to each successor in turn.
+
+**Cause.** Only background tasks could be set aside, and only if they hung or panicked. An overflow or a failed allocation aborted the process before it could name its task.
+
+**Mend.** A holder also shows which request it is in: its session, whether it is a query or a change, and its inode. Once two holders have reported that, such requests fail with EIO until `rankfs rank resume`, and a replay costs its client the session. Other clients are served, even for that inode.
+The wait for the watchdog has moved from the panic's hook to a handler of SIGABRT, so it covers all three kinds of crash.
+
+What is left: a holder that is killed within the task's first second, as for lack of memory, says nothing. Nor is the decoding of a message or a peer's transaction ever set aside. Journal 85 has the ways that would catch those, and their price. Restart servers automatically, and evict the client.
+
+**Test.** `quarantine::a_request_that_overflows_each_holders_stack_fails_and_the_rank_serves` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
+
+**Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.
