@@ -25,9 +25,14 @@ pub fn dismantle(view: &mut View, ino: Ino) -> Step<()> {
     };
     if dir.directory()?.removed {
         return Ok(());
-    } else if dir.rank != here {
-        return view.put(dir.rank, key, &Dismantle { rank: dir.rank, ..order });
-    } else if view.exact_counts(&dir)?.entries == 0 {
+    }
+    // Siblings all change their parent's count. At its rank they wait for each other, and from any other they would keep
+    // losing to each other.
+    let is_empty = view.exact_counts(&dir)?.entries == 0;
+    let worker = if is_empty { view.node(dir.parent())?.rank } else { dir.rank };
+    if worker != here {
+        return view.put(worker, key, &Dismantle { rank: dir.rank, ..order });
+    } else if is_empty {
         return remove(view, dir);
     }
 

@@ -2,9 +2,9 @@
 
 use std::{sync::mpsc, thread, time::Duration};
 
-use futures::FutureExt;
-use rankfs_admin::runtime::{block_on, exit};
-use rankfs_rank::quarantine::{self, Activity};
+use futures::executor::block_on;
+use rankfs_admin::runtime::exit;
+use rankfs_rank::quarantine::{self, Activity, Running};
 use rankfs_store::SharedStore;
 
 /// The watchdog counts its own looks, not the time, so a pause of the whole process is held against no task.
@@ -44,7 +44,12 @@ pub fn start(activity: Activity, metadata: SharedStore) {
     if std::env::var_os("RANKFS_DIE_AT").is_none() {
         linger_on_abort(activity.clone());
     }
-    thread::spawn(move || watch(&activity, &metadata));
+    // No thread can start while an overflow of the stack is being handled.
+    let (reporter, reports) = mpsc::channel();
+    thread::spawn(move || {
+        reports.into_iter().for_each(|it| block_on(quarantine::report(metadata.clone(), it)))
+    });
+    thread::spawn(move || watch(&activity, &reporter));
 }
 
 /// A panic, an overflow of the stack and a failed allocation all abort. If a task is running, this makes that look like a
@@ -61,7 +66,7 @@ fn linger_on_abort(activity: Activity) {
     registered.expect("SIGABRT can be handled");
 }
 
-fn watch(activity: &Activity, metadata: &SharedStore) -> ! {
+fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
     let (mut last, mut looks) = (None, 0);
     loop {
         thread::sleep(LOOK_EVERY);
@@ -70,8 +75,7 @@ fn watch(activity: &Activity, metadata: &SharedStore) -> ! {
         match running {
             Some(running) if looks == LOOKS_BEFORE_REPORT => {
                 tracing::error!(rank = running.rank, "this holder is stuck in {}", running.task);
-                let report = quarantine::report(metadata.clone(), running);
-                thread::spawn(|| block_on(report.map(Ok)));
+                _ = reporter.send(running);
             }
             Some(running) if looks == LOOKS_BEFORE_EXIT => {
                 tracing::error!(rank = running.rank, "exiting, since {} does not end", running.task);

@@ -69,5 +69,5 @@ async fn a_request_that_overflows_each_holders_stack_fails_and_the_rank_serves()
     cluster.run("fs mkdir /a/b");
     cluster.refuses("fs mv /a /a/b/c", "Input/output error");
     cluster.run("fs mkdir /served");
-    assert!(cluster.run("status --json").contains("changes to inode 1, because two holders"));
+    assert!(cluster.run("status --json").contains("changes to inode 0x1, because two holders"));
 }

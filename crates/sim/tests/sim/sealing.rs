@@ -7,7 +7,7 @@ use rankfs_client::{
 };
 use rankfs_proto::{
     Attr, Caller, Errno, Handle, Identity, Ino, Kind, Name, Role,
-    control::Action,
+    control::{Action, RankCounters},
     lock::{FileLock, LockFamily, LockMode},
     ops::{Answer, Change, Outcome, Query, SetAttr, Write, WriteKind, XattrMode},
     seal::{MAX_WRITERS, Seal, SealId, SealStep},
@@ -662,4 +662,27 @@ fn a_writer_is_found_although_it_changes_ranks_between_their_censuses() {
         }
     });
     assert_eq!(sealed, Err(SealError::OpenForWriting("./file".into())));
+}
+
+#[test]
+fn a_spread_tree_is_taken_apart_by_a_few_transactions_for_each_directory() {
+    const DIRECTORIES: u64 = 400;
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(4, 0) }, 0);
+    let total = |scene: &Scene, count: fn(RankCounters) -> u64| {
+        scene.status().ranks.into_iter().map(|rank| count(rank.status.unwrap().counters)).sum::<u64>()
+    };
+    let top = scene.by(A).make(Handle::ROOT, "top", Kind::Directory);
+    scene.by(A).change(Change::Spread { dir: top, on: true });
+    for n in 0..DIRECTORIES {
+        let dir = scene.by(A).make(top, &n.to_string(), Kind::Directory);
+        scene.by(A).make(dir, "f", Kind::File);
+    }
+    seal(&mut scene, A, Caller::root(), top).unwrap();
+    scene.run_for(seconds(5));
+    let before = total(&scene, |it| it.transactions_total);
+    scene.by(A).change(remove(Handle::ROOT, "top"));
+    scene.run_for(seconds(40));
+    assert_eq!(total(&scene, |it| it.inodes), 5);
+    let spent = total(&scene, |it| it.transactions_total) - before;
+    assert!(spent <= 4 * DIRECTORIES, "{spent}");
 }
