@@ -518,7 +518,6 @@ def waiting_umount_cannot_be_killed(cluster, a, b):
 
 
 @case("B40")
-@expected_to_fail
 @on(small_data_pool)
 def accepted_write_vanishes_before_any_error(cluster, a, b):
     """A job writes more than the data pool has room for. Until one of its calls has failed, its own mount must show all that it wrote."""

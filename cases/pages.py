@@ -215,7 +215,6 @@ def unseen_truncations_are_refused(cluster, a, b):
 
 
 @case("B2")
-@expected_to_fail
 def dense_stores_at_one_moment_undo_each_other(cluster, a, b):
     """Two nodes store to every other byte of a page, and write it back at the same moment. In 50 rounds no byte should be undone."""
     (a / "f").write_bytes(bytes(4096))
@@ -228,6 +227,28 @@ def dense_stores_at_one_moment_undo_each_other(cluster, a, b):
         if undone := 4096 - (b / "f").read_bytes().count(value):
             return False, f"{undone} bytes were undone in round {value}"
     return True, "no byte was undone"
+
+
+@case("B2")
+def dense_stores_undo_a_write_between_them(cluster, a, b):
+    """One node stores to every other byte of two pages, across the end of a chunk, and syncs, again and again. Another writes and syncs bytes between those."""
+    (a / "f").write_bytes(bytes(8 * MIB))
+    first, stop = 4 * MIB - 4096, multiprocessing.Event()
+
+    def store():
+        with mmap.mmap(create(a / "f"), 8192, offset=first) as mapping:
+            while not stop.is_set():
+                mapping[::2] = bytes([mapping[0] % 250 + 1]) * 4096
+                mapping.flush()
+            mapping[::2] = b"\xff" * 4096
+
+    storer, file = start(store), create(b / "f")
+    for at in range(1, 8192, 40):
+        os.pwrite(file, b"w", first + at), os.fsync(file)
+    stop.set(), storer.join()
+    found = (b / "f").read_bytes()[first:first + 8192]
+    written, stored = found[1::40].count(b"w"), found[::2].count(255)
+    return (written, stored) == (205, 4096), f"{written} of 205 written bytes and {stored} of 4096 stored ones are there"
 
 
 @case("B24")

@@ -1,12 +1,16 @@
 # B40. On a full store, a write vanishes from its own mount before its writer is told
 
-State: open
+State: mended
 
 **How it showed.** In seed 154012 of [journal 154](154-an-outside-check-after-the-first-mends.md), on a full Ceph, a `write` of 55,501 bytes succeeded. The mount logged their loss 60 ms later. Three reads and a `stat` on that mount then showed the file without them,
 and the writer's next steps succeeded, among them a `close` of another descriptor of the file. Its first error was ENOSPC from an `fsync`, 0.9 s after the write. Nothing that had been synced was lost.
 
-**Cause.** A write is accepted before the store has room for it, and is dropped when the store refuses it. Readers get no error for that. It was not traced further, and whether the mends brought it is not known.
+**Cause.** A write is accepted before the store has room for it. When the store refused it, the client dropped it, and showed the file as it had been before.
 
-**Mend.** None yet. On a store that may be full, trust only what an `fsync` has confirmed.
+**Mend.** Until the writer's descriptor has had its error, or is closed, the file keeps the size and times that the refused writes gave it, and a read of their place fails with EIO
+(`client/src/contents/refused.rs`). A truncation cuts that place back. `stat` and `rm` go on working, so room can still be made.
 
-**Test.** The case `accepted_write_vanishes_before_any_error`, which is expected to fail.
+**Test.** The simulator's script `a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told`, and the case `accepted_write_vanishes_before_any_error`.
+The simulator's judge let no read fail. It now lets one fail only on a client that a full store has refused, while a write to that file there is neither flushed nor known to have failed.
+
+**Cost.** On that mount, reads of the range from the first refused byte to the last fail for as long as the writer makes no call, though older bytes there may be sound.

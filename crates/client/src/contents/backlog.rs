@@ -50,11 +50,19 @@ pub struct Piece {
     pub writer: Writer,
     /// The memory that it is charged for.
     pub cost: usize,
-    /// Its writer has gone, and this is the last that was known of the file by then.
+    /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
+    /// is a rewrite's, and is withdrawn if it is overtaken.
     late: Option<Seen>,
 }
 
 impl Piece {
+    /// From its first byte to its last, in a file of this size.
+    pub fn covers(&self, size: u64) -> Range<u64> {
+        let start = if self.chunk == LAST_CHUNK { size } else { 0 };
+        let (first, last) = (self.extents.first(), self.extents.last());
+        start + first.map_or(0, |first| first.offset)..start + last.map_or(0, Extent::end)
+    }
+
     /// The session that its blocks belong to.
     fn session(&self) -> Option<SessionId> {
         match self.stage {
@@ -303,13 +311,21 @@ impl Backlog {
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
+    /// The pieces after this one must not go over anything that `seen` does not include.
+    pub fn make_conditional(&mut self, after: u64, seen: Seen) {
+        let newer = self.pieces.iter_mut().filter(|piece| piece.serial > after);
+        newer.for_each(|piece| piece.late = Some(Seen { late: false, ..seen }));
+    }
+
     /// Where the commit's placed bytes are replaced by late pieces after it, and the versions that those saw.
     pub fn superseded(&self, commit: &Commit) -> Box<[(Range<u64>, u64)]> {
         let later = self
             .pieces
             .range(commit.pieces..)
             .filter(|piece| !commit.appends() && commit.loads.contains_key(&piece.chunk));
-        let late = later.filter_map(|piece| Some((Parts::runs(&piece.extents), piece.late?.version)));
+        let late = later.filter_map(|piece| {
+            Some((Parts::runs(&piece.extents), piece.late.filter(|seen| seen.late)?.version))
+        });
         let ranges = late.flat_map(|(runs, version)| runs.into_iter().map(move |run| (run.range(), version)));
         ranges.take(MAX_SUPERSEDED).collect()
     }

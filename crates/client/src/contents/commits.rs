@@ -110,6 +110,12 @@ impl Contents {
 
                 return file.backlog.cancel_commit();
             }
+            Err(Errno::Again) if commit.late.is_some_and(|seen| !seen.late) => {
+                let pieces = file.backlog.end_commit();
+                file.last_withdrawn = pieces.last().map_or(0, |piece| piece.serial);
+                self.discard(ino, pieces);
+                return self.wake_waiters(ino);
+            }
             Err(Errno::Again) => {
                 mark!("contents: a commit was overtaken");
 
@@ -212,14 +218,10 @@ impl Contents {
         if pieces.is_empty() {
             return;
         }
-        let (share, mut writers) = (self.files[&ino].share, Writers::new());
-        for piece in pieces {
-            self.buffers.give_back(share, piece.cost);
-            if let Some(reserved) = piece.reserved {
-                self.reservations.release(&mut self.outbox, reserved);
-            }
-            writers.insert(piece.writer.opening);
+        if errno == Errno::NoSpace {
+            self.woken(ino).note_refused(&pieces);
         }
+        let writers = self.discard(ino, pieces);
         // The kernel would take ESTALE as a reason to look the name up again.
         let errno = match errno {
             Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
@@ -229,6 +231,18 @@ impl Contents {
         self.unrecorded.extend(callers.map(|caller| (ino, caller, errno)));
         self.report_loss(ino, &writers, errno);
         self.wake_waiters(ino);
+    }
+
+    fn discard(&mut self, ino: Ino, pieces: Vec<Piece>) -> Writers {
+        let (share, mut writers) = (self.files[&ino].share, Writers::new());
+        for piece in pieces {
+            self.buffers.give_back(share, piece.cost);
+            if let Some(reserved) = piece.reserved {
+                self.reservations.release(&mut self.outbox, reserved);
+            }
+            writers.insert(piece.writer.opening);
+        }
+        writers
     }
 
     fn report_loss(&mut self, ino: Ino, writers: &Writers, errno: Errno) {

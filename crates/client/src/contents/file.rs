@@ -9,8 +9,9 @@ use rankfs_proto::{
 
 use super::{
     OpId, OpeningId, SizeFor,
-    backlog::{Backlog, Commit},
+    backlog::{Backlog, Commit, Piece},
     compaction::Compactor,
+    refused::Refused,
     shares::Share,
 };
 
@@ -22,6 +23,7 @@ pub struct File {
     pub handle: Handle,
     pub openings: BTreeSet<OpeningId>,
     pub backlog: Backlog,
+    pub refused: Refused,
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
@@ -42,6 +44,8 @@ pub struct File {
     pub compactor: Compactor,
     /// The commit that is with the rank follows one that has been lost, and must not be sent again.
     pub is_commit_doomed: bool,
+    /// The serial of the last piece of a rewrite that was overtaken.
+    pub last_withdrawn: u64,
     /// The operations that wait for one of the above.
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
@@ -78,6 +82,7 @@ impl File {
             handle,
             openings: BTreeSet::new(),
             backlog,
+            refused: Refused::default(),
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
             users: BTreeSet::new(),
@@ -90,6 +95,7 @@ impl File {
             most_pieces: usize::MAX,
             compactor: Compactor::default(),
             is_commit_doomed: false,
+            last_withdrawn: 0,
             waiting: BTreeSet::new(),
             seen: Seen::default(),
             changed: None,
@@ -147,12 +153,27 @@ impl File {
             let before = if commit.appends() { seen.size } else { attr.core.size };
             attr.core.size = attr.core.size.max(self.backlog.size_after_commit(before));
         }
-        attr.core.size = self.backlog.size_after_unsent(attr.core.size);
+        attr.core.size = self.backlog.size_after_unsent(attr.core.size).max(self.refused.end().unwrap_or(0));
+        let is_written = !self.backlog.is_empty() || self.refused.end().is_some();
         // `attr` may have the commit that is on its way.
-        if !self.backlog.is_empty() && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
+        if is_written && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
             attr.counts.note_write(self.written);
         }
         attr
+    }
+
+    /// For pieces that have left the backlog, since a full store refused the first of them.
+    pub fn note_refused(&mut self, pieces: &[Piece]) {
+        let size = self.backlog.size_after_unsent(self.backlog.size_after_commit(self.seen.size));
+        let mut size = size.max(self.refused.end().unwrap_or(0));
+        for piece in pieces {
+            let bytes = piece.covers(size);
+            size = size.max(bytes.end);
+            if self.openings.contains(&piece.writer.opening) {
+                // A hole before the bytes is not there without them.
+                self.refused.add(piece.writer.opening, bytes.start.min(self.seen.size)..bytes.end);
+            }
+        }
     }
 
     /// The time for the commit that has just been begun. Only the last one gets the time that `fstat` has shown. The rank

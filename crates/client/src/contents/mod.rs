@@ -9,6 +9,7 @@
 //! | `ops`, `reads` | what callers ask for, each run again from its start whenever something that it waits for happens |
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
+//! | `refused` | what a file shows of writes that a full store refused, until their writer is told |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `neighbours` | reading ahead from one file of a directory to the next |
@@ -29,6 +30,7 @@ mod ops;
 mod outbox;
 mod parts;
 mod reads;
+mod refused;
 mod reservations;
 mod settings;
 mod shares;
@@ -185,6 +187,7 @@ impl Contents {
         let ino = opening.file.ino;
         let file = self.woken(ino);
         file.openings.remove(&id);
+        file.refused.note_closed(id);
         if file.backlog.has_writes_of(id) {
             self.make_late(ino, Writer { opening: id, process: None });
         }

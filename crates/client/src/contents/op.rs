@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, ops::SetAttr};
+use rankfs_proto::{
+    Attr, Caller, Errno, Handle, Ino,
+    ops::{Seen, SetAttr},
+};
 
 use super::{Parts, Transfer};
 use crate::{Ticket, machine::Call};
@@ -21,6 +24,9 @@ pub enum Op {
     /// Without an offset it appends. It is acknowledged once the bytes are buffered, all of them or none.
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
+    /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
+    /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
+    Rewrite { opening: OpeningId, seen: Seen, offset: u64, data: Bytes },
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.
     Read { opening: OpeningId, offset: u64, length: usize },

@@ -9,7 +9,7 @@ use rankfs_proto::{
     attr::{SET_GID, SET_UID},
     content::{CHUNK_BYTES, MAX_FILE_BYTES},
     mark,
-    ops::{Change, SetAttr, SetTime, Write, WriteKind},
+    ops::{Change, Seen, SetAttr, SetTime, Write, WriteKind},
     probe::Breach,
 };
 
@@ -68,6 +68,8 @@ enum Progress {
     /// A write has had its turn for room in the buffers.
     Admitted,
     Buffered,
+    /// A rewrite is in the pieces after this one.
+    Offered(u64),
     /// A change has been refused for lack of room in a chunk.
     Compacting,
     /// A change has been sent.
@@ -86,6 +88,7 @@ impl Running {
     ) -> Option<Running> {
         let target = match &op {
             Op::Write { opening, .. }
+            | Op::Rewrite { opening, .. }
             | Op::Read { opening, .. }
             | Op::Flush { opening }
             | Op::FlushBy { opening, .. }
@@ -139,7 +142,7 @@ impl Running {
 
     /// Whether it changes the file, and has not been acknowledged.
     pub fn is_change(&self) -> bool {
-        matches!(self.op, Op::SetAttr { .. } | Op::Allocate { .. } | Op::Write { .. })
+        matches!(self.op, Op::SetAttr { .. } | Op::Allocate { .. } | Op::Write { .. } | Op::Rewrite { .. })
     }
 
     /// For just before the change is buffered or sent.
@@ -180,6 +183,9 @@ impl Contents {
             Op::Write { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
+            Op::Rewrite { opening, seen, offset, data } => {
+                self.rewrite(client, run, opening, seen, offset, &data).map(nothing)
+            }
             Op::Read { opening, offset, length } => {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
             }
@@ -216,6 +222,9 @@ impl Contents {
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.on_changed(self.now.instant, attr);
+        if let Op::SetAttr { set: SetAttr { size: Some(size), .. }, .. } = running.op {
+            file.refused.truncate(size);
+        }
         // It is not known through which opening a file is truncated.
         let writers = match running.op {
             Op::Allocate { opening, .. } | Op::Write { opening, .. } => [opening].into(),
@@ -235,24 +244,10 @@ impl Contents {
     ) -> Step<()> {
         let ino = run.file().ino;
         if run.progress != Progress::Buffered {
-            self.check_opening(client, opening)?;
-            client.check_write(caller, ino).map_err(Errno::from)?;
-            run.check_locks(client)?;
-            // Knowing the version at every write is what tells a late commit which changes came after it.
-            let core = self.core(client, run)?;
-            if data.len() > self.settings.max_write() {
-                return Err(Errno::Invalid.into());
-            }
-            if offset.unwrap_or(core.size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
-                return Err(Errno::FileTooBig.into());
-            }
+            let core = self.prepare_write(client, run, (opening, caller), offset, data)?;
             if data.is_empty() {
                 return Ok(());
             }
-            if offset.is_some() {
-                self.begin_writing(client, run, (opening, caller))?;
-            }
-            self.room_to_write(run, caller)?;
             self.buffer(ino, (opening, caller), offset, data);
             // The rank clears set-id bits, which must be gone when the write returns.
             if core.mode & (SET_UID | SET_GID) == 0 {
@@ -261,6 +256,58 @@ impl Contents {
             (run.progress, run.barriers) = (Progress::Buffered, None);
         }
         self.flush(client, run, opening)
+    }
+
+    fn rewrite(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        opening: OpeningId,
+        seen: Seen,
+        offset: u64,
+        data: &Bytes,
+    ) -> Step<()> {
+        let (ino, caller) = (run.file().ino, &run.caller().clone());
+        let Progress::Offered(before) = run.progress else {
+            self.prepare_write(client, run, (opening, caller), Some(offset), data)?;
+            let before = self.hurry(ino);
+            self.buffer(ino, (opening, caller), Some(offset), data);
+            self.hurry(ino);
+            self.woken(ino).backlog.make_conditional(before, seen);
+            (run.progress, run.barriers) = (Progress::Offered(before), None);
+            return self.rewrite(client, run, opening, seen, offset, data);
+        };
+        self.flush(client, run, opening)?;
+        if self.files[&ino].last_withdrawn > before { Err(Errno::Again.into()) } else { Ok(()) }
+    }
+
+    /// Waits until the bytes may be buffered.
+    fn prepare_write(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        (opening, caller): (OpeningId, &Caller),
+        offset: Option<u64>,
+        data: &Bytes,
+    ) -> Step<Core> {
+        self.check_opening(client, opening)?;
+        client.check_write(caller, run.file().ino).map_err(Errno::from)?;
+        run.check_locks(client)?;
+        // Knowing the version at every write is what tells a late commit which changes came after it.
+        let core = self.core(client, run)?;
+        if data.len() > self.settings.max_write() {
+            return Err(Errno::Invalid.into());
+        }
+        if offset.unwrap_or(core.size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
+            return Err(Errno::FileTooBig.into());
+        }
+        if !data.is_empty() {
+            if offset.is_some() {
+                self.begin_writing(client, run, (opening, caller))?;
+            }
+            self.room_to_write(run, caller)?;
+        }
+        Ok(core)
     }
 
     /// If a job and its rerun are both killed before they commit, only the versions that they saw can order their writes.
@@ -507,6 +554,10 @@ impl Contents {
 
     fn check_opening(&mut self, client: &ClientMachine, id: OpeningId) -> Step<()> {
         let &mut Opening { failed, file, ref caller, .. } = self.opening(id)?;
-        Ok(failed.map_or_else(|| lost_locks::check_change(client, file.ino, [caller.uid]), Err)?)
+        let Some(errno) = failed else {
+            return Ok(lost_locks::check_change(client, file.ino, [caller.uid])?);
+        };
+        self.woken(file.ino).refused.note_told(id);
+        Err(errno.into())
     }
 }

@@ -114,6 +114,11 @@ impl Contents {
             if run.reading.waits {
                 self.committed(run)?;
             }
+            if self.files[&ino].refused.overlaps(&wanted) {
+                mark!("contents: a read meets a write that a full store has refused");
+
+                return Err(Errno::Io.into());
+            }
             // Before the version is known, so that a commit in between leaves its bytes in both and not in neither.
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
             run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();

@@ -3,7 +3,7 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES};
+use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
@@ -81,6 +81,13 @@ impl File {
     pub async fn write_as(&self, writer: Option<&Caller>, offset: Option<u64>, data: Bytes) -> Result<()> {
         let caller = writer.unwrap_or(&self.caller).clone();
         self.run(Op::Write { opening: self.opening, caller, offset, data }).await
+    }
+
+    /// Writes and flushes bytes that were made from what the file held at `basis` or later. It fails with `Again`, having
+    /// written some of them or none, if another client has changed any since.
+    pub async fn rewrite(&self, basis: Core, offset: u64, data: Bytes) -> Result<()> {
+        let seen = Seen { version: basis.version, size: basis.size, late: false };
+        self.run(Op::Rewrite { opening: self.opening, seen, offset, data }).await
     }
 
     async fn copy_in(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {

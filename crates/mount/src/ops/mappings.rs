@@ -21,9 +21,10 @@ use crate::{
 };
 
 /// Each part becomes an extent. An array of small numbers would make one for each, so beyond this many in one
-/// write-back, parts that are close together are joined.
+/// write-back they are joined, with what the file has between them.
 const MAX_SEPARATE_PARTS: usize = 64;
-const LONGEST_JOINED_GAP: usize = 1024;
+/// Then the parts go separately after all, which is slow, but which no other writer can hold up.
+const MAX_JOININGS: usize = 32;
 
 const MAX_MAPPERS: usize = 4096;
 
@@ -74,16 +75,38 @@ impl Call {
             self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
         }
         let turn = kernel.turn_to_write(open.id).await;
-        let longest_gap = if stored.len() > MAX_SEPARATE_PARTS { LONGEST_JOINED_GAP } else { 0 };
-        for parts in stored.chunk_by(|one, next| next.start - one.end <= longest_gap) {
-            let start = offset + parts[0].start as u64;
-            open.file.write_as(None, Some(start), joined(&open.file, start, &pages, parts).await?).await?;
+        if stored.len() <= MAX_SEPARATE_PARTS
+            || !self.write_joined(&open.file, offset, &pages, &stored).await?
+        {
+            for part in stored {
+                let start = offset + part.start as u64;
+                open.file.write_as(None, Some(start), Bytes::copy_from_slice(&pages[part])).await?;
+            }
         }
         drop(turn);
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
         open.file.flush().await?;
         kernel.note_pages_written(open.id, offset, &pages);
         Ok(())
+    }
+
+    /// False if other clients keep changing the bytes between the parts.
+    async fn write_joined(
+        &self,
+        file: &File,
+        offset: u64,
+        pages: &[u8],
+        parts: &[Range<usize>],
+    ) -> Result<bool> {
+        let start = offset + parts[0].start as u64;
+        for _ in 0..MAX_JOININGS {
+            let basis = self.mount.client.core(&Caller::root(), file.handle()).await?;
+            match file.rewrite(basis, start, joined(file, start, pages, parts).await?).await {
+                Err(Errno::Again) => {}
+                written => return written.map(|()| true),
+            }
+        }
+        Ok(false)
     }
 
     /// For a read round the cache, before its answer. The kernel has picked the pages that are to get its bytes. If they
@@ -183,7 +206,7 @@ fn destinations(
 /// The parts, of which the first belongs at `start`, with what the file now has between them.
 async fn joined(file: &File, start: u64, pages: &[u8], parts: &[Range<usize>]) -> Result<Bytes> {
     let (first, length) = (parts[0].start, parts[parts.len() - 1].end - parts[0].start);
-    let mut bytes = if parts.len() > 1 { file.read(start, length).await?.to_vec() } else { Vec::new() };
+    let mut bytes = file.read(start, length).await?.to_vec();
     bytes.resize(length, 0);
     for part in parts {
         bytes[part.start - first..part.end - first].copy_from_slice(&pages[part.clone()]);

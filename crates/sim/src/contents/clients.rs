@@ -292,7 +292,7 @@ impl Clients {
             let transferred = std::mem::take(&mut *self.client(id).transferred.lock());
             for (began, transferred) in transferred {
                 if began < self.data_full_until {
-                    self.note_trouble(id);
+                    self.note_refusal(id);
                 }
                 self.client(id).contents.on_transferred(transferred);
             }
@@ -400,7 +400,7 @@ impl Clients {
             Notice::Done {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..
-            } => self.note_trouble(client),
+            } => self.note_refusal(client),
             Notice::Done { ticket, .. } => check_blocks(cluster, ticket as CallId),
             Notice::Settled { ticket, result: Err(_) } => {
                 self.note_trouble(client);
@@ -422,6 +422,11 @@ impl Clients {
             }
             _ => {}
         }
+    }
+
+    fn note_refusal(&mut self, client: ClientId) {
+        self.note_trouble(client);
+        self.record.refusals.extend(self.record.troubles.last());
     }
 
     fn note_trouble(&mut self, client: ClientId) {

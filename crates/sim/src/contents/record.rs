@@ -88,6 +88,8 @@ pub struct Record {
     pub calls: Vec<Call>,
     /// When a client learnt of an eviction or of a full store. Nothing else may cost it a write.
     pub troubles: Vec<(ClientId, Tick)>,
+    /// Those of them that were a full store's.
+    pub refusals: Vec<(ClientId, Tick)>,
     pub losses: Vec<Loss>,
     pub lost_replies: Vec<LostReply>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
@@ -127,6 +129,37 @@ impl Record {
         let settled =
             self.settlings.get(&(client, ino)).into_iter().flatten().find(|&&tick| tick > change.ended);
         self.had_trouble(client, change.began..settled.copied().unwrap_or(NEVER))
+    }
+
+    /// Whether its client's store had refused a write to this read's file, and the writer had yet to be told.
+    pub fn may_meet_refused_write(&self, read: &Call) -> bool {
+        let reader = &self.openings[read.opening];
+        self.calls.iter().any(|write| {
+            let writer = &self.openings[write.opening];
+            (writer.client, writer.file) == (reader.client, reader.file)
+                && self.refusal_after(write) < read.ended
+                && read.began < self.told_of(write)
+        })
+    }
+
+    /// When a full store first refused its client anything, after this write had been acknowledged.
+    fn refusal_after(&self, write: &Call) -> Tick {
+        let is_write = matches!(write.action, Action::Write { .. }) && write.succeeded();
+        let later =
+            self.refusals.iter().filter(|&&(who, tick)| who == self.client_of(write) && tick > write.began);
+        later.map(|&(_, tick)| tick).next().filter(|_| is_write).unwrap_or(NEVER)
+    }
+
+    /// When its opening had flushed this write, had been given an error, or had gone with its job.
+    fn told_of(&self, write: &Call) -> Tick {
+        let tells = |call: &&Call| match call.action {
+            Action::Flush | Action::Fsync => true,
+            Action::Write { .. } | Action::Allocate { .. } => call.failed(),
+            _ => false,
+        };
+        let later =
+            self.calls.iter().filter(|call| call.opening == write.opening && call.began > write.began);
+        later.filter(tells).map(|call| call.ended).fold(self.openings[write.opening].killed, Tick::min)
     }
 
     /// The syncs on a client that failed in this span, each with its opening.

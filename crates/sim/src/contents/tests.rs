@@ -2,7 +2,7 @@
 
 use rankfs_client::{Read, Value, contents::Settings};
 use rankfs_proto::{
-    Caller, Errno, Handle, Kind,
+    Attr, Caller, Core, Errno, Handle, Kind,
     content::{CHUNK_BYTES, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
     probe::Breach,
@@ -139,6 +139,33 @@ fn a_rerun_that_is_killed_too_ends_on_top_whichever_node_is_back_first() {
         let reader = script.open(script.ids[0], file);
         let on_top = record::byte(if breach.is_some() { 1 } else { 2 }, 0);
         assert_eq!(script.perform(reader, Action::Read(0..1)), [on_top], "{first_back}, {breach:?}");
+    }
+}
+
+#[test]
+fn a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told() {
+    for appends in [false, true] {
+        let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
+        let (client, file) = (script.ids[0], script.own_file(script.ids[0]));
+        let [writer, reader] = [client; 2].map(|client| script.open(client, file));
+        script.perform(writer, append(1));
+        script.perform(writer, Action::Fsync);
+        script.clients.set_data_full(&script.cluster, true);
+        script.perform(writer, Action::Write { stamp: 2, offset: Some(5), length: 60, appends });
+        script.run_for(5);
+
+        let mut outcome = |opening, action| {
+            let call = script.clients.submit(&mut script.cluster, opening, action);
+            script.run_for(1);
+            let outcome = script.clients.record.calls[call].result.clone().unwrap().map(|bytes| bytes.len());
+            let attr = Attr { handle: file, core: Core::new(Kind::File, 0), counts: <_>::default() };
+            script.clients.stat(&script.cluster, reader, attr);
+            (outcome, script.clients.record.calls.last().unwrap().action.clone())
+        };
+        assert_eq!(outcome(reader, Action::Read(0..5)), (Ok(5), Action::Stat(65)));
+        assert_eq!(outcome(reader, Action::Read(0..100)), (Err(Errno::Io), Action::Stat(65)));
+        assert_eq!(outcome(writer, Action::Flush), (Err(Errno::NoSpace), Action::Stat(5)));
+        assert_eq!(outcome(reader, Action::Read(0..100)), (Ok(5), Action::Stat(5)));
     }
 }
 
