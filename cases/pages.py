@@ -1,9 +1,10 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import ctypes, fcntl, mmap, random, struct, threading
+import ctypes, fcntl, itertools, mmap, random, signal, struct, threading
 
+from durable import servers
 from known import own_mounts
 from mount import READ, WRITE, libc, start, submit
-from outside import shrinker, side_by_side
+from outside import appender, shrinker, side_by_side
 from rig import *
 
 
@@ -360,3 +361,194 @@ def stores_writes_holes_and_truncations_match_a_model(cluster, a, b):
         elif kind == "sync" and (os.fsync(file), os.pread(file, most, 0), (b / "f").read_bytes()) != (None, model, model):
             return False, f"the file differs at step {step}"
     return True, "all 1,500 steps agreed"
+
+
+@case("B25")
+def a_second_write_back_zeroes_anothers_append(cluster, a, b):
+    """A job maps a header. Another node appends to it, and syncs. The job stores, syncs, stores again and looks at the size. The append must stay."""
+    (a / "f").write_bytes(b"a" * 100)
+    with mmap.mmap(file := create(a / "f"), 100) as mapping:
+        os.pwrite(other := create(b / "f"), b"b" * 50, 100), os.fsync(other)
+        mapping[0:1] = b"A"
+        mapping.flush()
+        mapping[1:2] = b"A"
+        os.fstat(file)
+    found = (b / "f").read_bytes()
+    return found == b"AA" + b"a" * 98 + b"b" * 50, f"{found.count(0)} of the 50 appended bytes are zeros"
+
+
+@case("B6")
+@by_hand
+def mapped_followers_of_a_log_read_zeros(cluster, a, b):
+    """Programs on one node have a log mapped, and read as far as fstat says. Another node appends. They should get no zero, and no SIGBUS."""
+    def follower():
+        file, done, (source, sink) = os.open(b / "log", os.O_RDONLY), 0, os.pipe()
+        libc.mmap.restype = ctypes.c_void_p
+        log = libc.mmap(None, ctypes.c_size_t(1 << 30), mmap.PROT_READ, mmap.MAP_SHARED, file, ctypes.c_long(0))
+        while True:
+            if length := min(os.fstat(file).st_size - done, 4096):
+                # The kernel copies it, so that a bad page is an error and not a signal.
+                copied = libc.write(sink, ctypes.c_void_p(log + done), ctypes.c_size_t(length))
+                yield copied < 0 or 0 in os.read(source, copied)
+                done += length
+
+    (a / "log").write_bytes(b"x")
+    wrong, looks = side_by_side(10, appender(a / "log"), *[follower] * 4)
+    return not wrong, f"{wrong} of {looks} looks had zeros or a bad page"
+
+
+@case("B6")
+@by_hand
+def asynchronous_followers_of_a_log_read_zeros(cluster, a, b):
+    """The same by io_submit, in programs that have their ring before they open the log, and so read through the page cache."""
+    def follower():
+        context, file, done, buffer = ring(), os.open(b / "log", os.O_RDONLY), 0, bytearray(4096)
+        while True:
+            if length := read_by_ring(context, file, buffer, done):
+                yield length < 0 or 0 in buffer[:length]
+                done += max(length, 0)
+
+    (a / "log").write_bytes(b"x")
+    wrong, reads = side_by_side(10, appender(a / "log"), *[follower] * 4)
+    return not wrong, f"{wrong} of {reads} reads had zeros"
+
+
+@case("B8")
+@by_hand
+def an_asynchronous_read_beside_a_truncation_shows_zeros(cluster, a, b):
+    """A file of x's is written to 200,000 bytes and cut back, again and again. Reads through the page cache, on both nodes, should have no zeros."""
+    def reader(mount):
+        def read():
+            context, file, buffer = ring(), os.open(mount / "file", os.O_RDONLY), bytearray(MIB)
+            while True:
+                length = read_by_ring(context, file, buffer, 0)
+                yield length < 0 or 0 in buffer[:length]
+        return read
+
+    (a / "file").write_bytes(b"x" * 8192)
+    wrong, reads = side_by_side(10, shrinker(a / "file"), *map(reader, [a, a, b, b]))
+    return not wrong, f"{wrong} of {reads} reads had zeros"
+
+
+@case("B26")
+@by_hand
+def a_seek_to_the_end_finds_an_old_size(cluster, a, b):
+    """One node resizes a file, again and again. After each change a program on another seeks to its end, while others there look at it."""
+    theirs, ours = create(a / "f"), create(b / "f")
+
+    def look():
+        while True:
+            os.fstat(ours)
+
+    def seek():
+        for size in itertools.count(1):
+            os.ftruncate(theirs, size)
+            yield os.lseek(ours, 0, os.SEEK_END) != size
+
+    lookers = [start(look) for _ in range(4)]
+    wrong, seeks = side_by_side(10, seek)
+    [(looker.kill(), looker.join()) for looker in lookers]
+    return not wrong, f"{wrong} of {seeks} seeks found an old size"
+
+
+@case("B27")
+def tail_cuts_a_shared_logs_last_line(cluster, a, b):
+    """A program has a log open. Its node appends a line, it asks for the size, and another node commits a line. It reads up to that size, as `tail` does."""
+    ours, theirs = (os.open(mount / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644) for mount in (a, b))
+    reader = os.open(a / "log", os.O_RDONLY)
+    os.write(ours, b"ours\n")
+    size = os.fstat(reader).st_size
+    os.write(theirs, b"a line of theirs\n"), os.fsync(theirs)
+    found = os.pread(reader, size, 0)
+    return found == b"ours\n", f"it read {found}"
+
+
+@case("B28")
+def a_stopped_helper_hangs_an_open(cluster, a, b):
+    """Somebody stops a mount's helper. An open of a file that another node has resized must still end."""
+    theirs, _ours = create(a / "f"), create(b / "f")
+    os.ftruncate(theirs, 1), (b / "f").read_bytes()
+    helper = int(subprocess.check_output(["pgrep", "-P", str(cluster.mounts[b].pid), "-f", "mount-helper"]))
+    os.kill(helper, signal.SIGSTOP), os.ftruncate(theirs, 2)
+    (opener := start((b / "f").read_bytes)).join(20)
+    os.kill(helper, signal.SIGCONT)
+    return opener.exitcode == 0, f"the open {'ended' if opener.exitcode == 0 else 'waited'}"
+
+
+def store_and_wait(path, stored):
+    mapping = mmap.mmap(create(path), 0)
+    mapping[::4096] = b"x" * (len(mapping) // 4096)
+    stored.set(), time.sleep(600)
+
+
+@case("B29")
+def a_mount_that_is_killed_while_it_drops_pages_stays(cluster, a, b):
+    """Setting a file's time makes its mount drop a dirty page, while every server is stopped. The mount is killed, and must end. Linux 7.3 sees to that itself."""
+    (a / "f").write_bytes(bytes(4096))
+    file = os.open(a / "f", os.O_RDONLY)
+    job, stopped = start(store_and_wait, a / "f", stored := multiprocessing.Event()), servers(cluster)
+    stored.wait(), [os.kill(pid, signal.SIGSTOP) for pid in stopped]
+    start(fails, os.utime, file, (1, 1)), time.sleep(2)
+    cluster.mounts[a].kill(), [os.kill(pid, signal.SIGCONT) for pid in stopped]
+    end = time.monotonic() + 20
+    while (status := cluster.mounts[a].poll()) is None and time.monotonic() < end:
+        time.sleep(0.1)
+    subprocess.run(["umount", "-cf", a], stderr=subprocess.DEVNULL), job.kill()
+    return status is not None, f"the mount {'stayed' if status is None else 'ended'}"
+
+
+@case("B29")
+def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b):
+    """On kernels where that thread cannot be killed, it keeps the mount's descriptors open. Here the case holds them instead. Callers must be let go."""
+    (a / "f").write_bytes(bytes(4096))
+    job, pid = start(store_and_wait, a / "f", stored := multiprocessing.Event()), cluster.mounts[a].pid
+    stored.wait(), os.utime(a / "f", (1, 1)), job.kill(), job.join(), time.sleep(2)
+    held = [libc.syscall(438, os.pidfd_open(pid), int(number), 0) for number in os.listdir(f"/proc/{pid}/fd")]
+    os.kill(pid, signal.SIGKILL)
+    (caller := start(fails, os.stat, a / "f")).join(20)
+    has_ended = caller.exitcode is not None
+    caller.kill(), [fails(os.close, file) for file in held]
+    return has_ended, f"the call {'ended' if has_ended else 'waited'}"
+
+
+@case("B30")
+@expected_to_fail
+def a_killed_job_with_dirty_pages_stays(cluster, a, b):
+    """A job has stored to a mapping, and every server is stopped. The job is killed, and should go."""
+    (a / "f").write_bytes(bytes(4096))
+    job = start(store_and_wait, a / "f", stored := multiprocessing.Event())
+    stored.wait()
+    stopped = servers(cluster)
+    [os.kill(pid, signal.SIGSTOP) for pid in stopped]
+    job.kill(), job.join(5)
+    has_gone = job.exitcode is not None
+    [os.kill(pid, signal.SIGCONT) for pid in stopped]
+    return has_gone, f"the job {'went' if has_gone else 'stayed'}"
+
+
+def followed(mount):
+    return int(dict(pair.split(b"=") for pair in os.getxattr(mount, "system.rankfs.counters").split())[b"followed"])
+
+
+@case("B31")
+@by_hand
+def a_loop_of_statfs_ends_following(cluster, a, b):
+    """A program calls statfs without a pause. Another, which calls stat, should be followed about as often as beside a loop of stat."""
+    def answers_beside(call):
+        neighbour, before = start(lambda: any(not call(a) for _ in itertools.count())), followed(a)
+        side_by_side(4, lambda: (not os.stat(a) for _ in itertools.count()))
+        neighbour.kill(), neighbour.join(), time.sleep(0.2)
+        return followed(a) - before
+
+    usual, beside = answers_beside(os.stat), answers_beside(os.statvfs)
+    return beside * 20 >= usual, f"followers gave {beside} answers beside statfs, and {usual} beside stat"
+
+
+@case("B31")
+def followers_undo_a_taskset(cluster, a, b):
+    """A running mount is confined to two cores, and then serves a busy program. All its threads must stay on those."""
+    cores, pid = set(sorted(os.sched_getaffinity(0))[:2]), cluster.mounts[a].pid
+    subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], stdout=subprocess.DEVNULL)
+    side_by_side(3, lambda: (not os.stat(a) for _ in itertools.count()))
+    strays = sum(not os.sched_getaffinity(int(task.name)) <= cores for task in Path(f"/proc/{pid}/task").iterdir())
+    return not strays, f"{strays} threads may run on other cores"

@@ -159,6 +159,11 @@ pub fn scheduling_class(pid: u32) -> Option<i32> {
     stat_field(&read(pid, "stat"), SCHEDULING_CLASS)
 }
 
+/// Whether the process has ended, though some of its other threads may be left.
+pub fn has_lost_its_first_thread(pid: u32) -> bool {
+    field(&read(pid, "status"), "State:").starts_with('Z')
+}
+
 /// Whether the thread has a core, or wants one.
 pub fn is_runnable(pid: u32) -> bool {
     field(&read(pid, "status"), "State:").starts_with('R')

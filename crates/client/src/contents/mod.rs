@@ -319,6 +319,13 @@ impl Contents {
         self.files.get(&attr.handle.ino).map_or(attr, |file| file.with_own_writes(attr))
     }
 
+    /// The same with only the writes that a full store has refused, and whose writers do not know that yet.
+    pub fn with_refused_writes(&self, mut attr: Attr) -> Attr {
+        let end = self.files.get(&attr.handle.ino).and_then(|file| file.refused.end());
+        attr.core.size = attr.core.size.max(end.unwrap_or(0));
+        attr
+    }
+
     /// Whether only an [`Op::Commit`] can tell the size.
     pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
         self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr, purpose))

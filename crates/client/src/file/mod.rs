@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     Client, Paths,
-    contents::{Done, Op, SizeFor},
+    contents::{Contents, Done, Op, SizeFor},
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -192,10 +192,28 @@ impl Files {
 
     /// The attributes as they will be once this client's writes are committed.
     pub async fn getattr(&self, caller: &Caller, handle: Handle) -> Result<Attr> {
+        self.getattr_for(caller, handle, SizeFor::Showing).await
+    }
+
+    /// The same. A size for reading counts no append that has yet to find its place, so it never ends within a record.
+    pub async fn getattr_for(&self, caller: &Caller, handle: Handle, purpose: SizeFor) -> Result<Attr> {
         // Kept, because the file may be committed and closed while the answer is on its way.
         let has_writes = self.0.client.contents(|contents| contents.has_backlog(handle.ino));
         let _kept = has_writes.then(|| self.share(caller, handle, Access::default()));
-        Ok(self.with_own_writes(self.0.client.getattr(caller, handle).await?).await)
+        let attr = self.0.client.getattr(caller, handle).await?;
+        if purpose == SizeFor::Showing {
+            return Ok(self.with_own_writes(attr).await);
+        }
+        let sure = |contents: &Contents| {
+            (!contents.is_size_unsure(attr, purpose)).then(|| contents.with_own_writes(attr))
+        };
+        if let Some(attr) = self.0.client.contents(sure) {
+            return Ok(attr);
+        }
+        // What is written from here on came after the call began, and may be left out.
+        self.commit(handle.ino).await;
+        let attr = self.0.client.getattr(caller, handle).await?;
+        Ok(self.0.client.contents(|contents| contents.with_refused_writes(attr)))
     }
 
     /// The same by path. With `follow`, that of a symbolic link's target.

@@ -7,7 +7,8 @@
 //! It finds the file by its node id, in a directory whose name is the same secret. It opens nothing, so no lease
 //! holds it up, and nothing that it may do would give access to anyone else who learned the secret.
 //!
-//! It is a process and not a thread, because a mount that is killed while it waits for itself can never end.
+//! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
+//! still does that when it drops a page or a name, so the helper also [watches](super::watchdog) for its death.
 
 use std::{
     io::{self, BufRead, BufReader, Write},
@@ -16,9 +17,11 @@ use std::{
     process::{Child, ChildStdin, Command, Stdio},
     sync::{Arc, OnceLock},
     thread,
+    time::Duration,
 };
 
 use fuser::INodeNo;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rankfs_proto::{
     Attr, Core, Timestamp,
@@ -26,9 +29,10 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, Timespec, Timestamps, UTIME_OMIT, statx, utimensat};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
-use super::{Kernel, Place, links::with_spare_link};
+use super::{Kernel, Place, links::with_spare_link, watchdog};
 use crate::table::{self, Mounted};
 
 /// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
@@ -37,6 +41,9 @@ pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
+const RESUME_EVERY: Duration = Duration::from_secs(1);
+/// Far below the longest name.
+const MAX_NAMES_OF_A_FILE: u32 = 32;
 
 pub(super) struct Helper {
     mount_point: PathBuf,
@@ -49,15 +56,17 @@ pub(super) struct Helper {
     running: Mutex<Option<Running>>,
 }
 
-/// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL ERRNO`.
+/// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL OUTCOME`:
+/// the file's size in the kernel, or a negated error number.
 struct Running {
     requests: ChildStdin,
+    pid: Pid,
     next_serial: u64,
     unanswered: Arc<Unanswered>,
 }
 
 /// By serial number. None once the helper has ended.
-type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<i32>>>>;
+type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<i64>>>>;
 
 /// What the helper is looking up.
 pub enum HelperLookup {
@@ -115,25 +124,45 @@ impl Helper {
 
     /// Starts a touch at once. The future gives its outcome, and may be dropped.
     pub fn touch(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
-        self.send(TOUCH, id)
+        self.send(TOUCH, &id.0.to_string()).map_ok(drop)
     }
 
-    /// The same for only the look-up with which a touch begins.
-    pub fn look_up(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
-        self.send(LOOK_UP, id)
+    /// The same for only the look-up with which a touch begins. It gives the size that the kernel then has. First look-ups
+    /// of one name wait for each other, so each attempt has a name of its own, with that many zeros before the number.
+    pub fn look_up(&self, id: INodeNo, attempt: u32) -> impl Future<Output = io::Result<u64>> + use<> {
+        self.send(LOOK_UP, &format!("{}{}", "0".repeat((attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
     }
 
-    fn send(&self, errand: &str, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+    /// Starts it, unless it is running.
+    pub fn stand_by(&self) {
+        _ = self.with_running(|running| {
+            running.unanswered.lock().as_ref().map(drop).ok_or(io::ErrorKind::BrokenPipe.into())
+        });
+    }
+
+    fn with_running<T>(&self, act: impl Fn(&mut Running) -> io::Result<T>) -> io::Result<T> {
         let mut running = self.running.lock();
-        let sent = match running.as_mut().map(|running| running.send(errand, id)) {
-            Some(Ok(answer)) => Ok(answer),
-            _ => self.start().and_then(|started| running.insert(started).send(errand, id)),
-        };
+        match running.as_mut().map(&act) {
+            Some(Ok(outcome)) => Ok(outcome),
+            _ => act(running.insert(self.start()?)),
+        }
+    }
+
+    fn send(&self, errand: &str, name: &str) -> impl Future<Output = io::Result<u64>> + use<> {
+        let sent = self.with_running(|running| {
+            Ok((running.send(errand, name)?, running.pid, running.unanswered.clone()))
+        });
         async move {
-            match sent?.await.map_err(|_| io::Error::other("the helper process has ended"))? {
-                0 => Ok(()),
-                errno => Err(io::Error::from_raw_os_error(errno)),
-            }
+            let (mut answer, pid, unanswered) = sent?;
+            let outcome = loop {
+                match tokio::time::timeout(RESUME_EVERY, &mut answer).await {
+                    Ok(outcome) => {
+                        break outcome.map_err(|_| io::Error::other("the helper process has ended"))?;
+                    }
+                    Err(_) => resume(pid, &unanswered),
+                }
+            };
+            u64::try_from(outcome).map_err(|_| io::Error::from_raw_os_error(-outcome as i32))
         }
     }
 
@@ -144,31 +173,37 @@ impl Helper {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let mut requests = child.stdin.take().expect("it is piped");
         let unanswered = Arc::new(Mutex::new(Some(FxHashMap::default())));
-        let shared = unanswered.clone();
+        let (shared, pid) = (unanswered.clone(), Pid::from_child(&child));
         thread::Builder::new().name("helper".into()).spawn(move || deliver_answers(child, &shared))?;
         // Not among the arguments, which every user can read.
         writeln!(requests, "{}\n{}", self.secret, self.device.get().map_or("", String::as_str))?;
-        Ok(Running { requests, next_serial: 0, unanswered })
+        Ok(Running { requests, pid, next_serial: 0, unanswered })
     }
 }
 
 impl Running {
-    fn send(&mut self, errand: &str, id: INodeNo) -> io::Result<oneshot::Receiver<i32>> {
+    fn send(&mut self, errand: &str, name: &str) -> io::Result<oneshot::Receiver<i64>> {
+        resume(self.pid, &self.unanswered);
         let (sender, answer) = oneshot::channel();
         self.next_serial += 1;
         self.unanswered.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.insert(self.next_serial, sender);
-        self.requests.write_all(format!("{} {errand} {}\n", self.next_serial, id.0).as_bytes())?;
+        self.requests.write_all(format!("{} {errand} {name}\n", self.next_serial).as_bytes())?;
         Ok(answer)
     }
 }
 
+/// For a helper that somebody may have stopped. Its number is its own until it is known to have ended.
+fn resume(pid: Pid, unanswered: &Unanswered) {
+    _ = unanswered.lock().as_ref().map(|_| kill_process(pid, Signal::CONT));
+}
+
 fn deliver_answers(mut child: Child, unanswered: &Unanswered) {
     for line in BufReader::new(child.stdout.take().expect("it is piped")).lines().map_while(Result::ok) {
-        if let Some((serial, errno)) = line.split_once(' ')
-            && let (Ok(serial), Ok(errno)) = (serial.parse(), errno.parse())
+        if let Some((serial, outcome)) = line.split_once(' ')
+            && let (Ok(serial), Ok(outcome)) = (serial.parse(), outcome.parse())
             && let Some(sender) = unanswered.lock().as_mut().and_then(|senders| senders.remove(&serial))
         {
-            _ = sender.send(errno);
+            _ = sender.send(outcome);
         }
     }
     *unanswered.lock() = None;
@@ -188,7 +223,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         last_access: Timespec { tv_sec: secret, tv_nsec: 0 },
         last_modification: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
     };
-    let answer = |serial: &str, errno: i32| _ = writeln!(io::stdout(), "{serial} {errno}");
+    let answer = |serial: &str, outcome: i64| _ = writeln!(io::stdout(), "{serial} {outcome}");
+    watchdog::start(&device);
     for line in lines {
         let line = line?;
         let [serial, errand, id] = line.split(' ').collect::<Vec<_>>()[..] else {
@@ -199,9 +235,10 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let run_at = move |top: &Path| {
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
             if touches {
-                utimensat(CWD, &path, &times, flags)
+                utimensat(CWD, &path, &times, flags).map(|()| 0)
             } else {
-                statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).map(drop)
+                statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)
+                    .map(|found| found.stx_size as i64)
             }
         };
         let (own_serial, mount_point, device) = (serial.to_owned(), mount_point.to_owned(), device.clone());
@@ -210,13 +247,13 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             let outcome = run_at(&mount_point).or_else(|errno| {
                 let mut elsewhere = table::places_of(&device).into_iter().map(|top| run_at(&top));
                 elsewhere
-                    .find(|outcome| matches!(outcome, Ok(()) | Err(rustix::io::Errno::ROFS)))
+                    .find(|outcome| matches!(outcome, Ok(_) | Err(rustix::io::Errno::ROFS)))
                     .unwrap_or(Err(errno))
             });
-            answer(&own_serial, outcome.err().map_or(0, |errno| errno.raw_os_error()));
+            answer(&own_serial, outcome.unwrap_or_else(|errno| -i64::from(errno.raw_os_error())));
         };
         if thread::Builder::new().spawn(touch).is_err() {
-            answer(serial, libc::EAGAIN);
+            answer(serial, -i64::from(libc::EAGAIN));
         }
     }
     Ok(())

@@ -37,6 +37,7 @@ mod stale;
 mod stand_ins;
 mod truncations;
 mod unlinked;
+mod watchdog;
 
 use std::{
     path::PathBuf,
@@ -147,6 +148,11 @@ impl Kernel {
 
     pub fn note_capabilities(&self, offered: InitFlags) {
         self.maps_direct_files.store(offered.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP), Relaxed);
+    }
+
+    /// For a notice that waits for our own answers. If the mount is killed meanwhile, only the helper can end that wait.
+    fn waiting_notifier(&self) -> Option<Notifier> {
+        self.notifier.get().cloned().inspect(|_| self.helper.stand_by())
     }
 
     /// Makes the kernel drop every answer about this inode's attributes that it has asked for and not yet taken

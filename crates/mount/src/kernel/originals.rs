@@ -43,6 +43,8 @@ struct Original {
     serial: u64,
     /// Without the zeros at its end.
     bytes: Box<[u8]>,
+    /// The kernel has written the page back only this far, and may then have put zeros over the rest.
+    cut_at: usize,
 }
 
 impl Kernel {
@@ -75,6 +77,18 @@ impl Kernel {
         self.change_originals(|originals| originals.serve(id, range, bytes));
     }
 
+    /// For a write-back that ends within a page, as it does at the kernel's size.
+    pub fn note_write_back_ends(&self, id: INodeNo, end: u64) {
+        let mut originals = self.originals.lock();
+        let cut_at = end % originals.page_bytes;
+        if cut_at > 0 {
+            let original = originals.files.get_mut(&id).and_then(|file| file.pages.get_mut(&(end - cut_at)));
+            original.into_iter().for_each(|original| original.cut_at = original.cut_at.min(cut_at as usize));
+            drop(originals);
+            self.inodes.with(id, |known| known.pages.note_padding(end));
+        }
+    }
+
     /// For bytes of the kernel's own pages that have been written to the file.
     pub fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
         self.change_originals(|originals| originals.amend(id, offset, bytes));
@@ -105,7 +119,7 @@ impl Kernel {
         drop(originals);
         // Each file by itself, and with nobody waiting, because its rank may be down.
         for (id, pages) in excess {
-            let (originals, notifier) = (self.originals.clone(), self.notifier.get().cloned());
+            let (originals, notifier) = (self.originals.clone(), self.waiting_notifier());
             crate::readers::spawn_blocking(move || {
                 notifier.inspect(|notifier| drop_and_forget(notifier, &originals, id, page_bytes, &pages));
             });
@@ -153,7 +167,8 @@ impl Originals {
     fn keep(&mut self, id: INodeNo, offset: u64, page: &[u8]) {
         let Some(file) = self.files.get_mut(&id) else { return };
         self.last_serial += 1;
-        let original = Original { serial: self.last_serial, bytes: without_last_zeros(page) };
+        let original =
+            Original { serial: self.last_serial, bytes: without_last_zeros(page), cut_at: usize::MAX };
         self.by_age.insert(original.serial, (id, offset));
         self.bytes += original.cost();
         file.pages.insert(offset, original).inspect(|older| self.stop_counting(older));
@@ -173,6 +188,9 @@ impl Originals {
             page.resize(self.page_bytes as usize, 0);
             page[skip..skip + part.len()].copy_from_slice(part);
             original.bytes = without_last_zeros(&page);
+            if (skip..skip + part.len()).contains(&original.cut_at) {
+                original.cut_at = skip + part.len();
+            }
             if self.by_age.contains_key(&original.serial) {
                 self.bytes = self.bytes - cost + original.cost();
             }
@@ -185,7 +203,7 @@ impl Originals {
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
             for (index, byte) in (skip..).zip(part) {
-                if original.is_none_or(|original| original.bytes.get(index).unwrap_or(&0) != byte) {
+                if original.is_none_or(|original| original.differs(index, *byte)) {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
                         _ => runs.push(at..at + 1),
@@ -229,6 +247,10 @@ impl Originals {
 }
 
 impl Original {
+    fn differs(&self, index: usize, byte: u8) -> bool {
+        byte != self.bytes.get(index).copied().unwrap_or(0) && (byte != 0 || index < self.cut_at)
+    }
+
     fn cost(&self) -> usize {
         self.bytes.len() + OVERHEAD
     }

@@ -1,9 +1,10 @@
 //! When the kernel may keep a file's pages.
 //!
 //! It fills a file's last page up with zeros, takes a new size before it drops that page, and may ignore that a read
-//! was short. No order of our answers stops a `read` from showing those zeros. So from Linux 6.6 on, programs read and
-//! write round the cache, and it serves only mappings, `splice`, programs that are being run, and those whose reads
-//! the mount [could not see](crate::process::Reading).
+//! was short. So we drop that page before any answer that has a larger size, and make the kernel take a smaller size
+//! before a short answer. That is enough for a mapping. But a `read` looks at the size after it has found the page, and
+//! can be held up in between. So from Linux 6.6 on, programs read and write round the cache, and it serves only mappings,
+//! `splice`, programs that are being run, and those whose reads the mount [could not see](crate::process::Reading).
 
 use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
@@ -87,8 +88,9 @@ impl Kernel {
     pub fn note_cached_read(&self, id: INodeNo, range: Range<u64>) {
         self.inodes.with(id, |known| {
             known.pages.may_have_any = true;
-            if range.end > known.attr.core.size {
-                known.pages.note_padding(known.attr.core.size.max(range.start));
+            let size = known.attr.core.size.max(known.size.least());
+            if range.end > size {
+                known.pages.note_padding(size.max(range.start));
             }
         });
     }
@@ -97,10 +99,10 @@ impl Kernel {
         self.inodes.with(id, |known| known.pages.may_have_any = true);
     }
 
-    /// For a change that gives the kernel this size, before its answer. The kernel drops no page for that. It does for a
-    /// size among attributes, and we could not: dropping a page makes it discard the attributes that it has asked for.
+    /// Before any answer that gives the kernel this size. It makes the kernel discard the attributes that it has asked for,
+    /// so unless those answer a change, see [`show_size`](Kernel::show_size).
     pub async fn drop_padding_within(&self, id: INodeNo, size: u64) -> Result<(), Errno> {
-        let first = |pages: &Pages| Some((pages.paddings.iter().map(|&(at, _)| at).min()?, pages.reads));
+        let first = |pages: &Pages| Some((pages.first_padding()?, pages.reads));
         if let Some((at, reads)) = self.inodes.with(id, |known| first(&known.pages))
             && at < size
         {
@@ -133,13 +135,17 @@ impl Kernel {
     }
 
     async fn drop_pages_in(&self, id: INodeNo, range: Range<u64>) -> Result<(), Errno> {
-        let Some(notifier) = self.notifier.get().cloned() else { return Ok(()) };
+        let Some(notifier) = self.waiting_notifier() else { return Ok(()) };
         let dropped = crate::readers::spawn_blocking(move || drop_pages(&notifier, id, range)).await;
         dropped.ok().and_then(|dropped| dropped.ok()).ok_or(Errno::Io)
     }
 }
 
 impl Pages {
+    pub fn first_padding(&self) -> Option<u64> {
+        self.paddings.first().map(|&(at, _)| at)
+    }
+
     pub fn note_padding(&mut self, at: u64) {
         self.reads += 1;
         self.paddings.retain(|&(other, _)| other < at);

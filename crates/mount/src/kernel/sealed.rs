@@ -143,7 +143,7 @@ impl Kernel {
     /// Takes a tree's names out of the kernel's cache, so that it forgets each node as soon as nobody uses it.
     /// This waits for look-ups in the tree, so it must not run on a thread that answers them.
     pub fn drop_names_of(&self, tree: &Arc<Tree>) {
-        let Some(notifier) = self.notifier.get() else { return };
+        let Some(notifier) = self.waiting_notifier() else { return };
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
         let is_own = |known: &Known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree));

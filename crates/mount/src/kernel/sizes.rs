@@ -4,9 +4,10 @@
 //! unlink or another answer overlaps the question. So we track whether it surely has the right size, and if an `open`
 //! or a lock finds that it may not, the [helper](super::helper) touches the file.
 
-use std::{io, ops::RangeInclusive, time::Duration};
+use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use fuser::INodeNo;
+use rankfs_proto::Errno;
 
 use super::Kernel;
 
@@ -24,6 +25,8 @@ pub(super) struct Size {
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
     emptying: u32,
+    /// The size that the helper was last sent to look up. It is locked meanwhile.
+    shown: Option<Arc<tokio::sync::Mutex<Option<u64>>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +56,7 @@ impl Kernel {
             return;
         }
         self.inodes.with(id, |known| known.size.begin_renewal(size));
+        _ = self.make_way_for(id, size).await;
         let renewed = self.renew_attributes(id).await;
         self.inodes.with(id, |known| known.size.end_renewal(renewed.is_ok()));
         if let Err(error) = renewed {
@@ -69,16 +73,65 @@ impl Kernel {
         }
     }
 
-    /// For an append that did not land where the kernel believes. That holds the file's lock, so a touch would wait
-    /// for it, but the lock keeps other changes from spoiling a look-up.
-    pub async fn correct_size(&self, id: INodeNo) {
+    /// Must come before an answer that the kernel may discard, if its caller will go by this size: a seek to the end, or a
+    /// program that has the file mapped. The kernel then has this size or a later one, and no padding within it.
+    pub async fn show_size(&self, id: INodeNo, size: u64) {
+        let Some(shown) = self.inodes.with(id, |known| {
+            known.size.offer(size);
+            Some(known.size.shown.get_or_insert_default().clone())
+        }) else {
+            return;
+        };
+        let mut shown = shown.lock().await;
+        let is_padded = self.inodes.with(id, |known| known.pages.first_padding()).is_some_and(|at| at < size);
+        if is_padded || (self.possible_sizes(id) != (size..=size) && *shown != Some(size)) {
+            self.correct_size(id, size).await;
+        }
+        *shown = Some(size);
+    }
+
+    /// For a request that may hold the file's lock, such as an append that did not land where the kernel believes. A touch
+    /// would wait for that lock, but it keeps changes from spoiling a look-up.
+    pub async fn correct_size(&self, id: INodeNo, size: u64) {
+        _ = self.make_way_for(id, size).await;
         _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await;
+    }
+
+    /// Before an answer that the kernel always keeps, or a look-up by the helper.
+    pub async fn make_way_for(&self, id: INodeNo, size: u64) -> Result<(), Errno> {
+        self.inodes.with(id, |known| {
+            known.size.allow(size);
+            known.attr.core.size = size;
+        });
+        self.drop_padding_within(id, size).await
+    }
+
+    /// The size for the helper's own look-up, which dropping a page would spoil. If the file has grown over new padding
+    /// since the helper was sent, it gets an earlier size. That is none below the kernel's, which would cut dirty pages off.
+    pub fn size_for_helper(&self, id: INodeNo, size: u64) -> u64 {
+        let most = self.inodes.with(id, |known| Some(known.pages.first_padding()?.max(known.size.most)));
+        most.map_or(size, |most| size.min(most))
+    }
+
+    /// For a read into the cache that ends here. Says whether the kernel's size is surely no larger. A look-up that gives it
+    /// a new size waits for that read's pages, so it is a later attempt that finds the size taken.
+    pub async fn shrink_to(&self, id: INodeNo, end: u64, attempt: u32) -> bool {
+        if *self.possible_sizes(id).end() <= end {
+            return true;
+        }
+        let patience = Duration::from_millis(1 << attempt.min(7));
+        match tokio::time::timeout(patience, self.helper.look_up(id, attempt)).await {
+            Ok(Ok(size)) => size <= end,
+            // Without the helper nothing can be done.
+            Ok(Err(_)) => true,
+            Err(_) => false,
+        }
     }
 
     /// Once the older answers are dropped, the kernel keeps either this look-up's or a later one.
     async fn look_up_anew(&self, id: INodeNo) -> io::Result<()> {
         self.drop_pending_answers(id);
-        self.helper.look_up(id).await
+        self.helper.look_up(id, 0).await.map(drop)
     }
 
     /// For the answer to an `open` with `O_TRUNC`.
@@ -97,14 +150,12 @@ impl Kernel {
         });
     }
 
-    /// The kernel may take the end of a short read for the end of the file. Returns whether the last size
-    /// that it was told is larger.
-    pub fn note_short_read(&self, id: INodeNo, end: u64) -> bool {
+    /// The kernel may take the end of a short read for the end of the file.
+    pub fn note_short_read(&self, id: INodeNo, end: u64) {
         self.inodes.with(id, |known| {
             known.size.offer(end);
             known.pages.note_padding(end);
-            known.attr.core.size > end
-        })
+        });
     }
 
     /// `end` is where the kernel believes that the write ended.
@@ -123,7 +174,11 @@ impl Kernel {
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), least: size, most: size, renewal: Renewal::Idle, emptying: 0 }
+        Size { sure: Some(size), least: size, most: size, renewal: Renewal::Idle, emptying: 0, shown: None }
+    }
+
+    pub fn least(&self) -> u64 {
+        self.least
     }
 
     fn is(&self, size: u64) -> bool {

@@ -4,9 +4,9 @@ use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
-use rankfs_client::{StatFs, file::CAPABILITIES};
+use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
-    Attr, Errno, Name,
+    Attr, Errno, Kind, Name,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
@@ -30,7 +30,15 @@ impl Call {
     /// nobody, and must keep them.
     pub async fn getattr(self, id: INodeNo, for_opening: bool) -> Result<Attr> {
         let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
-        match self.mount.files.getattr(&self.caller, self.handle(id)?).await {
+        let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
+        let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
+        if let Ok(attr) = &found
+            && (for_opening || kernel.may_have_pages(id))
+            && attr.core.kind == Kind::File
+        {
+            kernel.show_size(id, attr.core.size).await;
+        }
+        match found {
             Ok(attr) if for_opening => Ok(kernel.answer_size(id, attr)),
             Ok(attr) => Ok(kernel.answer_stat(id, self.pid, attr)),
             Err(Errno::Stale) if !for_opening => kernel.last_attributes(id, asked_at).ok_or(Errno::Stale),
@@ -44,7 +52,9 @@ impl Call {
         }
         let (kernel, handle) = (&self.mount.kernel, self.handle(id)?);
         if kernel.is_touch(&set) {
-            return kernel.answer_touch(id, self.core_with_own_writes(handle).await?).ok_or(Errno::Stale);
+            let core = self.core_with_own_writes(handle).await?;
+            kernel.make_way_for(id, core.size).await?;
+            return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         self.check_job().await?;
         // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
@@ -53,7 +63,11 @@ impl Call {
         if (set.mtime.is_some() || sets_id) && set.size.is_none() {
             kernel.write_back(id).await?;
         }
-        Ok(kernel.answer_setattr(id, self.mount.files.setattr(&self.caller, handle, set).await?))
+        let attr = self.mount.files.setattr(&self.caller, handle, set).await?;
+        if set.size.is_none() {
+            _ = kernel.make_way_for(id, attr.core.size).await;
+        }
+        Ok(kernel.answer_setattr(id, attr))
     }
 
     /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, a caller whose
@@ -76,8 +90,8 @@ impl Call {
     }
 
     pub async fn statfs(self) -> Result<StatFs> {
-        // This may connect to the data pool, which starts threads.
-        crate::readers::stop_following();
+        // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
+        tokio::task::yield_now().await;
         Ok(self.mount.client.statfs(&self.caller).await?)
     }
 

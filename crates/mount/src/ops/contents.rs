@@ -214,27 +214,17 @@ impl Call {
         }
     }
 
-    async fn read_file(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
+    pub(super) async fn read_file(
+        &self,
+        id: INodeNo,
+        file: &File,
+        offset: u64,
+        length: u32,
+    ) -> Result<Bytes> {
         file.read(offset, length as usize).await.inspect_err(|errno| {
             let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
             tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
         })
-    }
-
-    pub async fn read_into_cache(&self, id: INodeNo, file: &File, offset: u64, length: u32) -> Result<Bytes> {
-        let mut last_end = None;
-        loop {
-            let bytes = self.read_file(id, file, offset, length).await?;
-            let end = offset + bytes.len() as u64;
-            if bytes.len() == length as usize {
-                return Ok(bytes);
-            }
-            // If the kernel has heard meanwhile that the file has grown, it would show the difference as zeros.
-            let may_have_grown = self.mount.kernel.note_short_read(id, end);
-            if !may_have_grown || last_end.replace(end) == Some(end) {
-                return Ok(bytes);
-            }
-        }
     }
 
     /// For an append, `offset` is only where the kernel believes that the file ends.

@@ -1,6 +1,10 @@
 //! Filling the kernel's pages, and taking them back.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use fuser::INodeNo;
@@ -26,6 +30,9 @@ const MAX_SEPARATE_PARTS: usize = 64;
 /// Then the parts go separately after all, which is slow, but which no other writer can hold up.
 const MAX_JOININGS: usize = 32;
 
+/// The helper may be stuck, and whoever wants the page must get it all the same.
+const PATIENCE_WITH_A_PAGE: Duration = Duration::from_secs(2);
+
 const MAX_MAPPERS: usize = 4096;
 
 /// The shared mappings of the threads that read lately, each with its [era](crate::kernel::Kernel::era_of_mappings).
@@ -38,7 +45,7 @@ impl Call {
     pub(super) async fn read_pages(&self, open: &OpenFile, offset: u64, length: u32) -> Result<Bytes> {
         let (kernel, range) = (&self.mount.kernel, offset..offset + u64::from(length));
         kernel.note_cached_read(open.id, range.clone());
-        let bytes = self.read_into_cache(open.id, &open.file, offset, length).await?;
+        let bytes = self.read_into_cache(open, offset, length).await?;
         let programs = kernel.privileged_programs(open.id);
         if !programs.is_empty() {
             let core = self.mount.client.core(&self.caller, open.file.handle()).await?;
@@ -49,6 +56,27 @@ impl Call {
         }
         kernel.note_pages_served(open.id, range, &bytes);
         Ok(bytes)
+    }
+
+    /// The kernel fills a short answer up with zeros, and shows those as far as its own size goes.
+    async fn read_into_cache(&self, open: &OpenFile, offset: u64, length: u32) -> Result<Bytes> {
+        let (kernel, began) = (&self.mount.kernel, Instant::now());
+        for attempt in 0.. {
+            let bytes = self.read_file(open.id, &open.file, offset, length).await?;
+            let end = offset + bytes.len() as u64;
+            if bytes.len() == length as usize || open.is_sealed {
+                return Ok(bytes);
+            }
+            // From here on, whoever gives the kernel a larger size has this page dropped first.
+            kernel.note_short_read(open.id, end);
+            let has_grown = self.core_with_own_writes(open.file.handle()).await?.size > end;
+            if began.elapsed() > PATIENCE_WITH_A_PAGE
+                || (!has_grown && kernel.shrink_to(open.id, end, attempt).await)
+            {
+                return Ok(bytes);
+            }
+        }
+        unreachable!("its patience ends first")
     }
 
     pub(super) async fn as_program(&self, file: &File, core: &Core) -> Result<PrivilegedProgram> {
@@ -69,6 +97,7 @@ impl Call {
         let kernel = &self.mount.kernel;
         self.check_mappers(open).await?;
         let stored = kernel.stored_parts(open.id, offset, &pages);
+        kernel.note_write_back_ends(open.id, offset + pages.len() as u64);
         if stored.is_empty() {
             // Storing what was there already is still a write, and `make` goes by its time.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };

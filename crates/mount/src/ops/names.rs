@@ -69,7 +69,12 @@ impl Call {
             core = self.mount.client.core(&self.caller, handle).await.unwrap_or(core);
         }
         match core.kind {
-            Kind::File => core = self.mount.files.core_with_own_writes(handle.ino, core),
+            Kind::File => {
+                core = self.mount.files.core_with_own_writes(handle.ino, core);
+                if kernel.may_have_pages(kernel.id(handle.ino)) {
+                    kernel.show_size(kernel.id(handle.ino), core.size).await;
+                }
+            }
             Kind::Fifo | Kind::Socket if node == Node::Shared => {
                 node = self.clone().pipe_or_socket(&core).await?
             }
@@ -106,7 +111,12 @@ impl Call {
             }
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
-                (handle, self.core_with_own_writes(handle).await?, Node::Shared)
+                let core = self.core_with_own_writes(handle).await?;
+                (
+                    handle,
+                    Core { size: self.mount.kernel.size_for_helper(id, core.size), ..core },
+                    Node::Shared,
+                )
             }
         };
         Ok(Found { dir, name, handle, core, counts: None, node })

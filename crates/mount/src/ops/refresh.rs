@@ -118,7 +118,7 @@ impl Call {
             && let Ok(core) = self.core_with_own_writes(open.file.handle()).await
             && kernels_size.map_or(!kernel.has_size(open.id, core.size), |size| size < core.size)
         {
-            kernel.correct_size(open.id).await;
+            kernel.correct_size(open.id, core.size).await;
         }
     }
 

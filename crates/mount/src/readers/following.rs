@@ -18,7 +18,6 @@ use super::{
     roster::Roster,
     scheduling::{self, Cores},
 };
-use crate::process::UNSEEN;
 
 /// How often the supervisor checks the followers.
 const TICK: Duration = Duration::from_millis(1);
@@ -144,7 +143,7 @@ impl Readers {
     pub(super) fn note_served(&self, mut stint: Stint, caller: u32) -> Stint {
         if caller == stint.caller {
             self.following.note_answer(&mut stint);
-        } else if caller != UNSEEN && self.following.of(caller).is_none() {
+        } else if self.following.of(caller).is_none() {
             // Its next request must not wait for our own caller to make one.
             let mut roster = self.roster.lock();
             self.notify_if(roster.call_one());
@@ -244,6 +243,15 @@ fn stints_that_do_not_pay_suspend_following_for_longer_and_longer_until_one_does
     let suspensions = [0; 10].map(|answers| suspension_after(answers, COST_OF_STARVING));
     assert!(suspensions.is_sorted() && suspensions[0] > 0 && suspensions[9] == 256, "{suspensions:?}");
     assert_eq!([1000, 0].map(|answers| suspension_after(answers, COST_OF_STARVING)), [0, 0]);
+}
+
+#[test]
+fn a_caller_that_the_mount_cannot_see_gets_a_reader_of_its_own() {
+    let readers = Readers::start(std::fs::File::open("/dev/null").unwrap(), 2, false).unwrap();
+    assert!(readers.roster.lock().relieve(true) && readers.roster.lock().relieve(true));
+    readers
+        .note_served(Stint { caller: 7, reader: 0, empty_polls: 0, late_answers: 0 }, crate::process::UNSEEN);
+    assert_eq!(readers.roster.lock().next_order(), Some(super::roster::Order::Duty));
 }
 
 /// On a thread of its own or, if the process is at its limit on those, at once.

@@ -6,8 +6,8 @@ use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched
 
 use crate::process;
 
-/// The cores on which the mount may run.
-pub struct Cores(CpuSet);
+/// The cores on which the mount may run. They are those of its first thread, which never follows, as `taskset` last left them.
+pub struct Cores(Pid);
 
 impl Cores {
     /// None unless a thread can return from the idle class, which takes `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20.
@@ -19,12 +19,16 @@ impl Cores {
         let there_and_back =
             || set_class(gettid(), libc::SCHED_IDLE).and(set_class(gettid(), libc::SCHED_OTHER));
         thread::spawn(there_and_back).join().ok()?.ok()?;
-        sched_getaffinity(None).ok().filter(|cores| cores.count() > 1).map(Cores)
+        Some(Cores(rustix::process::getpid())).filter(|cores| cores.now().count() > 1)
+    }
+
+    fn now(&self) -> CpuSet {
+        sched_getaffinity(Some(self.0)).unwrap_or_default()
     }
 
     /// Binds the calling thread to this core, unless the mount may not use it.
     pub fn move_to(&self, core: usize) -> bool {
-        core < CpuSet::MAX_CPU && self.0.is_set(core) && {
+        core < CpuSet::MAX_CPU && self.now().is_set(core) && {
             let mut only = CpuSet::new();
             only.set(core);
             sched_setaffinity(None, &only).is_ok()
@@ -34,12 +38,12 @@ impl Cores {
     /// Gives the calling thread the normal class and all the cores again.
     pub fn restore(&self) {
         _ = set_class(gettid(), libc::SCHED_OTHER);
-        _ = sched_setaffinity(None, &self.0);
+        _ = sched_setaffinity(None, &self.now());
     }
 
     /// Gives another thread the normal class, and moves it off the core on which it has been waiting for a turn.
     pub fn evict(&self, thread: Pid, core: usize) {
-        let mut others = self.0;
+        let mut others = self.now();
         others.unset(core);
         _ = sched_setaffinity(Some(thread), &others);
         _ = set_class(thread, libc::SCHED_OTHER);
