@@ -1,5 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import ctypes, fcntl, itertools, mmap, random, signal, struct, threading
+import ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
 
 from durable import servers
 from known import own_mounts
@@ -115,12 +115,22 @@ OWN_PROCESSES = ["unshare", "--pid", "--fork", "--kill-child"]
 
 
 def ring():
-    assert libc.syscall(206, ctypes.c_long(1), ctypes.byref(context := ctypes.c_ulong())) == 0
+    assert libc.syscall(206, ctypes.c_long(8), ctypes.byref(context := ctypes.c_ulong())) == 0
     return context
 
 
+lasting_ring = functools.cache(ring)
+
+
+WRITEV = 8
+
+
+def address_of(buffer):
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
 def read_by_ring(context, file, view, offset):
-    address, event, one = ctypes.addressof(ctypes.c_char.from_buffer(view)), (ctypes.c_int64 * 4)(), ctypes.c_long(1)
+    address, event, one = address_of(view), (ctypes.c_int64 * 4)(), ctypes.c_long(1)
     block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, READ, 0, file, address, len(view), offset, 0, 0, 0))
     assert libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1 and libc.syscall(208, context, one, one, event, None) == 1
     return event[2]
@@ -178,13 +188,64 @@ def a_read_into_another_mounts_mapping_is_lost(cluster, a, b):
 
 
 @case("B21")
-@expected_to_fail
 def a_read_into_a_mapping_by_a_later_ring_is_lost(cluster, a, b):
     """The same by io_submit, in a program that opens its input before it sets its ring up."""
     def read(opened, view, offset):
         return read_by_ring(opened[1], opened[0], view, offset)
 
     return read_into_output(b, a / "output", lambda: (os.open(a / "input", os.O_RDONLY), ring()), read)
+
+
+@case("B21")
+def a_read_into_another_mounts_later_mapping_is_lost(cluster, a, b):
+    """The same with the input on one of a node's mounts, in a program that opens it before it maps its output on another."""
+    (b / "input").touch()
+    source = os.open(cluster.mount("c") / "input", os.O_RDONLY)
+    return read_into_output(b, a / "output", lambda: source, read_plainly)
+
+
+def submit_all(*transfers):
+    """One io_submit of several (operation, file, buffer, offset, flags). Returns their counts."""
+    count, context, events = ctypes.c_long(len(transfers)), lasting_ring(), (ctypes.c_int64 * (4 * len(transfers)))()
+    blocks = [ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, flags, operation, 0, file, address_of(buffer), len(buffer) // (16 if operation == WRITEV else 1), offset, 0, 0, 0))
+              for operation, file, buffer, offset, flags in transfers]
+    assert libc.syscall(209, context, count, (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))) == len(blocks)
+    assert libc.syscall(208, context, count, count, events, None) == len(blocks)
+    return events[2::4]
+
+
+@case("B21")
+def several_reads_of_one_submission_into_a_mapping_are_lost(cluster, a, b):
+    """The same by a later ring, with two halves in each io_submit, and a read of another file at the same offset between them."""
+    (a / "zeros").write_bytes(bytes(8 * MIB))
+
+    def read(files, view, offset):
+        half, aside = len(view) // 2, bytearray(len(view))
+        counts = submit_all((READ, files[0], view[half:], offset + half, 0), (READ, files[1], aside, offset, 0), (READ, files[0], view[:half], offset, 0))
+        return sum(counts) - len(aside)
+
+    return read_into_output(b, a / "output", lambda: [os.open(a / name, os.O_RDONLY) for name in ("input", "zeros")], read)
+
+
+def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
+    """One transfer on a ring of its own. Returns its count or negated error."""
+    parameters = (ctypes.c_uint32 * 30)()
+    ring = libc.syscall(425, 1, parameters)
+    tail, results = parameters[11], parameters[25]
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
+        entry[:32] = struct.pack("=BBHiQQII", {READ: 22, WRITE: 23, WRITEV: 2}[operation], 0, 0, file, offset, address_of(buffer), count or len(buffer), flags)
+        struct.pack_into("=I", queues, tail, 1)
+        assert libc.syscall(426, ring, 1, 1, 1, None, ctypes.c_size_t(0)) == 1
+        [result] = struct.unpack_from("=i", queues, results + 8)
+    os.close(ring)
+    return result
+
+
+@case("B21")
+@expected_to_fail
+def a_read_into_a_mapping_by_a_later_io_uring_is_lost(cluster, a, b):
+    """The same by io_uring, whose transfers no other process can see."""
+    return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: by_io_uring(READ, *call))
 
 
 @case("B22")
@@ -309,9 +370,8 @@ def appends_by_flag_that_are_not_synced(cluster, a, b):
 
 
 @case("B5")
-@expected_to_fail
 def asynchronous_append_by_flag_overwrites(cluster, a, b):
-    """The same by io_submit, whose flags no other process can see, after another node has appended and synced."""
+    """The same by io_submit, after another node has appended and synced."""
     ours, theirs = create(a / "f"), create(b / "f")
     os.write(theirs, b"theirs\n"), os.fsync(theirs)
     line, one = ctypes.create_string_buffer(b"ours\n"), ctypes.c_long(1)
@@ -321,6 +381,56 @@ def asynchronous_append_by_flag_overwrites(cluster, a, b):
     os.fsync(ours)
     log = (b / "f").read_bytes()
     return log == b"theirs\nours\n", f"the file has {log}"
+
+
+@case("B5")
+def one_submission_appends_and_overwrites(cluster, a, b):
+    """One io_submit has a write at the end that this node knows, an append by flag, and a write to another file. Another node has appended meanwhile."""
+    ours, aside, theirs = create(a / "f"), create(a / "g"), create(b / "f")
+    os.write(theirs, b"theirs\n"), os.fsync(theirs)
+    submit_all((WRITE, aside, bytearray(b"TH"), 0, os.RWF_APPEND), (WRITE, ours, bytearray(b"TH"), 0, 0), (WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND))
+    os.fsync(ours)
+    log = (b / "f").read_bytes()
+    return log == b"THeirs\nours\n", f"the file has {log}"
+
+
+@case("B5")
+@expected_to_fail
+def append_by_flag_through_io_uring_overwrites(cluster, a, b):
+    """The same append by io_uring, whose flags no other process can see."""
+    ours, theirs = create(a / "f"), create(b / "f")
+    os.write(theirs, b"theirs\n"), os.fsync(theirs)
+    assert by_io_uring(WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND) == 5
+    os.fsync(ours)
+    log = (b / "f").read_bytes()
+    return log == b"theirs\nours\n", f"the file has {log}"
+
+
+def torn_appends(a, b, append):
+    """append(file, buffers) writes 300 buffers of 100 bytes. Meanwhile others on its node, and on another, commit."""
+    def write_beside():
+        file, committer = os.open(b / "log", os.O_WRONLY | os.O_APPEND), os.open(a / "log", os.O_RDONLY)
+        while True:
+            os.pread(committer, 1, 0), os.write(file, b"-"), os.fsync(file)
+
+    file, part = os.open(a / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), bytearray(b"x" * 100)
+    neighbours = [start(write_beside) for _ in range(2)]
+    for _ in range(200):
+        assert append(file, bytearray(struct.pack("=QQ", address_of(part), 100) * 300)) == 30_000
+    os.close(file), [(neighbour.kill(), neighbour.join()) for neighbour in neighbours]
+    torn = sum(len(run) % 30_000 != 0 for run in (b / "log").read_bytes().split(b"-"))
+    return not torn, f"{torn} runs of the 200 appends were not whole"
+
+
+@case("B12")
+def appends_by_io_submit_are_torn(cluster, a, b):
+    return torn_appends(a, b, lambda file, buffers: submit_all((WRITEV, file, buffers, 0, 0))[0])
+
+
+@case("B12")
+@expected_to_fail
+def appends_by_io_uring_are_torn(cluster, a, b):
+    return torn_appends(a, b, lambda file, buffers: by_io_uring(WRITEV, file, buffers, 0, count=300))
 
 
 @case("B12")
@@ -503,9 +613,11 @@ def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b):
     (a / "f").write_bytes(bytes(4096))
     job, pid = start(store_and_wait, a / "f", stored := multiprocessing.Event()), cluster.mounts[a].pid
     stored.wait(), os.utime(a / "f", (1, 1)), job.kill(), job.join(), time.sleep(2)
+    # It must not inherit them, or nothing could end it.
+    is_dead = multiprocessing.Event()
+    caller = start(lambda: (is_dead.wait(), fails(os.stat, a / "f")))
     held = [libc.syscall(438, os.pidfd_open(pid), int(number), 0) for number in os.listdir(f"/proc/{pid}/fd")]
-    os.kill(pid, signal.SIGKILL)
-    (caller := start(fails, os.stat, a / "f")).join(20)
+    os.kill(pid, signal.SIGKILL), is_dead.set(), caller.join(20)
     has_ended = caller.exitcode is not None
     caller.kill(), [fails(os.close, file) for file in held]
     return has_ended, f"the call {'ended' if has_ended else 'waited'}"

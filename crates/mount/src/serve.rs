@@ -31,6 +31,7 @@ use crate::{
     process::{self, Readings},
     readers::Readers,
     sealed::Sealed,
+    table::OtherMounts,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -67,6 +68,7 @@ pub struct Shared {
     pub directory_locks: DirectoryLocks,
     pub mappers: Mappers,
     pub readings: Readings,
+    pub other_mounts: OtherMounts,
     pub sealed: Sealed,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
@@ -123,6 +125,7 @@ impl Shared {
             directory_locks: DirectoryLocks::default(),
             mappers: Mappers::default(),
             readings: Readings::default(),
+            other_mounts: OtherMounts::default(),
             sealed,
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),

@@ -206,7 +206,7 @@ impl Call {
             self.read_pages(&open, offset, length).await
         } else {
             let bytes = self.read_file(open.id, &open.file, offset, length).await?;
-            self.store_if_read_into_mappings(offset, &bytes).await?;
+            self.store_if_read_into_mappings(open.id, offset, &bytes).await?;
             if (1..length as usize).contains(&bytes.len()) {
                 self.note_read_to_the_end(&open).await;
             }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use super::OpenFile;
 use crate::{
     kernel::{PrivilegedProgram, Privileges},
-    process::{self, Mapping, Transfer},
+    process::{self, Mapping, Reading, Transfer},
     serve::{Call, Result},
 };
 
@@ -140,28 +140,45 @@ impl Call {
 
     /// For a read round the cache, before its answer. The kernel has picked the pages that are to get its bytes. If they
     /// are a file's, and anything drops them meanwhile, such as another `mmap`, the bytes go nowhere. So we write them.
-    pub(super) async fn store_if_read_into_mappings(&self, offset: u64, bytes: &Bytes) -> Result<()> {
-        let kernel = &self.mount.kernel;
-        let Some(era) = kernel.era_of_mappings(self.caller.uid).filter(|_| !bytes.is_empty()) else {
+    pub(super) async fn store_if_read_into_mappings(
+        &self,
+        source: INodeNo,
+        offset: u64,
+        bytes: &Bytes,
+    ) -> Result<()> {
+        if bytes.is_empty() {
             return Ok(());
+        }
+        let (kernel, others) =
+            (&self.mount.kernel, self.mount.other_mounts.devices(self.mount.kernel.device()));
+        let stores_elsewhere = !others.is_empty() && self.mount.reading(self.pid).await != Reading::Plain;
+        let mappings = match kernel.era_of_mappings(self.caller.uid) {
+            _ if stores_elsewhere => self.mappings_now().await.into(),
+            Some(era) => self.mappings(era).await,
+            None => return Ok(()),
         };
-        let mappings = self.mappings(era).await;
         if mappings.is_empty() {
             return Ok(());
         }
-        let Some(call) = Transfer::of(self.pid).await else { return Ok(()) };
-        if destinations(&call.buffers, &mappings, 0..u64::MAX).is_empty() {
-            return Ok(());
-        }
-        let Some(skipped) = call.start(self.pid).await.and_then(|start| offset.checked_sub(start)) else {
-            return Ok(());
-        };
-        let mut mappings = self.mappings_now().await;
-        mappings.retain(|mapping| mapping.is_writable);
-        for (id, offset, part) in
-            destinations(&call.buffers, &mappings, skipped..skipped + bytes.len() as u64)
-        {
-            self.store(id, offset, bytes.slice(part)).await?;
+        for call in Transfer::reads_of(self.pid, source.0).await {
+            if destinations(&call.buffers, &mappings, 0..u64::MAX).is_empty() {
+                continue;
+            }
+            let Some(skipped) = call.start(self.pid).await.and_then(|start| offset.checked_sub(start)) else {
+                continue;
+            };
+            let mut mappings = self.mappings_now().await;
+            mappings.retain(|mapping| mapping.is_writable);
+            for (mapping, offset, part) in
+                destinations(&call.buffers, &mappings, skipped..skipped + bytes.len() as u64)
+            {
+                if mapping.device == kernel.device() {
+                    self.store(INodeNo(mapping.ino), offset, bytes.slice(part)).await?;
+                } else if let Err(error) = mapping.store(self.pid, offset, bytes.slice(part)).await {
+                    // The read's own bytes still land, unless their pages are dropped just now.
+                    tracing::warn!("cannot guard a read into a mapping of another mount: {error}");
+                }
+            }
         }
         Ok(())
     }
@@ -182,7 +199,9 @@ impl Call {
 
     async fn mappings_now(&self) -> Vec<Mapping> {
         let mut mappings = process::shared_mappings(Some(self.pid)).await.unwrap_or_default();
-        mappings.retain(|mapping| mapping.device == self.mount.kernel.device());
+        let own = self.mount.kernel.device();
+        let others = self.mount.other_mounts.devices(own);
+        mappings.retain(|mapping| mapping.device == own || others.contains(&mapping.device));
         mappings
     }
 
@@ -206,22 +225,22 @@ impl Call {
     }
 }
 
-/// The files and offsets that get some of a call's bytes in `part`, each with those, counted from the start of `part`.
-fn destinations(
+/// The mappings, and the offsets in their files, that get some of a call's bytes in `part`, each with those, counted from the start of `part`.
+fn destinations<'a>(
     buffers: &[Range<u64>],
-    mappings: &[Mapping],
+    mappings: &'a [Mapping],
     part: Range<u64>,
-) -> Vec<(INodeNo, u64, Range<usize>)> {
+) -> Vec<(&'a Mapping, u64, Range<usize>)> {
     let (mut found, mut before) = (Vec::new(), 0u64);
     for buffer in buffers {
         let address = |count: u64| buffer.start.saturating_add(count.saturating_sub(before)).min(buffer.end);
-        for Mapping { addresses, ino, offset, .. } in mappings {
+        for mapping @ Mapping { addresses, offset, .. } in mappings {
             let (start, end) =
                 (address(part.start).max(addresses.start), address(part.end).min(addresses.end));
             if start < end {
                 let at = (before.saturating_add(start - buffer.start) - part.start) as usize;
                 found.push((
-                    INodeNo(*ino),
+                    mapping,
                     offset + (start - addresses.start),
                     at..at.saturating_add((end - start) as usize),
                 ));
@@ -249,5 +268,6 @@ fn a_part_of_a_read_goes_to_whatever_is_mapped_where_it_lands() {
         |addresses, ino| Mapping { addresses, device: String::new(), ino, offset: 1000, is_writable: true };
     let mappings = [mapping(100..200, 1), mapping(200..300, 2)];
     let found = destinations(&[0..10, 190..220, 50..110], &mappings, 15..95);
-    assert_eq!(found, [(INodeNo(1), 1095, 0..5), (INodeNo(2), 1000, 5..25), (INodeNo(1), 1000, 75..80)]);
+    let [one, two] = &mappings;
+    assert_eq!(found, [(one, 1095, 0..5), (two, 1000, 5..25), (one, 1000, 75..80)]);
 }

@@ -87,7 +87,7 @@ impl Call {
             return self.after_append(open, end).await;
         }
         self.finish_append(open, &mut writes).await?;
-        let (appends, call) = self.is_append(open, &mut writes.habit, offset, appends, data.len()).await;
+        let (appends, call) = self.is_append(open, &mut writes.habit, offset, appends, &data).await;
         if let Some(call) =
             call.filter(|call| appends && open.is_direct && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
@@ -119,23 +119,26 @@ impl Call {
         habit: &mut Habit,
         offset: u64,
         has_flag: bool,
-        length: usize,
+        data: &Bytes,
     ) -> (bool, Option<Transfer>) {
         let possible_ends = self.mount.kernel.possible_sizes(open.id);
         if offset < *possible_ends.start() || (!has_flag && offset > *possible_ends.end()) {
             return (false, None);
         }
-        let matters = if has_flag { length >= SHORTEST_CUT_PART } else { *habit != Habit::Plain };
+        let matters = if has_flag { data.len() >= SHORTEST_CUT_PART } else { *habit != Habit::Plain };
         if !matters
             && self.core_with_own_writes(open.file.handle()).await.is_ok_and(|core| core.size == offset)
         {
             return (has_flag, None);
         }
-        let call = Transfer::of(self.pid).await;
+        let appends = move |flags: Option<i32>| {
+            let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
+            (has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND)
+        };
+        let call = Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), appends).await;
         let flags = call.as_ref().and_then(|call| call.flags);
         *habit = if flags.is_some() || *habit == Habit::Flags { Habit::Flags } else { Habit::Plain };
-        let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
-        ((has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND), call)
+        (appends(flags), call)
     }
 
     async fn buffer(&self, open: &OpenFile, offset: Option<u64>, data: Bytes) -> Result<()> {
@@ -162,7 +165,7 @@ impl Call {
     pub(super) async fn settle_appends(&self, open: &OpenFile) -> Result<bool> {
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &writes.unfinished
-            && Transfer::of(unfinished.pid).await.as_ref() == Some(&unfinished.call)
+            && Transfer::all_of(unfinished.pid).await.contains(&unfinished.call)
         {
             return Ok(false);
         }

@@ -1,14 +1,17 @@
 //! The `read` or `write` in which a thread waits, and the files that it has mapped.
 //!
 //! A request says neither where its bytes lie in the caller's memory, nor whether more parts will follow, nor which flags
-//! the call has. The mount sees these only in threads that it could trace, and not for asynchronous calls. A thread can
+//! the call has. The mount sees these only in threads that it could trace, and not for io_uring. A thread can
 //! forge them, and so misplace only what it may write anyway.
 
 use std::{
     fs::File,
-    io::{ErrorKind, IoSliceMut},
+    io::{self, ErrorKind, IoSliceMut},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
     thread,
     time::Duration,
 };
@@ -18,16 +21,24 @@ use nix::{
     sys::uio::{RemoteIoVec, process_vm_readv},
     unistd::Pid,
 };
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use rustix::fs::{major, minor};
 
 use super::{LOOKS_FOR_SLEEP, field, read};
 use crate::readers::spawn_blocking;
 
 /// The kernel refuses a call with more.
 const MAX_BUFFERS: u64 = 1024;
+/// How many of one `io_submit`'s transfers are looked at.
+const MAX_SUBMITTED: u64 = 4096;
+/// How many of a write's first bytes tell it from the others of its `io_submit`.
+const COMPARED_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     descriptor: u64,
+    writes: bool,
     /// Their addresses, in order.
     pub buffers: Vec<Range<u64>>,
     /// None for the descriptor's own position.
@@ -48,10 +59,49 @@ pub struct Mapping {
 }
 
 impl Transfer {
-    pub async fn of(pid: u32) -> Option<Transfer> {
-        spawn_blocking(move || parse_call(&sleeping_call(pid)?, |at, count| buffers_at(pid, at, count)))
-            .await
-            .ok()?
+    /// The one in which the thread waits, or all those of its `io_submit`. The kernel runs them in turn, within that call.
+    pub async fn all_of(pid: u32) -> Vec<Transfer> {
+        spawn_blocking(move || transfers(pid)).await.unwrap_or_default()
+    }
+
+    /// Those that read the file which shows this inode number.
+    pub async fn reads_of(pid: u32, ino: u64) -> Vec<Transfer> {
+        spawn_blocking(move || transfers_of_file(pid, ino, false)).await.unwrap_or_default()
+    }
+
+    /// The one that a request to write these bytes to that file is a part of. `appends` says whether a transfer with
+    /// these flags takes its offset from the kernel's size.
+    pub async fn write_of(
+        pid: u32,
+        (ino, offset): (u64, u64),
+        data: Bytes,
+        appends: impl Fn(Option<i32>) -> bool + Send + 'static,
+    ) -> Option<Transfer> {
+        let find = move || {
+            let mut calls = transfers_of_file(pid, ino, true);
+            if calls.len() > 1 {
+                let reaches = |call: &Transfer| {
+                    call.offset
+                        .and_then(|start| offset.checked_sub(start))
+                        .is_some_and(|skip| skip < call.length())
+                };
+                calls.retain(|call| appends(call.flags) || reaches(call));
+                // A later part of a long call begins like none of them.
+                calls.sort_by_cached_key(|call| {
+                    let is_alike = call.begins_with(pid, &data);
+                    (is_alike, is_alike && call.length() == data.len() as u64, call.length())
+                });
+            }
+            calls.pop()
+        };
+        spawn_blocking(find).await.ok()?
+    }
+
+    fn begins_with(&self, pid: u32, data: &[u8]) -> bool {
+        self.buffers.iter().find(|buffer| !buffer.is_empty()).is_some_and(|buffer| {
+            let length = (buffer.end - buffer.start).min(data.len().min(COMPARED_BYTES) as u64);
+            memory(pid, buffer.start, length).is_some_and(|bytes| data.starts_with(&bytes))
+        })
     }
 
     pub fn length(&self) -> u64 {
@@ -83,6 +133,29 @@ impl Transfer {
     }
 }
 
+impl Mapping {
+    /// Writes bytes to its file, which is on another mount, as a store through it would: the file gets no longer.
+    /// It takes `CAP_SYS_ADMIN` to reach the file.
+    pub async fn store(&self, pid: u32, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let Mapping { addresses, device, ino, .. } = self.clone();
+        let store = move || {
+            // The process may have put another file there by now, which must not even be opened.
+            let place = format!("/proc/{pid}/map_files/{:x}-{:x}", addresses.start, addresses.end);
+            let found = File::options().read(true).custom_flags(libc::O_PATH).open(place)?;
+            let attr = found.metadata()?;
+            if (format!("{}:{}", major(attr.dev()), minor(attr.dev())), attr.ino()) != (device, ino) {
+                return Err(ErrorKind::NotFound.into());
+            }
+            let file = File::options().write(true).open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
+            let length = attr.len().saturating_sub(offset).min(bytes.len() as u64);
+            file.write_all_at(&bytes[..length as usize], offset)?;
+            // Unlike dropping it, this tells whether the bytes were committed.
+            Ok(nix::unistd::close(file)?)
+        };
+        spawn_blocking(store).await?
+    }
+}
+
 /// Those on any file system. None if we may not see them.
 pub async fn shared_mappings(pid: Option<u32>) -> Option<Vec<Mapping>> {
     spawn_blocking(move || read_shared_mappings(pid?)).await.ok()?
@@ -107,30 +180,88 @@ fn sleeping_call(pid: u32) -> Option<String> {
     call.filter(|call| super::can_be_believed(call))
 }
 
-fn parse_call(call: &str, buffers_at: impl Fn(u64, u64) -> Option<Vec<Range<u64>>>) -> Option<Transfer> {
-    use libc::*;
+fn transfers(pid: u32) -> Vec<Transfer> {
+    let call = sleeping_call(pid).unwrap_or_default();
     let mut words = call.split_whitespace();
-    let number = words.next()?.parse().ok()?;
+    let Some(number) = words.next().and_then(|number| number.parse().ok()) else { return Vec::new() };
     let arguments: Vec<_> = words.take(6).filter_map(|word| hex(word.strip_prefix("0x")?)).collect();
-    let [descriptor, at, count, offset, _, flags] = arguments[..] else { return None };
+    match (number, &arguments[..]) {
+        (libc::SYS_io_submit, &[_, count, at, ..]) => {
+            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).unwrap_or_default();
+            blocks.into_iter().filter_map(|block| parse_block(pid, block)).collect()
+        }
+        _ => parse_call(pid, number, &arguments).into_iter().collect(),
+    }
+}
+
+fn transfers_of_file(pid: u32, ino: u64, writes: bool) -> Vec<Transfer> {
+    let mut calls = transfers(pid);
+    if calls.len() > 1 {
+        let mut known = FxHashMap::default();
+        let is_of_file =
+            |descriptor| field(&read(pid, &format!("fdinfo/{descriptor}")), "ino:").parse() == Ok(ino);
+        calls.retain(|call| {
+            call.writes == writes
+                && *known.entry(call.descriptor).or_insert_with(|| is_of_file(call.descriptor))
+        });
+    }
+    calls
+}
+
+/// For a `struct iocb`, as a little-endian machine lays it out.
+fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
+    const PREAD: u16 = 0;
+    const PWRITE: u16 = 1;
+    const PREADV: u16 = 7;
+    const PWRITEV: u16 = 8;
+    let [_, key_and_flags, command_and_descriptor, at, count, offset] = words_at(pid, at, 6)?[..] else {
+        return None;
+    };
+    let command = command_and_descriptor as u16;
+    let buffers = match command {
+        PREAD | PWRITE => std::iter::once(at..at.checked_add(count)?).collect(),
+        PREADV | PWRITEV => buffers_at(pid, at, count)?,
+        _ => return None,
+    };
+    Some(Transfer {
+        descriptor: command_and_descriptor >> 32,
+        writes: matches!(command, PWRITE | PWRITEV),
+        buffers,
+        offset: Some(offset),
+        flags: Some((key_and_flags >> 32) as i32),
+    })
+}
+
+fn parse_call(pid: u32, number: libc::c_long, arguments: &[u64]) -> Option<Transfer> {
+    use libc::*;
+    let &[descriptor, at, count, offset, _, flags] = arguments else { return None };
     let is_any = |numbers: &[c_long]| numbers.contains(&number);
     let buffers = if is_any(&[SYS_read, SYS_write, SYS_pread64, SYS_pwrite64]) {
         std::iter::once(at..at.checked_add(count)?).collect()
     } else if is_any(&[SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2]) {
-        buffers_at(at, count.min(MAX_BUFFERS))?
+        buffers_at(pid, at, count)?
     } else {
         return None;
     };
     let has_offset = !is_any(&[SYS_read, SYS_write, SYS_readv, SYS_writev]) && offset != u64::MAX;
     let flags = is_any(&[SYS_preadv2, SYS_pwritev2]).then_some(flags as i32);
-    Some(Transfer { descriptor, buffers, offset: has_offset.then_some(offset), flags })
+    let writes = is_any(&[SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2]);
+    Some(Transfer { descriptor, writes, buffers, offset: has_offset.then_some(offset), flags })
 }
 
 fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
-    let mut bytes = vec![0; count as usize * 16];
-    File::open(format!("/proc/{pid}/mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
-    let words: Vec<_> = bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect();
+    let words = words_at(pid, at, 2 * count.min(MAX_BUFFERS))?;
     words.as_chunks().0.iter().map(|&[start, length]| Some(start..start.checked_add(length)?)).collect()
+}
+
+fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
+    Some(memory(pid, at, 8 * count)?.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
+}
+
+fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    File::open(format!("/proc/{pid}/mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
+    Some(bytes)
 }
 
 pub(super) fn parse_mapping(line: &str) -> Option<Mapping> {
