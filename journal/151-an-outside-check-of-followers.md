@@ -1,7 +1,7 @@
 # 151. An outside check of followers
 
 Someone who wrote none of it read `mount/src/readers/` and its use in `serve.rs` ([journal 114](114-serving-a-caller-on-its-own-core.md)), looking for an order of events that loses an answer,
-hangs a mount, or lets one user make another wait. **We found no lost or wrong answer, and no hang.** We found three lesser defects, and none is mended yet.
+hangs a mount, or lets one user make another wait. **We found no lost or wrong answer, and no hang.** We found three lesser defects, which [have since been mended](bug-B31-three-defects-of-followers.md).
 
 The trials ran on a local cluster, on Linux 7.3 with 32 cores that other work shared. So the times show the size of an effect, and are no benchmark.
 

@@ -6,13 +6,13 @@ State: partly mended
 
 **Cause.** The kernel cuts a call at 256 pages or buffers, and does not say that more will follow.
 
-**Mend.** For an append of 256 bytes or more, the mount reads the call's whole length from `/proc`. It keeps the first parts of a call of up to 1 MiB until the last has
+**Mend.** For an append of 256 bytes or more, the mount reads the call's whole length from `/proc`, for `io_submit` too. It keeps the first parts of a call of up to 1 MiB until the last has
 come, or until the thread has left that call (`mount/src/ops/writes.rs`).
 
-**What is left.** An asynchronous call, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
+**What is left.** A call through io_uring, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
 ms, or for the next write, `fsync` or `close`.
 
-**Test.** The two cases of B12. The one with a bad address only guards the mend, and passed before it.
+**Test.** The cases of B12. The one with a bad address only guards the mend, and passed before it. `appends_by_io_uring_are_torn` is expected to fail.
 
 **Cost.** A read of `/proc` for each such append. 5,000 appends of 4 KiB took 0.58 s before and 1.58 s after (medians of three, on an overloaded machine).
 

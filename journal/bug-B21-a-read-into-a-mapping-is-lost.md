@@ -8,18 +8,24 @@ mapped output, while another process mapped that too. Whole pages stayed zeros.
 **Cause.** For a read round the cache, the kernel picks the pages before it asks. An `mmap` or an `open` of the output drops them all the same, and the bytes go to pages
 that belong to no file.
 
-**Mend.** If a reader's user has pages here that could be stored to, the mount looks in `/proc` for where the bytes will land. Those for a shared mapping of its own files
-it also writes itself, before it answers (`mount/src/ops/mappings.rs`). Where that could not work, the opening goes through the cache as it used to: if the mount cannot
+**Mend.** If a reader's user has pages here that could be stored to, the mount looks in `/proc` for where the bytes will land. It sees those of `io_submit` too. Those for a shared mapping of its own files,
+or of another mount's, it also writes itself, before it answers (`mount/src/ops/mappings.rs`). Where that could not work, the opening goes through the cache as it used to: if the mount cannot
 trace the opener, if that has a ring for asynchronous calls, or if it has a writable shared mapping on another mount (`mount/src/process/reading.rs`).
 
-**What is left.** The kernel fixes an opening's way at the `open`. So such a program can still lose a read if it opened its input before it made its ring or the other
-mount's mapping, inherited the descriptor, opened it with `O_DIRECT` or `O_APPEND`, or opened it while the file was open only for writing on that mount. Read into a buffer,
-and copy. B6's mend stays, since its zeros came to any follower of a log, and this needs all of the above.
+**What is left.** A read by io_uring or by a thread that the mount cannot trace, on a descriptor that goes round the cache. It does if it was opened before the ring was made or by another process, with `O_DIRECT` or `O_APPEND`, or while
+the file was open only for writing on that mount. A mount that lacks `CAP_SYS_ADMIN` also cannot reach another mount's file. Read into a buffer, and copy.
 
-**Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_ring_is_lost` is expected to fail.
+For a read that the mount cannot see, no mend is possible but to send every opening through the cache, which would bring zeros to every follower of a log ([B6](bug-B6-a-growing-log-reads-as-zeros.md)).
+- `fuse_direct_io` pins the pages (`fuse_get_user_pages`) before it sends a request, and the request names none of them. Only a buffer of the kernel's own is copied instead.
+- `fuse_file_mmap` calls `invalidate_inode_pages2` for every opening that goes round the cache. That takes a page from its file however it is pinned, and with no request if it is clean.
+- A dirty page is written back first, but holding that answer back until reads have ended does not help. The reader may not have asked yet, since it pins its pages one by one, and may be waiting for that very page.
+- `fuse_file_read_iter` goes by the flags of the opening's first answer, which nothing can change.
+- Failing each unseen read that comes near a write-back would fail programs that read into ordinary buffers.
+
+**Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_io_uring_is_lost` is expected to fail.
 
 **Cost.** Such a read waits for a commit. Any read by a process with a shared mapping of this mount takes a look at `/proc`, and so does the first by any process of that
-user after a new page has been mapped. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. Not measured. Openings that go through the
+user after a new page has been mapped. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. So does each read, on a machine with several mounts. Not measured. Openings that go through the
 cache have B6 to B9 and B11 again.
 
 **Review.** Someone who did not write the first mend staged its three gaps. Each lost 90 to 320 KB of 8 MiB. The rule for openings is theirs. They found no way to hold a

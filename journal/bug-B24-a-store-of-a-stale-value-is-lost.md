@@ -7,9 +7,12 @@ State: open
 
 **Cause.** A write-back commits only the bytes that differ from those which the kernel was given. The kernel does not say which were stored to.
 
-**Mend.** None. The mount gets the same page whether the program stored that byte or the one beside it, so committing it would bring B2 back. That was worse, since it undid
-bytes that only one node had written. A mend would have to drop other mounts' pages before each commit. Where two nodes write the same bytes, take a lock, which renews the
-page.
+**Mend.** None. Where two nodes write the same bytes, take a lock, which renews the page. These ways were looked at, and none was built.
+- **Telling from the write-back.** `fuse_page_mkwrite` sends no request, and the kernel keeps one dirty bit for the page. So a store of the stale value, and one that leaves the byte beside it unchanged, give the mount the same request.
+  The first must be committed. The second must not, or B2 is back, which undid bytes that only one node had written.
+- **Dropping the page before the other node's `fsync` returns.** Only this node's mount can do that, and the kernel goes on serving a mapped page while that mount is stopped or cut off. The other node would have to wait for as long as that
+  lasts, where a silent client may hold up a change for about a second. So no whole mend is possible. With no fault it would work, but a drop writes dirty pages back one commit at a time, and those commits would wait for the change that waits for the drop.
+- **Putting the new bytes into the page** (`FUSE_NOTIFY_STORE`). It would overwrite a store that the program had just made, which is kept today.
 
 **Test.** The case of B24, which is expected to fail.
 

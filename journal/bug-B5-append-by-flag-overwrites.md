@@ -6,13 +6,15 @@ State: partly mended
 
 **Cause.** The kernel gives the write its own stale size as an offset, and sends only the descriptor's flags (`fuse_write_flags`).
 
-**Mend.** For a write at a size that the kernel may have, the mount reads the call's flags from `/proc/PID/syscall` (`mount/src/ops/writes.rs`). It does so if another
+**Mend.** For a write at a size that the kernel may have, the mount reads the call's flags from `/proc/PID/syscall` (`mount/src/ops/writes.rs`). Those of `io_submit` it reads from the caller's memory, since the kernel runs the transfers within that call, and it tells them apart by their file and first bytes. It does so if another
 client is known to have moved the end, for an opening's first such write unless it has `O_TRUNC` or `O_EXCL`, and always once it has seen that opening use `pwritev2`.
 
-**What is left.** The flags of `io_submit` and io_uring are in memory that the caller may have used again, so nothing tells such an append from a write at that offset.
-Nor can a mount see a thread that it could not trace. An opening that is not looked at appends at the end that its mount knows, over whatever others have yet to commit
-there. Open with `O_APPEND`.
+**What is left.** An append by io_uring, or by a thread that the mount could not trace. And an opening that is not looked at appends at the end that its mount knows, over whatever others have yet to commit there. Open with `O_APPEND`.
 
-**Test.** The cases of B5. `asynchronous_append_by_flag_overwrites` is expected to fail.
+The first two cannot be mended. `generic_write_checks` turns `RWF_APPEND` into an offset, and `fuse_write_flags` sends `ki_filp->f_flags` with only `O_DSYNC` and `O_SYNC` added. So the request is, byte for byte, that of a write at that
+offset, which must land there. io_uring copies an entry when it takes it, and the program may then use its place again, so the flags are only in the kernel's memory. Nor can the mount give the kernel the true size first: a write round the cache
+asks for none, and a short answer ends the call (`fuse_direct_io`). Refusing every such write that meets another node's bytes would fail programs that overwrite them on purpose.
+
+**Test.** The cases of B5. `append_by_flag_through_io_uring_overwrites` is expected to fail.
 
 **Cost.** A read of `/proc` for each write that is looked at. See [B12](bug-B12-long-appends-are-torn.md).

@@ -10,15 +10,25 @@ State: partly mended
 logs. Older kernels could not map such an opening, and keep the cache. It brought [B21](bug-B21-a-read-into-a-mapping-is-lost.md) and
 [B22](bug-B22-asynchronous-followers-stop.md) with it.
 
-**What is left.** Mappings, `splice`, `sendfile` and `copy_file_range` use the cache whatever the mount says, and can still show these zeros while the size is changing.
-So can every read before Linux 6.6, and those of the openings that B21 sends through the cache.
+Mappings, `splice`, `sendfile` and `copy_file_range` use the cache whatever the mount says, as do the openings that B21 sends through it. For those the mount orders things (`mount/src/kernel/sizes.rs`). Before an answer with a larger size it
+drops the padded page. That makes the kernel discard the answer, so the helper then looks the file up, and is told no size beyond any newer padding.
 
-**Test.** The three cases of B6. What is left has a case under B8.
+| Followers of a log, for 10 s | Wrong before | After |
+|---|---|---|
+| Through a mapping, as far as `fstat` says | 526 of 2,899 | 0 of 2,800 |
+| By `io_submit`, through the cache | 4 of 1,872 | 0 of 2,640 |
+
+**What is left.** A read through the cache that is held up at one spot. `filemap_read` and `filemap_splice_read` first take their pages and then look at the size, so a page that was dropped in between is still read, up to the new size. The mount hears
+of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. The answer to a `link`,
+and to a truncation that lengthens the file, is not ordered either.
+
+**Test.** The cases of B6. What is left has a case under B8.
 
 **Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Medians of three runs, before and after, on the local store and a machine that was overloaded three times:
 32 MiB again in 47 and 64 ms, 512 MiB again in 0.64 and 3.0 s, 2,000 random reads of 4 KiB in 48 and 224 ms within 32 MiB, and in 34 and 877 ms within 512 MiB.
+The ordering adds a trip to the helper to the first look at a file with cached pages after another client has resized it. Not measured.
 
-**Tried and failed.** Keeping the cache, and dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
+**Tried and failed.** Keeping the cache for everything, and only dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
 attributes that it has asked for, so followers saw the log grow only 2 to 13 times in a run. And B8 stayed, in 21 of 6,686 reads: the kernel ignores a short read if
 anything else has touched the inode meanwhile, and then only an error is not zeros.
 

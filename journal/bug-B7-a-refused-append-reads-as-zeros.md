@@ -6,9 +6,10 @@ State: partly mended
 
 **Cause.** The kernel had taken the append's size, and ignored the short read ([144](144-zeros-from-a-lost-append.md)).
 
-**Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache.
+**Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache. Through the cache, a read of the lost bytes fails until their writer has been told ([B40](bug-B40-a-refused-write-vanishes-before-its-error.md)).
+After that the file has shrunk, as in [B8](bug-B8-a-read-beside-a-truncation-shows-zeros.md).
 
-**What is left.** As there: what still uses the cache, such as `sendfile`, can show the zeros.
+**What is left.** What is left of B8.
 
 **Test.** The case of B7.
 

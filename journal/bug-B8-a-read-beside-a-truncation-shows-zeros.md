@@ -6,10 +6,11 @@ State: partly mended
 
 **Cause.** The kernel pads a short read, and keeps its larger size if anything has touched the inode meanwhile.
 
-**Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache.
+**Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache. Before a short answer into the cache, the mount has the helper give the kernel the smaller size, and waits up to 2 s to see that taken
+(`shrink_to` in `mount/src/kernel/sizes.rs`). Reads by `io_submit` had zeros in 7 of 5,173 before that, and in none of 4,966 after.
 
-**What is left.** As there: what still uses the cache, such as `sendfile`, can show the zeros.
+**What is left.** As there: a read through the cache that is held up while the file grows again. `sendfile` also copies from its pages later, and a truncation may have put zeros into the last.
 
-**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had zeros in 4 of 1,304 copies before the mend and in none of 665 after, but its cause is still there.
+**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had zeros in 1 of 831 copies.
 
-**Cost.** That of B6.
+**Cost.** That of B6, and some trips to the helper for a short read into the cache once the file has shrunk. Not measured.

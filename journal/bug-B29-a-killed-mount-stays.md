@@ -1,0 +1,16 @@
+# B29. A mount that is killed while it drops a page or a name never exits
+
+State: partly mended
+
+**How it showed.** [Journal 109](109-letting-go-of-a-removed-tree.md) suspected it. It does not happen on Linux 7.3: a mount that was killed in either notice ended at once, and its stack showed waits that a signal ends, such as
+`invalidate_inode_pages2_range_killable`. Older kernels wait past any signal.
+
+**Cause.** The notice waits for a request that only the dead mount could answer. The kernel fails such requests when the mount's device is closed, which the waiting thread prevents.
+
+**Mend.** The helper is started before any such notice. If the mount's first thread has ended and the helper's pipe is still open, it aborts the connection (`mount/src/kernel/watchdog.rs`).
+
+**What is left.** On those older kernels, the helper may be killed along with the mount, and an ordinary user's helper needs `/sys/fs/fuse/connections` to be mounted. Then use `umount -f`. No case can show that on this kernel.
+
+**Test.** `a_killed_mount_whose_descriptors_stay_open_hangs_its_callers` holds the descriptors as the waiting thread would. The other case of B29 stages the real thing, and passed before the mend.
+
+**Cost.** The helper runs on more mounts than before, and reads one file of `/proc` each second.
