@@ -204,6 +204,49 @@ def a_read_into_another_mounts_later_mapping_is_lost(cluster, a, b):
     return read_into_output(b, a / "output", lambda: source, read_plainly)
 
 
+@case("B32")
+def a_read_into_a_mapping_that_another_user_opened_is_lost(cluster, a, b):
+    """As B21, where one ordinary user has opened the output and handed it to another."""
+    (b / "input").write_bytes(b"i" * 8 * MIB), (b / "output").write_bytes(bytes(8 * MIB)), (b / "output").chmod(0o666)
+
+    def work():
+        os.seteuid(1234)
+        output = create(a / "output")
+        os.seteuid(0), become(1235)
+
+        def map_again():
+            while True:
+                mmap.mmap(output, 0).close()
+
+        threading.Thread(target=map_again, daemon=True).start()
+        with mmap.mmap(output, 0) as mapping, memoryview(mapping) as view, open(a / "input", "rb", buffering=0) as source:
+            for at in range(0, 8 * MIB, 256 << 10):
+                source.readinto(view[at:at + (256 << 10)])
+
+    start(work).join()
+    lost = (b / "output").read_bytes().count(0)
+    return not lost, f"{lost} of {8 * MIB} bytes were lost"
+
+
+@case("B32")
+def a_read_into_a_mapping_that_has_moved_is_lost(cluster, a, b):
+    """A program reads, and moves its mapped output by mremap. Then it reads into that, and the read waits for the servers while a neighbour maps the output."""
+    (b / "input").write_bytes(b"i" * 4096), (b / "output").write_bytes(bytes(4096))
+    libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
+    page, stopped = ctypes.c_size_t(4096), servers(cluster)
+    source, output = os.open(a / "input", os.O_RDONLY), create(a / "output")
+    old, new = (libc.mmap(None, page, mmap.PROT_READ | mmap.PROT_WRITE, flags, file, ctypes.c_long(0)) for flags, file in [(mmap.MAP_SHARED, output), (mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)])
+    ctypes.string_at(old, 1), (a / "other").write_bytes(b"o"), (a / "other").read_bytes()
+    assert libc.mremap(ctypes.c_void_p(old), page, page, 3, ctypes.c_void_p(new)) == new
+    [os.kill(pid, signal.SIGSTOP) for pid in stopped]
+    threading.Timer(0.5, libc.mmap, [None, page, mmap.PROT_READ, mmap.MAP_SHARED, output, ctypes.c_long(0)]).start()
+    threading.Timer(1, lambda: [os.kill(pid, signal.SIGCONT) for pid in stopped]).start()
+    assert libc.read(source, ctypes.c_void_p(new), page) == 4096
+    os.fsync(output)
+    lost = (b / "output").read_bytes().count(0)
+    return not lost, f"{lost} of 4096 bytes were lost"
+
+
 def submit_all(*transfers):
     """One io_submit of several (operation, file, buffer, offset, flags). Returns their counts."""
     count, context, events = ctypes.c_long(len(transfers)), lasting_ring(), (ctypes.c_int64 * (4 * len(transfers)))()
@@ -274,6 +317,28 @@ def unseen_truncations_are_refused(cluster, a, b):
     refused = sum(fails(os.ftruncate, file, size) for size in range(1, 151) for _ in range(2))
     neighbour.kill(), neighbour.join()
     return not refused, f"{refused} of 300 truncations were refused"
+
+
+@case("B33")
+def an_unseen_look_lets_a_failed_write_truncate(cluster, a, b):
+    """On a mount in a container, a program asks for the length of a file's capabilities. Later another's write fails. Another node's bytes must stay."""
+    c = mount_under(cluster, *OWN_PROCESSES)
+    ours, theirs = os.open(c / "f", os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o644), create(b / "f")
+    start(libc.fgetxattr, ours, b"security.capability", None, ctypes.c_size_t(0)).join()
+    os.write(theirs, b"b" * 100), os.fsync(theirs)
+    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, WRITE, 0, ours, 4096, 4096, 0, 0, 0, 0))
+    libc.syscall(209, ring(), ctypes.c_long(1), ctypes.byref(ctypes.pointer(block)))
+    kept = len((b / "f").read_bytes())
+    return kept == 100, f"{kept} of the other node's 100 bytes were left"
+
+
+@case("B33")
+def an_unseen_truncation_to_the_old_size_is_refused(cluster, a, b):
+    """On such a mount a program has an empty file open. Another node writes to it, and the program empties it. That must work."""
+    ours, theirs = create(mount_under(cluster, *OWN_PROCESSES) / "f"), create(b / "f")
+    os.write(theirs, b"b" * 100), os.fsync(theirs), os.ftruncate(ours, 0)
+    kept = len((b / "f").read_bytes())
+    return not kept, f"{kept} bytes were left"
 
 
 @case("B2")

@@ -24,9 +24,10 @@ For a read that the mount cannot see, no mend is possible but to send every open
 
 **Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_io_uring_is_lost` is expected to fail.
 
-**Cost.** Such a read waits for a commit. Any read by a process with a shared mapping of this mount takes a look at `/proc`, and so does the first by any process of that
-user after a new page has been mapped. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. So does each read, on a machine with several mounts. Not measured. Openings that go through the
+**Cost.** Such a read waits for a commit. [B32](bug-B32-the-mount-overlooks-a-mapping.md) says which reads take a look at `/proc`. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. So does each read, on a machine with several mounts. Not measured. Openings that go through the
 cache have B6 to B9 and B11 again.
 
 **Review.** Someone who did not write the first mend staged its three gaps. Each lost 90 to 320 KB of 8 MiB. The rule for openings is theirs. They found no way to hold a
 drop back: the pages are picked before the mount hears of the read.
+
+A second reviewer lost bytes in three more ways. Two are B32, and the third is [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md).

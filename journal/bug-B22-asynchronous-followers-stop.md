@@ -18,3 +18,5 @@ reached the end. Then new bytes show only after an `open`, a lock or a `stat`, w
 
 **Cost.** A read of `/proc/PID/statm` each second for each thread that has opened a file which is still open for reading, and for each read that reaches the end. Up to a
 request a second for each opening that is followed. Not measured.
+
+**Review.** Someone who did not write it followed a log by io_uring, in a child that had inherited the descriptor and had a ring only during each read, while another node emptied and refilled the file. The child got the new bytes.

@@ -15,3 +15,5 @@ changes nothing (`mount/src/kernel/truncations.rs`).
 **Test.** The case of B23.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it found that an unseen caller's look can also be left over, and then lets the kernel's own truncation through: [B33](bug-B33-an-old-look-lets-a-write-truncate.md).

@@ -181,8 +181,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.kernel.note_no_rename(req.pid());
         let set = convert::set_attr(set, file.is_some());
         let (kernel, pid) = (&self.0.kernel, req.pid());
-        if !kernel.use_look_for_capabilities(id, pid) && file.is_some()
-            && let Some(size) = set.size && !kernel.may_have_lost_its_look(id, pid, size) {
+        let has_looked = kernel.use_look_for_capabilities(id, pid);
+        if file.is_some() && let Some(size) = set.size && !kernel.is_callers_truncation(id, pid, has_looked, size) {
             return self.0.serve(req, reply, |call| call.refuse_truncation(id, size));
         }
         self.0.serve_checked(req, reply, Groups::to_set(&set), move |call| call.setattr(id, set));

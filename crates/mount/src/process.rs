@@ -26,7 +26,7 @@ use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
     family::{Descriptor, children, descriptors_of, files_in_use, flock_in},
-    reading::{Reading, Readings},
+    reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };
 use crate::readers::spawn_blocking;

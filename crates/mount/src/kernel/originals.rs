@@ -22,8 +22,6 @@ const OVERHEAD: usize = 128;
 pub(super) struct Originals {
     page_bytes: u64,
     files: FxHashMap<INodeNo, Mappable>,
-    /// How many of their openings each user has made.
-    users: FxHashMap<u32, u32>,
     /// By serial number, each page's file and offset. Those that the kernel has been asked to drop are left out.
     by_age: BTreeMap<u64, (INodeNo, u64)>,
     last_serial: u64,
@@ -49,27 +47,19 @@ struct Original {
 
 impl Kernel {
     /// For an opening that reads and writes. The kernel must then drop the file's pages, which have no originals.
-    pub fn begin_keeping_originals(&self, id: INodeNo, uid: u32) {
-        let mut originals = self.originals.lock();
-        originals.files.entry(id).or_default().openings += 1;
-        *originals.users.entry(uid).or_default() += 1;
+    pub fn begin_keeping_originals(&self, id: INodeNo) {
+        self.originals.lock().files.entry(id).or_default().openings += 1;
     }
 
     /// For its release, which comes after its mappings have ended and have been written back.
-    pub fn end_keeping_originals(&self, id: INodeNo, uid: u32) {
-        let mut originals = self.originals.lock();
-        originals.release(id);
-        if *originals.users.entry(uid).and_modify(|openings| *openings -= 1).or_default() == 0 {
-            originals.users.remove(&uid);
-        }
+    pub fn end_keeping_originals(&self, id: INodeNo) {
+        self.originals.lock().release(id);
     }
 
-    /// None if this user's programs have no page that they could store to. Otherwise a number that changes before any new
-    /// mapping is used, since a mapping begins with no pages. A program may have been root when it opened the file.
-    pub fn era_of_mappings(&self, uid: u32) -> Option<u64> {
+    /// None if no program has a page that it could store to. Otherwise a number that changes whenever there is a new one.
+    pub fn era_of_mappings(&self) -> Option<u64> {
         let originals = self.originals.lock();
-        let may_have_opened = [uid, 0].iter().any(|uid| originals.users.contains_key(uid));
-        (may_have_opened && originals.bytes > 0).then_some(originals.last_serial)
+        (originals.bytes > 0).then_some(originals.last_serial)
     }
 
     /// For the answer to a read of whole pages into the cache.
@@ -142,8 +132,8 @@ fn drop_and_forget(
 
 impl Originals {
     pub fn new(page_bytes: usize) -> Originals {
-        let (files, users, by_age) = Default::default();
-        Originals { page_bytes: page_bytes as u64, files, users, by_age, last_serial: 0, bytes: 0 }
+        let (files, by_age) = Default::default();
+        Originals { page_bytes: page_bytes as u64, files, by_age, last_serial: 0, bytes: 0 }
     }
 
     fn release(&mut self, id: INodeNo) {

@@ -21,6 +21,8 @@ pub(super) struct Size {
     /// None of them has had a smaller one, or a larger one.
     least: u64,
     most: u64,
+    /// The same bounds, for the time since a caller that the mount cannot see last [looked](super::truncations).
+    pub since_look: RangeInclusive<u64>,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
@@ -174,7 +176,15 @@ impl Kernel {
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
-        Size { sure: Some(size), least: size, most: size, renewal: Renewal::Idle, emptying: 0, shown: None }
+        Size {
+            sure: Some(size),
+            least: size,
+            most: size,
+            since_look: size..=size,
+            renewal: Renewal::Idle,
+            emptying: 0,
+            shown: None,
+        }
     }
 
     pub fn least(&self) -> u64 {
@@ -188,12 +198,14 @@ impl Size {
     /// For an answer that the kernel cannot drop.
     pub fn set(&mut self, size: u64) {
         (self.sure, self.least, self.most) = (Some(size), size, size);
+        self.allow(size);
     }
 
     /// For a change after which the kernel has at least this size, and drops the answers that it asked for before.
     fn raise(&mut self, size: u64) {
         self.sure = self.sure.map(|sure| sure.max(size));
         (self.least, self.most) = (self.least.max(size), self.most.max(size));
+        self.since_look = *self.since_look.start()..=size.max(*self.since_look.end());
     }
 
     /// For one that it may.
@@ -204,6 +216,7 @@ impl Size {
 
     fn allow(&mut self, size: u64) {
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
+        self.since_look = size.min(*self.since_look.start())..=size.max(*self.since_look.end());
     }
 
     /// Until a touch is answered, the renewal proves this size only if every answer agrees with it.

@@ -41,10 +41,20 @@ impl Kernel {
         self.inodes.with(id, |known| known.truncations.take(pid, Note::HasLooked))
     }
 
-    /// Whether a truncation by descriptor that has no look is a caller's all the same. Threads that the mount cannot see use
-    /// up each other's looks, but the kernel only ever cuts a file to its own size.
-    pub fn may_have_lost_its_look(&self, id: INodeNo, pid: u32, size: u64) -> bool {
-        pid == UNSEEN && !self.possible_sizes(id).contains(&size)
+    /// Whether a truncation by descriptor is a caller's. Threads that the mount cannot see take each other's looks, and
+    /// leave some for ever. But the kernel only ever cuts a file to its own size, which each such look has made the true one.
+    pub fn is_callers_truncation(&self, id: INodeNo, pid: u32, has_looked: bool, size: u64) -> bool {
+        if pid != UNSEEN {
+            return has_looked;
+        }
+        let may_be_kernels = self.inodes.with(id, |known| known.size.since_look.contains(&size));
+        !self.possible_sizes(id).contains(&size) || (has_looked && !may_be_kernels)
+    }
+
+    /// Before the answer to the look of such a thread.
+    pub async fn answer_unseen_look(&self, id: INodeNo, size: u64) {
+        self.inodes.with(id, |known| known.size.since_look = size..=size);
+        self.show_size(id, size).await;
     }
 
     /// Once the `open` has returned. It may have failed before the look, and then the next one is for something else.

@@ -12,6 +12,7 @@ use rankfs_proto::{
 };
 
 use crate::{
+    process::UNSEEN,
     sealed::control,
     serve::{Call, Result},
 };
@@ -110,6 +111,9 @@ impl Call {
         let (handle, name) = (self.handle(id)?, supported(&name)?);
         if self.is_sealed_without_xattrs(id) {
             return Err(Errno::NoAttribute);
+        }
+        if (self.pid, &**name, room) == (UNSEEN, CAPABILITIES, 0) && self.mount.files.is_open(handle.ino) {
+            self.mount.kernel.answer_unseen_look(id, self.core_with_own_writes(handle).await?.size).await;
         }
         let bytes = self.mount.files.getxattr(&self.caller, handle, name).await?;
         Ok(Xattr { bytes, room })

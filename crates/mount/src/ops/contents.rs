@@ -103,7 +103,7 @@ impl OpenFile {
         }
         mount.kernel.note_opening(self.id, self.access.read);
         if self.may_store() {
-            mount.kernel.begin_keeping_originals(self.id, self.locking.opener_uid);
+            mount.kernel.begin_keeping_originals(self.id);
         }
         let needs_own_pages = self.may_store() || self.program.is_some();
         let keeps = !needs_own_pages && mount.kernel.has_only_pages_of(self.id, self.version);
@@ -330,7 +330,7 @@ impl Call {
             self.mount.kernel.note_release(open.id, open.access.read);
         }
         if open.may_store() {
-            self.mount.kernel.end_keeping_originals(open.id, open.locking.opener_uid);
+            self.mount.kernel.end_keeping_originals(open.id);
         }
         let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), self.flush_writes(&open));
         flushed.and(unlocked)

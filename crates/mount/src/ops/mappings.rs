@@ -2,7 +2,6 @@
 
 use std::{
     ops::Range,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -33,13 +32,12 @@ const MAX_JOININGS: usize = 32;
 /// The helper may be stuck, and whoever wants the page must get it all the same.
 const PATIENCE_WITH_A_PAGE: Duration = Duration::from_secs(2);
 
-const MAX_MAPPERS: usize = 4096;
+const MAX_NON_MAPPERS: usize = 4096;
 
-/// The shared mappings of the threads that read lately, each with its [era](crate::kernel::Kernel::era_of_mappings).
+/// The threads that read lately and had no shared mapping of rankfs, each with the [era](crate::kernel::Kernel::era_of_mappings)
+/// and the sizes of its memory then. A new mapping changes the sizes, unless it takes another's place. Then its pages change the era.
 #[derive(Default)]
-pub struct Mappers(Mutex<FxHashMap<u32, (u64, Mappings)>>);
-
-type Mappings = Arc<[Mapping]>;
+pub struct NonMappers(Mutex<FxHashMap<u32, (u64, [u64; 2])>>);
 
 impl Call {
     pub(super) async fn read_pages(&self, open: &OpenFile, offset: u64, length: u32) -> Result<Bytes> {
@@ -152,8 +150,8 @@ impl Call {
         let (kernel, others) =
             (&self.mount.kernel, self.mount.other_mounts.devices(self.mount.kernel.device()));
         let stores_elsewhere = !others.is_empty() && self.mount.reading(self.pid).await != Reading::Plain;
-        let mappings = match kernel.era_of_mappings(self.caller.uid) {
-            _ if stores_elsewhere => self.mappings_now().await.into(),
+        let mappings = match kernel.era_of_mappings() {
+            _ if stores_elsewhere => self.mappings_now().await,
             Some(era) => self.mappings(era).await,
             None => return Ok(()),
         };
@@ -161,18 +159,15 @@ impl Call {
             return Ok(());
         }
         for call in Transfer::reads_of(self.pid, source.0).await {
-            if destinations(&call.buffers, &mappings, 0..u64::MAX).is_empty() {
-                continue;
-            }
             let Some(skipped) = call.start(self.pid).await.and_then(|start| offset.checked_sub(start)) else {
                 continue;
             };
-            let mut mappings = self.mappings_now().await;
-            mappings.retain(|mapping| mapping.is_writable);
             for (mapping, offset, part) in
                 destinations(&call.buffers, &mappings, skipped..skipped + bytes.len() as u64)
             {
-                if mapping.device == kernel.device() {
+                if !mapping.is_writable {
+                    continue;
+                } else if mapping.device == kernel.device() {
                     self.store(INodeNo(mapping.ino), offset, bytes.slice(part)).await?;
                 } else if let Err(error) = mapping.store(self.pid, offset, bytes.slice(part)).await {
                     // The read's own bytes still land, unless their pages are dropped just now.
@@ -183,17 +178,19 @@ impl Call {
         Ok(())
     }
 
-    async fn mappings(&self, era: u64) -> Mappings {
-        if let Some((_, mappings)) = self.mount.mappers.0.lock().get(&self.pid).filter(|known| known.0 == era)
-        {
-            return mappings.clone();
+    async fn mappings(&self, era: u64) -> Vec<Mapping> {
+        let Some(sizes) = process::memory_sizes(self.pid) else { return Vec::new() };
+        if self.mount.non_mappers.0.lock().get(&self.pid) == Some(&(era, sizes)) {
+            return Vec::new();
         }
-        let mappings: Mappings = self.mappings_now().await.into();
-        let mut mappers = self.mount.mappers.0.lock();
-        if mappers.len() == MAX_MAPPERS {
-            mappers.clear();
+        let mappings = self.mappings_now().await;
+        if mappings.is_empty() {
+            let mut known = self.mount.non_mappers.0.lock();
+            if known.len() == MAX_NON_MAPPERS {
+                known.clear();
+            }
+            known.insert(self.pid, (era, sizes));
         }
-        mappers.insert(self.pid, (era, mappings.clone()));
         mappings
     }
 

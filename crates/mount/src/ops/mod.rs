@@ -19,5 +19,5 @@ pub use directories::{ListingShares, OpenDirectory};
 pub use directory_locks::DirectoryLocks;
 pub use handover::Closings;
 pub use locks::{LockWaits, Locked};
-pub use mappings::Mappers;
+pub use mappings::NonMappers;
 pub use removals::Unlinked;

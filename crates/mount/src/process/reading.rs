@@ -52,7 +52,7 @@ impl Readings {
 }
 
 /// All of it, and its private part. This never blocks.
-fn memory_sizes(pid: u32) -> Option<[u64; 2]> {
+pub fn memory_sizes(pid: u32) -> Option<[u64; 2]> {
     let sizes = read(pid, "statm");
     let size = |index| sizes.split_whitespace().nth(index)?.parse().ok();
     Some([size(0)?, size(5)?])
