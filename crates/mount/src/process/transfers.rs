@@ -16,12 +16,12 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use nix::{
     errno::Errno,
     sys::uio::{RemoteIoVec, process_vm_readv},
     unistd::Pid,
 };
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::fs::{major, minor};
 
