@@ -17,7 +17,8 @@
 //! a new connection begins with those that are unanswered, so no renewal overtakes one.
 //!
 //! **A census** asks its questions one at a time, and the open one again on each new connection. A question may come
-//! before `Welcome`, and overtakes whatever waits at the rank. A session that stays in touch and will not answer is evicted.
+//! before `Welcome`, and overtakes whatever waits at the rank. A client that is heard may itself hear nothing, and must
+//! lose nothing by that. So one that needs tokens says `Unasked` what it holds, whenever it may have missed a question.
 
 use std::{sync::Arc, time::Duration};
 
@@ -41,6 +42,10 @@ pub const MAX_CAPABILITIES: usize = 1 << 20;
 
 /// The most inodes that one question of a census names.
 pub const MAX_CANDIDATES: usize = 4 << 10;
+
+/// A client that needs tokens sends at most this many renewals in a row without either sending [`ToRank::Unasked`], or
+/// learning that it has answered all that was asked before its latest renewal or its welcome.
+pub const BLIND_RENEWALS: u32 = 3;
 
 pub type RequestId = u64;
 
@@ -199,6 +204,9 @@ pub enum ToRank {
         open: Vec<Ino>,
         tokens: Vec<OpenToken>,
     },
+    /// The tokens of the files that the client holds, and whether it is writing each. It is sent even if there are none,
+    /// in parts of [`MAX_CANDIDATES`], and a renewal follows the last.
+    Unasked(Vec<(OpenToken, bool)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,6 +83,10 @@ impl ClusterKey {
         OpenToken { file, access, tag: self.sign(Purpose::Open, (credential, file, access)) }
     }
 
+    pub fn has_signed(&self, credential: &str, token: &OpenToken) -> bool {
+        *token == self.open_token(credential, token.file, token.access)
+    }
+
     /// For open tokens. What a credential could open in a snapshot says nothing of what it can now, or in another.
     pub fn within(&self, snapshot: Option<SnapshotId>) -> ClusterKey {
         let Some(snapshot) = snapshot else { return *self };

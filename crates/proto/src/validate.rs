@@ -61,6 +61,7 @@ impl ToRank {
             ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
             ToRank::HoldingByTokens { open, tokens, .. } => Ok(at_most(open, MAX_CANDIDATES, Errno::TooBig)?
                 + at_most(tokens, MAX_CANDIDATES, Errno::TooBig)?),
+            ToRank::Unasked(held) => at_most(held, MAX_CANDIDATES, Errno::TooBig),
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),

@@ -11,12 +11,12 @@ use rankfs_proto::{
     Ino, Instant, RankId,
     machine::Conn,
     seal::MAX_WRITERS,
-    session::{Candidates, ToRank},
+    session::{Candidates, MAX_CANDIDATES, ToClient, ToRank},
 };
 
-use super::{ClientMachine, Out};
+use super::{ClientMachine, Out, env::Env, link::Link, tokens::Tokens};
 
-/// If the owner takes longer, it is taken to use every candidate. Waiting for it would get the session evicted.
+/// If the owner takes longer, it is taken to use every candidate. The rank's other purges must not wait for it.
 const OWNERS_TIME: Duration = Duration::from_secs(5);
 
 /// A rank's question about inodes that it wants to purge.
@@ -40,6 +40,39 @@ pub(super) struct Censuses {
 impl Censuses {
     pub fn note_missed_holds(&mut self) {
         self.missed_holds += 1;
+    }
+
+    /// A question overtakes whatever the rank sends later. So these messages show that none has been missed.
+    pub fn note_progress(&self, rank: RankId, message: &ToClient, link: &mut Link) {
+        let is_current = match *message {
+            ToClient::Welcome => true,
+            ToClient::Renewed { sent, .. } => link.is_latest_renewal(sent),
+            _ => false,
+        };
+        if is_current && !self.unanswered.contains_key(&rank) {
+            link.on_caught_up();
+        }
+    }
+
+    /// A rank does not wait for ever for a credential that needs tokens, so it is told what a question would have found.
+    pub fn speak_unasked(
+        &mut self,
+        held: &BTreeMap<Ino, usize>,
+        writing: &BTreeMap<Ino, usize>,
+        tokens: &Tokens,
+        link: &Link,
+        env: &mut Env,
+    ) {
+        if !tokens.are_needed() {
+            return;
+        }
+        let held = held.keys().filter(|_| env.config.snapshot.is_none());
+        let held: Vec<_> =
+            held.filter_map(|file| Some((tokens.get(*file)?, writing.contains_key(file)))).collect();
+        for part in held.chunks(MAX_CANDIDATES).chain(held.is_empty().then_some(&[][..])) {
+            link.send(ToRank::Unasked(part.to_vec()), env);
+        }
+        self.note_missed_holds();
     }
 }
 

@@ -8,7 +8,7 @@ use rankfs_proto::{
     control::RankSlot,
     machine::Conn,
     mark,
-    session::{Hello, SessionToken, ToRank},
+    session::{BLIND_RENEWALS, Hello, SessionToken, ToRank},
     time::{CACHE_LEASE, PATH_TIMEOUT, RENEW_EVERY},
 };
 
@@ -48,6 +48,8 @@ pub(super) struct Link {
     unconfirmed_since: Option<Instant>,
     /// When the last renewal was sent.
     renewed_at: Instant,
+    /// How many more renewals may be sent while a census's question may have gone unheard.
+    blind_renewals_left: u32,
     /// With a connection, when to renew. Without, when to dial.
     next_at: Instant,
     /// Connections that have failed since the last welcome or new epoch.
@@ -98,6 +100,22 @@ impl Link {
 
     pub fn on_lease(&mut self) {
         self.unconfirmed_since = None;
+    }
+
+    pub fn is_latest_renewal(&self, sent: Instant) -> bool {
+        sent >= self.renewed_at
+    }
+
+    /// All that the rank has asked has been heard and answered.
+    pub fn on_caught_up(&mut self) {
+        self.blind_renewals_left = BLIND_RENEWALS;
+    }
+
+    /// Counts a renewal. Returns whether the rank must first be told what is held.
+    pub fn must_speak_unasked(&mut self) -> bool {
+        let left = self.blind_renewals_left.checked_sub(1);
+        self.blind_renewals_left = left.unwrap_or(BLIND_RENEWALS - 1);
+        left.is_none()
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -151,7 +169,7 @@ impl Link {
     }
 
     fn take(&mut self) -> Option<Conn> {
-        self.welcomed = false;
+        (self.welcomed, self.blind_renewals_left) = (false, 0);
         self.conn.take()
     }
 

@@ -359,6 +359,7 @@ impl ClientMachine {
             return;
         };
         session.link.heard(env);
+        self.censuses.note_progress(rank, &message, &mut session.link);
         match message {
             ToClient::Welcome if session.link.is_welcomed() => {}
             ToClient::Welcome => self.on_welcome(rank),
@@ -432,7 +433,10 @@ impl ClientMachine {
         for session in self.sessions.values_mut() {
             session
                 .forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
-            session.tick(&self.routes.map, &mut self.env);
+            let (held, writing) = (&self.held, &self.writing);
+            let speak =
+                |link: &_, env: &mut _| self.censuses.speak_unasked(held, writing, &self.tokens, link, env);
+            session.tick(&self.routes.map, speak, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
         if self.shut_out.is_none() {

@@ -137,10 +137,13 @@ impl Session {
         self.send_changes(env);
     }
 
-    pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
+    pub fn tick(&mut self, map: &RankMap, speak_unasked: impl FnOnce(&Link, &mut Env), env: &mut Env) {
         let wanted_at = self.renewal_wanted_at();
         if self.link.tick(wanted_at, env) {
             self.cache.forget_revokes();
+            if self.link.must_speak_unasked() {
+                speak_unasked(&self.link, env);
+            }
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
         self.follow(map, env);

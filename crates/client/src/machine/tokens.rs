@@ -26,6 +26,10 @@ impl Tokens {
         }
     }
 
+    pub fn are_needed(&self) -> bool {
+        self.needed
+    }
+
     /// A lesser token does not replace a greater, since the file may have been opened before a `chmod`.
     pub fn learn(&mut self, token: OpenToken) {
         let best = self.get(token.file).filter(|known| known.access > token.access).unwrap_or(token);

@@ -4,7 +4,8 @@ use rankfs_client::Read;
 use rankfs_proto::{
     Errno, Ino,
     ops::{Answer, Outcome, Query},
-    session::{Candidates, ToClient, ToRank},
+    session::{BLIND_RENEWALS, Candidates, ToClient, ToRank},
+    token::{Access, ClusterKey},
 };
 
 use crate::stage::*;
@@ -158,6 +159,37 @@ fn a_census_is_answered_although_the_machines_owner_is_stuck() {
     assert_eq!(out.len(), 1);
     stage.pass(10_000);
     assert_eq!(stage.sent(0), []);
+}
+
+#[test]
+fn a_confined_client_that_hears_nothing_says_unasked_what_it_holds() {
+    let mut stage = Stage::with(1, |config| config.confined = true).joined(&[0]);
+    let tokens = [5, 6, 7].map(|ino| ClusterKey::default().open_token("lab", Ino(ino), Access::Write));
+    stage.tell(0, ToClient::Tokens(tokens.into()));
+    [5, 6].into_iter().for_each(|ino| stage.machine.hold(Ino(ino)));
+    stage.machine.begin_writing(Ino(6));
+    stage.pass(60_000);
+    assert_eq!(stage.sent(0), []);
+
+    stage.renewing.clear();
+    let (mut blind, mut told, mut connections) = (0, 0, 1);
+    for _ in 0..200 {
+        stage.pass(1000);
+        for message in stage.sent(0) {
+            match message {
+                ToRank::Renew { .. } => blind += 1,
+                // What was said on the last connection may never have arrived.
+                ToRank::Hello(_) => (blind, connections) = (BLIND_RENEWALS, connections + 1),
+                ToRank::Unasked(held) => {
+                    assert_eq!(held, [(tokens[0], false), (tokens[1], true)]);
+                    (blind, told) = (0, told + 1);
+                }
+                _ => {}
+            }
+            assert!(blind <= BLIND_RENEWALS);
+        }
+    }
+    assert!(told > 10 && connections > 1);
 }
 
 /// The stub that told of the move may be purged while the file is open.

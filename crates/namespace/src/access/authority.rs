@@ -7,7 +7,7 @@ use rankfs_proto::{
     probe::Breach,
     seal::SealStep,
     snapshot::SnapshotRequest,
-    token::{Access, ClusterKey, OpenToken},
+    token::{Access, ClusterKey},
 };
 
 use crate::{
@@ -31,9 +31,9 @@ pub fn vet(identity: &Identity, key: &ClusterKey, caller: &mut Caller) {
     if identity.root_squash {
         *caller = caller.squashed();
     }
-    let is_forged =
-        |token: &mut OpenToken| *token != key.open_token(&identity.name, token.file, token.access);
-    caller.token.take_if(|token| is_forged(token) && !Breach::UncheckedTokens.planted());
+    caller
+        .token
+        .take_if(|token| !key.has_signed(&identity.name, token) && !Breach::UncheckedTokens.planted());
 }
 
 /// The file that a change needs to be open, and for what.

@@ -3,8 +3,10 @@
 //! For one that squashes root, all that lies below a directory which only root may search is outside too.
 //! A file that the credential has found inside stays open to it through its token, wherever it goes.
 
+use std::sync::Arc;
+
 use rankfs_proto::{
-    Caller, Errno, Handle, Identity, Ino, Kind,
+    Caller, Errno, Handle, Identity, Ino, Kind, Name,
     access::is_closed_under_squash,
     ops::{Change, Query},
     seal::Span,
@@ -13,7 +15,7 @@ use rankfs_proto::{
 use crate::{
     rows::Key,
     stop::{Step, Stop, require},
-    view::{Plan, View, shadows},
+    view::{Node, Plan, View, shadows},
 };
 
 enum Position<'a> {
@@ -166,6 +168,20 @@ pub fn require_inside(view: &mut View, identity: &Identity, node: Handle) -> Ste
     require(matches!(position(view, identity, dir, Some(node.ino))?, Position::Inside), Errno::Denied)
 }
 
+/// Whether any of these credentials could use the inode without a token. It reads the path once, for them all.
+pub fn is_in_sight_of_any(view: &mut View, identities: &[Arc<Identity>], node: &Node) -> Step<bool> {
+    let dir = if node.is_directory() { node.handle() } else { node.parent() };
+    let (names, is_closed) = match shadows::path(view, dir, Some(node.ino)) {
+        Err(Stop::Fail(_)) => return Ok(false),
+        path => path?,
+    };
+    Ok(identities.iter().any(|identity| match position_of(identity, &names, is_closed) {
+        Position::Inside => true,
+        Position::OnTheWay(_) => node.is_directory(),
+        Position::Outside => false,
+    }))
+}
+
 /// `target` is the inode that the request is about, which need not be searched.
 fn position<'a>(
     view: &mut View,
@@ -173,18 +189,24 @@ fn position<'a>(
     dir: Handle,
     target: Option<Ino>,
 ) -> Step<Position<'a>> {
-    let mut names = match shadows::path(view, dir, target) {
-        Err(Stop::Fail(_)) => return Ok(Position::Outside),
-        Ok((_, is_closed)) if is_closed && identity.root_squash => return Ok(Position::Outside),
-        path => path?.0.into_iter(),
-    };
+    match shadows::path(view, dir, target) {
+        Err(Stop::Fail(_)) => Ok(Position::Outside),
+        path => path.map(|(names, is_closed)| position_of(identity, &names, is_closed)),
+    }
+}
+
+fn position_of<'a>(identity: &'a Identity, names: &[Name], is_closed: bool) -> Position<'a> {
+    if is_closed && identity.root_squash {
+        return Position::Outside;
+    }
+    let mut names = names.iter();
     let path = identity.path.as_deref().unwrap_or_default();
     for wanted in path.split('/').filter(|part| !part.is_empty()) {
         match names.next() {
-            None => return Ok(Position::OnTheWay(wanted.as_bytes())),
-            Some(name) if *name != *wanted.as_bytes() => return Ok(Position::Outside),
+            None => return Position::OnTheWay(wanted.as_bytes()),
+            Some(name) if **name != *wanted.as_bytes() => return Position::Outside,
             Some(_) => {}
         }
     }
-    Ok(Position::Inside)
+    Position::Inside
 }

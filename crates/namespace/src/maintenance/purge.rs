@@ -196,20 +196,16 @@ fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
     Ok(!stubs.is_empty())
 }
 
-/// With no token, a confined credential can use only a file that lies inside its path.
-fn is_open_to_its_claimant(view: &mut View, orphan: &Node) -> Step<bool> {
-    let Use::ClaimedBy(claimant) = view.host.use_of(orphan.ino) else { return Ok(false) };
-    if orphan.is_directory() {
-        return Ok(true);
-    }
+/// With no token, a confined credential can use only what lies inside its path.
+fn is_open_to_a_claimant(view: &mut View, orphan: &Node) -> Step<bool> {
+    let Use::ClaimedBy(claimants) = view.host.use_of(orphan.ino) else { return Ok(false) };
     // The purge of others must not wait for the directories above, nor for their rank.
     let (plan, wanted) = (mem::take(&mut view.plan), view.remote.wanted.clone());
-    let verdict = confine::require_inside(view, &claimant, orphan.handle());
+    let verdict = confine::is_in_sight_of_any(view, &claimants, orphan);
     (view.plan, view.remote.wanted) = (plan, wanted);
     match verdict {
-        Err(Stop::Fail(Errno::Denied)) => Ok(false),
         Err(cold @ Stop::Wait(Obstacle::Block(_))) => Err(cold),
-        _ => Ok(true),
+        verdict => Ok(verdict.unwrap_or(true)),
     }
 }
 
@@ -220,7 +216,7 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
     }
     // A client that opened it on another rank may have no session here.
     if orphan.inode.leaving_for.is_some()
-        || is_open_to_its_claimant(view, orphan)?
+        || is_open_to_a_claimant(view, orphan)?
         || expire_stubs(view, orphan)?
     {
         view.plan.local.purges.push(Purge::Orphan(orphan.ino));

@@ -15,8 +15,8 @@ use crate::stop::Step;
 pub enum Use {
     /// A census has shown that none has, and none has opened it since.
     None,
-    /// The same, except that this confined credential says it has, and shows no token.
-    ClaimedBy(Arc<Identity>),
+    /// The same, except that these confined credentials may have, and have shown no token.
+    ClaimedBy(Vec<Arc<Identity>>),
     Possible,
 }
 

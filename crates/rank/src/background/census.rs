@@ -1,29 +1,43 @@
 //! Waiting for every session to say what it has open, and telling one that will not from one that cannot.
 //!
-//! A census ends only when each session has answered or has ended, so nothing is ever assumed of a living one. One
-//! that is out of touch is evicted for its silence. One that keeps in touch and does not answer is evicted for that.
-//! An eviction loses data, so that time is counted for each question alone: being slow is never enough.
+//! Nobody is evicted for not answering, since a client that is heard may itself hear nothing. A census simply waits for
+//! a credential that could have anything open. It must not wait for ever for one that is shut out of some files. Such a
+//! client says unasked what it holds, so its session can be passed over once it has had its chance to.
 
 use std::time::Duration;
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Instant, hash::HashMap, machine::Conn, session::ToClient, time::EVICT_AFTER};
+use rankfs_proto::{
+    Instant,
+    hash::HashMap,
+    machine::Conn,
+    session::{BLIND_RENEWALS, ToClient},
+    time::EVICT_AFTER,
+};
 
 use crate::{context::Context, sessions::Sessions};
 
-/// A longer gap between two renewals counts as this long. The client was out of touch, or the holder did not run.
-const LONGEST_GAP: Duration = Duration::from_secs(10);
-/// For a session that is at work. Its answer may be behind its own requests, or the question behind their answers.
+/// Among this many renewals a correct client has answered, or said all that it holds, however late they arrive. A
+/// welcome that crosses the question can let it begin its count once more.
+const ENOUGH_RENEWALS: u32 = 2 * BLIND_RENEWALS + 2;
+/// For a session that is heard and hardly ever renews. A correct one does so every few seconds while a connection stands.
 const LONGEST_TALK: Duration = Duration::from_secs(600);
 
 /// What a session has been heard to send.
 #[derive(Clone, Copy)]
 pub enum Heard {
-    Hello,
     Renewal,
-    /// A query or a change.
-    Request,
+    Unasked,
     Other,
+}
+
+/// Why a session need not be waited for any longer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Overdue {
+    /// It may only be unable to hear.
+    Deaf,
+    /// It has broken the protocol, by renewing and saying nothing of what it holds.
+    Defiant,
 }
 
 /// Each question has a place, from 0 up.
@@ -42,26 +56,26 @@ struct Awaited {
     /// Of the question that it has yet to answer.
     place: u64,
     answers: usize,
-    beating: InTouch,
-    talking: InTouch,
+    chances: Chances,
 }
 
-/// For how long a session has been heard, on whatever connections.
+/// What a session has sent since a question was put to it, on whatever connections.
 #[derive(Default)]
-struct InTouch {
-    last: Option<Instant>,
-    total: Duration,
-}
-
-impl InTouch {
-    fn hear(&mut self, now: Instant, longest_gap: Duration) {
-        self.total += self.last.replace(now).map_or(Duration::ZERO, |last| (now - last).min(longest_gap));
-    }
+struct Chances {
+    last_heard: Option<Instant>,
+    in_touch: Duration,
+    renewals: u32,
+    has_spoken_unasked: bool,
 }
 
 impl<Q: Questions> Census<Q> {
-    pub fn begin(cx: &mut Context, sessions: &Sessions, questions: Q) -> Census<Q> {
-        let awaited = sessions.numbers().map(|no| (no, Awaited::default()));
+    pub fn begin(
+        cx: &mut Context,
+        sessions: &Sessions,
+        questions: Q,
+        is_asked: impl Fn(SessionNo) -> bool,
+    ) -> Census<Q> {
+        let awaited = sessions.numbers().filter(|&no| is_asked(no)).map(|no| (no, Awaited::default()));
         let census = Census { questions, began: cx.now.instant, awaited: awaited.collect() };
         sessions.connections().for_each(|(no, conn)| census.ask(cx, no, conn));
         census
@@ -95,30 +109,39 @@ impl<Q: Questions> Census<Q> {
         let answers = awaited.answers + 1;
         (awaited.place, awaited.answers) = (next, answers);
         if is_progress {
-            (awaited.beating, awaited.talking) = Default::default();
+            awaited.chances = Chances::default();
         }
         self.ask(cx, session, conn);
         answers
     }
 
-    /// A session that has ended has nothing open.
     pub fn excuse(&mut self, session: SessionNo) {
         self.awaited.remove(&session);
     }
 
-    /// Returns whether the session has now ignored one question for as long as an eviction takes.
-    pub fn hear(&mut self, session: SessionNo, heard: Heard, now: Instant) -> bool {
-        self.awaited.get_mut(&session).is_some_and(|Awaited { beating, talking, .. }| {
-            talking.hear(now, EVICT_AFTER);
-            match heard {
-                // Time with no connection is silence, and is judged as that.
-                Heard::Hello => beating.last = Some(now),
-                Heard::Renewal => beating.hear(now, LONGEST_GAP),
-                Heard::Request => *beating = InTouch::default(),
-                Heard::Other => {}
-            }
-            beating.total >= EVICT_AFTER || talking.total >= LONGEST_TALK
-        })
+    /// For a session that needs tokens. It is excused if it is overdue.
+    pub fn hear(&mut self, session: SessionNo, heard: Heard, now: Instant) -> Option<Overdue> {
+        let chances = &mut self.awaited.get_mut(&session)?.chances;
+        // A longer gap is silence, and is judged as that.
+        let gap = chances.last_heard.replace(now).map_or(Duration::ZERO, |last| now - last);
+        chances.in_touch += gap.min(EVICT_AFTER);
+        match heard {
+            Heard::Renewal => chances.renewals = chances.renewals.saturating_add(1),
+            Heard::Unasked => chances.has_spoken_unasked = true,
+            Heard::Other => {}
+        }
+        let has_renewed = chances.renewals >= ENOUGH_RENEWALS;
+        // What it says unasked may be from before the question, so it is given time to say it afresh.
+        let patience = if has_renewed { EVICT_AFTER } else { LONGEST_TALK };
+        let overdue = if has_renewed && !chances.has_spoken_unasked {
+            Overdue::Defiant
+        } else if chances.in_touch >= patience {
+            Overdue::Deaf
+        } else {
+            return None;
+        };
+        self.excuse(session);
+        Some(overdue)
     }
 
     pub fn is_over(&self) -> bool {

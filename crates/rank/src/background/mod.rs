@@ -18,13 +18,21 @@ use rankfs_namespace::{
     FileLocks, Part, Plan, RemoteRows, TaskName, cost_of_row, import, maintenance,
     rows::{self, Key, SessionNo, Table},
 };
-use rankfs_proto::{Ino, Instant, RankId, control::HotSubtree, machine::Conn, ops::Outcome};
+use rankfs_proto::{
+    Identity, Ino, Instant, RankId, Resource,
+    control::HotSubtree,
+    machine::Conn,
+    ops::Outcome,
+    token::{Access, OpenToken},
+};
 use rankfs_store::SharedStore;
 
 pub use self::census::Heard;
-use self::{balance::Balancer, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus};
+use self::{
+    balance::Balancer, census::Overdue, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus,
+};
 use crate::{
-    coherence::Coherence,
+    coherence::{Coherence, Unclaimed},
     collector::{Collected, Collector},
     context::{Context, Proposal},
     host::{Actor, operate},
@@ -56,6 +64,8 @@ pub struct Background {
     purge: Purger,
     collector: Collector,
     writers: WriterCensus,
+    /// The sessions that have defied a census, and are not waited for again.
+    defiant: BTreeSet<SessionNo>,
     balancer: Balancer,
 }
 
@@ -72,6 +82,7 @@ impl Background {
             collector: Collector::new(now, data, ledger),
             balancer: Balancer::new(now),
             writers: WriterCensus::new(now, epoch),
+            defiant: BTreeSet::new(),
         }
     }
 
@@ -135,13 +146,62 @@ impl Background {
         self.writers.running.iter().for_each(|census| census.ask(cx, no, conn));
     }
 
-    /// Returns whether the session has ignored a census for too long, and must be evicted.
-    pub fn session_heard(&mut self, no: SessionNo, heard: Heard, now: Instant) -> bool {
-        self.purge.census().is_some_and(|census| census.hear(no, heard, now))
-            || self.writers.running.as_mut().is_some_and(|census| census.hear(no, heard, now))
+    /// A session that is passed over keeps all that lies inside its path, and what it has said unasked.
+    pub fn session_heard(
+        &mut self,
+        now: Instant,
+        unclaimed: &mut Unclaimed,
+        (no, identity): (SessionNo, &Identity),
+        heard: Heard,
+    ) {
+        let purge = self.purge.census().filter(|_| identity.path.is_some());
+        let purge = purge.and_then(|census| census.hear(no, heard, now));
+        if purge.is_some() {
+            unclaimed.claim_all_inside(identity);
+        }
+        let mut writers = self.writers.running.as_mut();
+        if identity.read_only {
+            // A successor learns that only from its hello.
+            writers.take().into_iter().for_each(|census| census.excuse(no));
+        }
+        let writers = writers.filter(|_| identity.needs_tokens()).and_then(|it| it.hear(no, heard, now));
+        if [purge, writers].contains(&Some(Overdue::Defiant)) && self.defiant.insert(no) {
+            tracing::warn!(
+                session = no,
+                credential = identity.name,
+                "a client will not say what it has open"
+            );
+        }
     }
 
+    /// Notes what a client holds, for each census that waits for it.
+    pub fn count_unasked(
+        &mut self,
+        cx: &mut Context,
+        unclaimed: &mut Unclaimed,
+        (no, identity): (SessionNo, &Identity),
+        held: &[(OpenToken, bool)],
+    ) {
+        cx.budget.count_entries(held.len());
+        if self.purge.census().is_some_and(|census| census.place_of(no).is_some()) {
+            for (token, _) in held {
+                if unclaimed.includes(Resource::core(token.file)) && cx.key.has_signed(&identity.name, token)
+                {
+                    unclaimed.claim(token.file);
+                }
+            }
+        }
+        if let Some(census) = self.writers.running.as_mut().filter(|census| census.place_of(no).is_some()) {
+            let written = held.iter().filter(|(token, is_written)| {
+                *is_written && token.access == Access::Write && cx.key.has_signed(&identity.name, token)
+            });
+            census.questions.add(written.map(|(token, _)| token.file));
+        }
+    }
+
+    /// A session that has ended has nothing open.
     pub fn session_ended(&mut self, no: SessionNo) {
+        self.defiant.remove(&no);
         self.purge.census().into_iter().for_each(|census| census.excuse(no));
         self.writers.running.iter_mut().for_each(|census| census.excuse(no));
     }

@@ -3,7 +3,7 @@
 //! Opening a file seldom reaches the rank. So each round names its candidates to every session, and purges only those
 //! that [nobody claims](crate::coherence::Unclaimed).
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, time::Duration};
 
 use rankfs_namespace::{
     maintenance::Purging,
@@ -123,11 +123,9 @@ impl Background {
         let Round { first_number, parts } = &census.questions;
         if let Some(place) = census.place_of(no).filter(|place| first_number + place == number) {
             if identity.path.is_some() {
-                let is_genuine =
-                    |it: &&OpenToken| **it == cx.key.open_token(&identity.name, it.file, it.access);
-                tokens.iter().filter(is_genuine).for_each(|token| unclaimed.claim(token.file));
-                let claimant = Arc::new(identity.clone());
-                open.iter().for_each(|&ino| unclaimed.claim_if_inside(ino, &claimant));
+                let genuine = tokens.iter().filter(|token| cx.key.has_signed(&identity.name, token));
+                genuine.for_each(|token| unclaimed.claim(token.file));
+                unclaimed.claim_if_inside(open, identity);
             } else {
                 open.iter().for_each(|&ino| unclaimed.claim(ino));
             }
@@ -193,7 +191,10 @@ impl Background {
             if round.parts.is_empty() {
                 return purger.start_purging(cx.now.instant);
             }
-            purger.state = State::Counting(Census::begin(cx, sessions, round));
+            let confined = |no| sessions.identity(no).filter(|identity| identity.path.is_some());
+            self.defiant.iter().filter_map(|&no| confined(no)).for_each(|it| unclaimed.claim_all_inside(it));
+            let is_asked = |no| !self.defiant.contains(&no) || confined(no).is_none();
+            purger.state = State::Counting(Census::begin(cx, sessions, round, is_asked));
             // Nothing more is to be read until the census is over.
             purger.scan.rest();
         }

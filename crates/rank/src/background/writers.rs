@@ -43,6 +43,14 @@ pub(super) struct Search {
     found: BTreeSet<Ino>,
 }
 
+impl Search {
+    pub(super) fn add(&mut self, files: impl IntoIterator<Item = Ino>) {
+        if self.found.len() <= MAX_FILES {
+            self.found.extend(files);
+        }
+    }
+}
+
 impl Questions for Search {
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
         [match place {
@@ -82,13 +90,13 @@ impl Background {
         if writers.running.is_none() && now >= writers.next_at {
             (writers.last_begun, writers.next_at) = (writers.next_number(), now + BETWEEN_CENSUSES);
             let search = Search { number: writers.last_begun, found: BTreeSet::new() };
-            writers.running = Some(Census::begin(cx, sessions, search));
+            let is_asked = |no| !self.defiant.contains(&no) && sessions.may_write(no);
+            writers.running = Some(Census::begin(cx, sessions, search, is_asked));
         }
         Ok(None)
     }
 
     /// A limited credential is believed only of the files that it could write, so it cannot hold up a stranger's seal.
-    /// Returns false if the session's answer has no end.
     pub fn count_writers(
         &mut self,
         cx: &mut Context,
@@ -96,13 +104,13 @@ impl Background {
         (no, conn): (SessionNo, Conn),
         number: u64,
         open: &[(Ino, Option<OpenToken>)],
-    ) -> bool {
+    ) {
         let is_awaited =
             |it: &&mut Census<Search>| it.questions.number == number && it.place_of(no).is_some();
         let (Some(census), Some(identity)) =
             (self.writers.running.as_mut().filter(is_awaited), sessions.identity(no))
         else {
-            return true;
+            return;
         };
         let could_write = |&&(file, token): &&(Ino, Option<OpenToken>)| {
             !identity.read_only
@@ -114,11 +122,12 @@ impl Background {
             open.iter().filter(could_write).map(|&(file, _)| file).filter(|file| file.0 > after).collect();
         // The session chooses how many answers it gives, so only one that is full of further files buys it time.
         let is_progress = believed.len() == MAX_WRITERS && believed.last() == open.last().map(|(it, _)| it);
-        if census.questions.found.len() <= MAX_FILES {
-            census.questions.found.extend(believed);
-        }
+        cx.budget.count_entries(open.len());
+        census.questions.add(believed);
         let next = open.last().filter(|_| open.len() == MAX_WRITERS).map(|(last, _)| last.0);
-        census.answered(cx, (no, conn), next, is_progress) <= MAX_ANSWERS
+        if census.answered(cx, (no, conn), next, is_progress) > MAX_ANSWERS {
+            census.excuse(no);
+        }
     }
 
     /// The clients that keep a tree from being sealed, in words.

@@ -8,41 +8,76 @@ use std::sync::Arc;
 use rankfs_namespace::Use;
 use rankfs_proto::{Identity, Ino, Resource, hash::HashMap};
 
-/// By their cores, since that is what a lease names. Each may have one confined credential whose claim is yet to be judged.
+/// A set of places in [`Unclaimed::claimants`].
+type Claimants = u64;
+
+/// A confined credential that shows no token keeps only what lies inside its path. The purge judges that.
 #[derive(Default)]
-pub struct Unclaimed(HashMap<Resource, Option<Arc<Identity>>>);
+pub struct Unclaimed {
+    /// By their cores, since that is what a lease names.
+    candidates: HashMap<Resource, Claimants>,
+    claimants: Vec<Arc<Identity>>,
+    /// Those that count as claiming every candidate.
+    claiming_all: Claimants,
+}
 
 impl Unclaimed {
     /// Every session must be asked about it after this.
     pub fn add(&mut self, ino: Ino) {
-        self.0.insert(Resource::core(ino), None);
+        self.candidates.insert(Resource::core(ino), 0);
     }
 
     pub fn claim(&mut self, ino: Ino) {
-        self.0.remove(&Resource::core(ino));
+        self.candidates.remove(&Resource::core(ino));
     }
 
-    /// For a confined credential with no token. Two that say the same are believed.
-    pub fn claim_if_inside(&mut self, ino: Ino, claimant: &Arc<Identity>) {
-        let first = self.0.get_mut(&Resource::core(ino)).map(|it| it.get_or_insert_with(|| claimant.clone()));
-        if first.is_some_and(|first| first.name != claimant.name) {
-            self.claim(ino);
+    pub fn claim_if_inside(&mut self, inodes: &[Ino], claimant: &Identity) {
+        let unproven: Vec<_> = inodes.iter().filter(|&&ino| self.includes(Resource::core(ino))).collect();
+        let place = if unproven.is_empty() { None } else { self.enrol(claimant) };
+        for &ino in unproven {
+            match place {
+                Some(place) => _ = self.candidates.entry(Resource::core(ino)).and_modify(|it| *it |= place),
+                None => self.claim(ino),
+            }
         }
     }
 
+    pub fn claim_all_inside(&mut self, claimant: &Identity) {
+        match self.enrol(claimant) {
+            Some(place) => self.claiming_all |= place,
+            None => self.claim_all(),
+        }
+    }
+
+    /// None if there are too many others, and then it is simply believed.
+    fn enrol(&mut self, claimant: &Identity) -> Option<Claimants> {
+        let is_alike =
+            |it: &Arc<Identity>| (&it.path, it.root_squash) == (&claimant.path, claimant.root_squash);
+        let place = self.claimants.iter().position(is_alike).unwrap_or(self.claimants.len());
+        let bit = Claimants::checked_shl(1, place as u32)?;
+        if place == self.claimants.len() {
+            self.claimants.push(Arc::new(claimant.clone()));
+        }
+        Some(bit)
+    }
+
     pub fn claim_all(&mut self) {
-        self.0 = HashMap::default();
+        *self = Unclaimed::default();
     }
 
     pub fn includes(&self, core: Resource) -> bool {
-        self.0.contains_key(&core)
+        self.candidates.contains_key(&core)
     }
 
     pub fn use_of(&self, ino: Ino) -> Use {
-        match self.0.get(&Resource::core(ino)) {
+        match self.candidates.get(&Resource::core(ino)).map(|claimants| claimants | self.claiming_all) {
             None => Use::Possible,
-            Some(Some(claimant)) => Use::ClaimedBy(claimant.clone()),
-            Some(None) => Use::None,
+            Some(0) => Use::None,
+            Some(places) => {
+                let claimants =
+                    self.claimants.iter().enumerate().filter(|(place, _)| places >> place & 1 == 1);
+                Use::ClaimedBy(claimants.map(|(_, claimant)| claimant.clone()).collect())
+            }
         }
     }
 }

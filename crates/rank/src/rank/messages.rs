@@ -23,7 +23,7 @@ impl Rank {
             (&Link::Client(session), Message::ToRank(message)) => {
                 let heard = match message {
                     ToRank::Renew { .. } => Heard::Renewal,
-                    ToRank::Query { .. } | ToRank::Change(_) => Heard::Request,
+                    ToRank::Unasked(_) => Heard::Unasked,
                     _ => Heard::Other,
                 };
                 self.client_message(session, conn, message, bytes)?;
@@ -67,7 +67,7 @@ impl Rank {
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
             self.background.session_connected(&mut self.cx, no, conn);
-            self.expect_answers(no, Heard::Hello);
+            self.expect_answers(no, Heard::Other);
         }
     }
 
@@ -90,15 +90,10 @@ impl Rank {
     }
 
     fn expect_answers(&mut self, no: SessionNo, heard: Heard) {
-        if self.background.session_heard(no, heard, self.cx.now.instant) {
-            self.expel_for_a_census(no);
+        if let Some(identity) = self.sessions.identity(no).filter(|identity| identity.is_limited()) {
+            let (now, unclaimed) = (self.cx.now.instant, &mut self.coherence.unclaimed);
+            self.background.session_heard(now, unclaimed, (no, identity), heard);
         }
-    }
-
-    /// Its open files cannot be purged or sealed behind its back, and nobody else's can wait for ever.
-    fn expel_for_a_census(&mut self, no: SessionNo) {
-        tracing::warn!("{} will not say what it has open, so it is evicted", self.cx.name_of(no));
-        self.sessions.expel_where(&mut self.cx, &mut self.coherence, |_, session, _| session == no);
     }
 
     /// The message has been checked, and holds `bytes` of memory.
@@ -162,8 +157,11 @@ impl Rank {
                 (&open, &tokens),
             ),
             ToRank::Writing { census, open } => {
-                if !background.count_writers(cx, sessions, (no, conn), census, &open) {
-                    self.expel_for_a_census(no);
+                background.count_writers(cx, sessions, (no, conn), census, &open)
+            }
+            ToRank::Unasked(held) => {
+                if let Some(identity) = sessions.identity(no) {
+                    background.count_unasked(cx, &mut coherence.unclaimed, (no, identity), &held);
                 }
             }
             ToRank::Flush => sessions.hurry(cx, no),

@@ -146,6 +146,11 @@ impl Sessions {
         self.sessions.get(&no).map(|session| &*session.identity)
     }
 
+    /// Until a session has said hello to this holder, it counts as having no limits.
+    pub fn may_write(&self, no: SessionNo) -> bool {
+        self.identity(no).is_some_and(|identity| !identity.read_only)
+    }
+
     pub fn is_welcomed_on(&self, no: SessionNo, conn: Conn) -> bool {
         self.sessions.get(&no).is_some_and(|session| session.is_welcomed_on(conn))
     }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use rankfs_proto::{
     Caller, Handle, Identity, Ino, Kind, Name, Role,
     machine::Conn,
-    ops::{Change, NewNode, Query},
+    ops::{Change, NewNode, Outcome, Query},
     session::{Acked, MAX_CANDIDATES, Request, ToClient, ToRank},
+    token::{Access, ClusterKey},
 };
 use rankfs_store::MemoryStore;
 
@@ -59,35 +60,83 @@ fn renew(rig: &mut Rig, conn: Conn) {
     rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
 }
 
+fn confined(name: &str, path: &str) -> Identity {
+    Identity { path: Some(path.into()), ..Identity::unrestricted(Role::Client, name) }
+}
+
+/// Returns after how many seconds only the root is left. `act` runs every three.
+fn purged_after(
+    rig: &mut Rig,
+    honest: Conn,
+    patience: u64,
+    mut act: impl FnMut(&mut Rig, u64),
+) -> Option<u64> {
+    (0..patience).step_by(3).find(|&second| {
+        answer(rig, honest, |_| false);
+        renew(rig, honest);
+        act(rig, second);
+        rig.run(3000);
+        inodes(rig) == 1
+    })
+}
+
 #[test]
-fn a_client_that_keeps_in_touch_and_ignores_the_census_is_evicted_and_holds_up_the_purge_only_once() {
+fn a_confined_client_that_ignores_the_census_is_not_evicted_and_holds_up_the_purge_only_once() {
     for rejoins in [false, true] {
         let mut rig = Rig::holder(&MemoryStore::new());
-        let (honest, first) = (rig.join(0, 1), rig.join(0, 1));
+        let (honest, first) = (rig.join(0, 1), rig.join_as(confined("lab", "/lab")));
         let mut deaf = first;
         rig.run(100);
-        for (round, expected_seconds) in (0..).zip([45..66, 0..18]) {
+        for (round, expected_seconds) in (0..).zip([24..45, 0..18]) {
             make_orphans(&mut rig, honest, round, 1);
             assert_eq!(inodes(&rig), 2);
-            let purged_after = (0..90).step_by(3).find(|second| {
-                answer(&mut rig, honest, |_| false);
+            let seconds = purged_after(&mut rig, honest, 90, |rig, second| {
                 if rejoins && second % 21 == 0 {
-                    deaf = rig.rejoin(first);
+                    deaf = rig.rejoin_as(first, confined("lab", "/lab"));
                 }
-                [honest, deaf].into_iter().for_each(|conn| renew(&mut rig, conn));
-                rig.run(3000);
-                inodes(&rig) == 1
+                renew(rig, deaf);
             });
-            assert!(
-                purged_after.is_some_and(|seconds| expected_seconds.contains(&seconds)),
-                "{purged_after:?} s"
-            );
+            assert!(seconds.is_some_and(|seconds| expected_seconds.contains(&seconds)), "{seconds:?} s");
         }
-        let back = rig.rejoin(first);
-        rig.run(100);
-        assert!(matches!(rig.told[&back][..], [ToClient::Evicted { .. }]));
-        assert!(!rig.closed.contains(&honest));
+        assert!(rig.is_welcome(deaf) && rig.is_welcome(honest));
     }
+}
+
+#[test]
+fn a_client_that_hears_nothing_keeps_its_session_and_whatever_it_could_have_open() {
+    for identity in [Identity::unrestricted(Role::Client, "node"), confined("node", "/")] {
+        let mut rig = Rig::holder(&MemoryStore::new());
+        let (honest, deaf) = (rig.join(0, 1), rig.join_as(identity));
+        rig.run(100);
+        make_orphans(&mut rig, honest, 0, 1);
+        assert_eq!(purged_after(&mut rig, honest, 700, |rig, _| renew(rig, deaf)), None);
+        assert!(rig.is_welcome(deaf));
+    }
+}
+
+#[test]
+fn a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (honest, deaf) = (rig.join(0, 1), rig.join_as(confined("lab", "/lab")));
+    rig.run(100);
+    make_orphans(&mut rig, honest, 0, 3);
+    let made = rig.told[&honest].iter().filter_map(|told| match told {
+        ToClient::Reply { outcome: Outcome::Node(attr), .. } => Some(attr.handle.ino),
+        _ => None,
+    });
+    let tokens = made
+        .zip(["lab", "another"])
+        .map(|(file, name)| ClusterKey::default().open_token(name, file, Access::Read));
+    let mut held: Vec<_> = tokens.map(|token| (token, false)).collect();
+    let mut freed_after = None;
+    let seconds = purged_after(&mut rig, honest, 400, |rig, second| {
+        freed_after = freed_after.or((inodes(rig) == 2).then_some(second));
+        held.retain(|_| second < 200);
+        rig.say(deaf, ToRank::Unasked(held.clone()));
+        renew(rig, deaf);
+    });
+    assert!(freed_after.is_some_and(|seconds| (45..66).contains(&seconds)), "{freed_after:?} s");
+    assert!(seconds.is_some_and(|seconds| seconds > 200), "{seconds:?} s");
 }
 
 #[test]
@@ -170,21 +219,29 @@ fn a_client_whose_connections_break_before_the_question_arrives_is_not_evicted()
 
 /// The question may be on its way, behind the answers to those requests.
 #[test]
-fn a_client_that_is_at_work_has_ten_minutes_for_a_question() {
+fn a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question() {
     let mut rig = Rig::holder(&MemoryStore::new());
-    let conn = rig.join(0, 1);
+    let (honest, busy) = (rig.join(0, 1), rig.join_as(confined("lab", "/lab")));
     rig.run(100);
-    make_orphans(&mut rig, conn, 0, 1);
-    let evicted_after = (0..700).step_by(3).find(|&id| {
-        if id % 30 == 0 {
-            let query = Query::GetAttr { node: Ino::ROOT, counts: true };
-            rig.say(conn, ToRank::Query { id, caller: Caller::root(), query, snapshot: None });
-        }
-        renew(&mut rig, conn);
-        rig.run(3000);
-        rig.closed.contains(&conn)
+    make_orphans(&mut rig, honest, 0, 1);
+    let seconds = purged_after(&mut rig, honest, 700, |rig, id| {
+        let query = Query::GetAttr { node: Ino::ROOT, counts: true };
+        rig.say(busy, ToRank::Query { id, caller: Caller::root(), query, snapshot: None });
     });
-    assert!(evicted_after.is_some_and(|seconds| (600..620).contains(&seconds)), "{evicted_after:?} s");
+    assert!(seconds.is_some_and(|seconds| (600..620).contains(&seconds)), "{seconds:?} s");
+    assert!(rig.is_welcome(busy));
+}
+
+#[test]
+fn two_confined_credentials_keep_no_more_than_each_could_use() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (honest, greedy) = (rig.join(0, 1), ["/a", "/b"].map(|path| rig.join_as(confined(&path[1..], path))));
+    rig.run(100);
+    make_orphans(&mut rig, honest, 0, 10);
+    let seconds = purged_after(&mut rig, honest, 30, |rig, _| {
+        greedy.into_iter().for_each(|conn| _ = answer(rig, conn, |_| true));
+    });
+    assert!(seconds.is_some());
 }
 
 #[test]

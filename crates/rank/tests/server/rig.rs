@@ -163,8 +163,12 @@ impl Rig {
 
     /// A new connection for the session that began on this one, at rank 0 and epoch 1.
     pub fn rejoin(&mut self, first: Conn) -> Conn {
+        self.rejoin_as(first, Identity::unrestricted(Role::Client, "client"))
+    }
+
+    pub fn rejoin_as(&mut self, first: Conn, identity: Identity) -> Conn {
         let Conn::Accepted(client) = first else { panic!("it is no client's") };
-        let conn = self.accept(Role::Client);
+        let conn = self.accept_as(identity);
         self.greet_as(conn, client, 0, 1);
         self.say(conn, ToRank::Ready);
         conn
