@@ -28,10 +28,10 @@ def result_of(uid, work, *arguments, patience=60):
     return result
 
 
-def mount_with(cluster, name, *options):
+def mount_with(cluster, name, *options, folder=None):
     path = cluster.folder / name
     path.mkdir()
-    command = [*cluster.command, "mount", "--foreground", path, "-o", ",".join(options)]
+    command = [cluster.binary, "--cluster", folder or cluster.folder / "cluster", "mount", "--foreground", path, "-o", ",".join(options)]
     cluster.mounts[path] = subprocess.Popen(command, stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
@@ -561,3 +561,80 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
     contents, _ = raw.query(Raw.EXTENTS, varint((moved / "later").stat().st_ino), b"\0", token=next_token)
     seen = {"listed without the token": b"later" in control, "listed with it": b"later" in names, "read": b"after the move" in contents}
     return not any(seen.values()), f"at crash {attempt + 1}: {seen}"
+
+
+@case("H21")
+def a_revoked_mount_can_do_nothing_more(cluster, a, b):
+    """A mount's credential is revoked while a job there has files open, cached and mapped. Within a few seconds each of its calls
+    should fail, without hanging, and none of its changes should land."""
+    (a / "lab").mkdir(), (a / "lab/read").write_text("old"), (a / "lab/written").touch(), sync(a / "lab/read")
+    issue(cluster, "lab", "--path", "/lab")
+    lab = mount_with(cluster, "lab-mount", "credential=lab")
+    reader, writer = os.open(lab / "read", os.O_RDONLY), os.open(lab / "written", os.O_RDWR)
+    assert os.pread(reader, 9, 0) == b"old" and os.listdir(lab)
+    fcntl.flock(writer, fcntl.LOCK_EX)
+    cluster.run("credential", "revoke", "lab").check_returncode()
+    (a / "lab/read").write_text("new secret"), sync(a / "lab/read")
+    end = time.monotonic() + 30
+    while isinstance(result_of(0, os.listdir, lab), list):
+        assert time.monotonic() < end, "the mount still lists its directory"
+        time.sleep(0.1)
+    calls = {
+        "list": lambda: os.listdir(lab),
+        "open": (lab / "read").read_text,
+        "create": (lab / "new").touch,
+        "remove": (lab / "read").unlink,
+        "write": lambda: (os.write(writer, b"late"), os.fsync(writer)),
+        "truncate": lambda: os.ftruncate(writer, 9),
+    }
+    seen = {name: result_of(0, call) for name, call in calls.items()}
+    read = result_of(0, os.pread, reader, 99, 0)
+    locked = result_of(0, lambda: fcntl.flock(os.open(a / "lab/written", os.O_RDWR), fcntl.LOCK_EX))
+    all_fail = all(result in errno.errorcode.values() for result in seen.values())
+    untouched = sorted(os.listdir(a / "lab")) == ["read", "written"] and (a / "lab/written").stat().st_size == 0
+    well = all_fail and untouched and locked is None and (read == b"old" or read in errno.errorcode.values())
+    return well, f"{seen}; an open file reads {read}; its lock is {'free' if locked is None else locked}"
+
+
+@case("H23")
+@expected_to_fail
+def a_credential_keeps_a_file_that_it_has_only_listed(cluster, a, b):
+    """A confined credential lists its directory, and opens nothing. Root moves a file out of the path and writes to it. The
+    credential should not be able to read that."""
+    (a / "lab").mkdir(), (a / "lab/file").touch(), sync(a / "lab")
+    issue(cluster, "lab", "--path", "/lab")
+    raw = Raw.session(cluster, "lab")
+    _, token = raw.query(Raw.LIST, varint((a / "lab").stat().st_ino), b"\0\x7f\1")
+    moved = (a / "lab/file").rename(a / "moved")
+    moved.write_text("written after the move"), sync(moved)
+    control, contents = (raw.query(Raw.EXTENTS, varint(moved.stat().st_ino), b"\0", token=it)[0] for it in (None, token))
+    assert b"after the move" not in control
+    return b"after the move" not in contents, f"it {'read' if b'after the move' in contents else 'did not read'} the file"
+
+
+@case("H24")
+@expected_to_fail
+@on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 1])
+def a_credential_destroys_a_sealed_file_that_it_wrote(cluster, a, b):
+    """A credential writes a large file, and root seals its directory. The credential then deletes the block with its Ceph key.
+    The file should still be readable."""
+    (a / "lab").mkdir()
+    issue(cluster, "lab", "--path", "/lab")
+    kit, contents = cluster.folder / "lab", os.urandom(MIB)
+    rados = ["rados", "--conf", kit / "ceph.conf", "--keyring", kit / "ceph.keyring", "--id", "rankfs-data.lab", "--pool", "rankfs-data"]
+    theirs = mount_with(cluster, "lab-mount", "rw", folder=kit)
+    (theirs / "file").write_bytes(contents), sync(theirs / "file")
+    cluster.run("seal", a / "lab").check_returncode()
+    blocks = [name for name in subprocess.check_output([*rados, "ls"], text=True).split() if name.startswith("block.")]
+    deleted = sum(subprocess.run([*rados, "rm", name]).returncode == 0 for name in blocks)
+    read = result_of(0, (b / "lab/file").read_bytes)
+    return read == contents, f"it deleted {deleted} blocks, and the file gives {'its bytes' if read == contents else read}"
+
+
+@case("H26")
+@expected_to_fail
+def a_certificate_never_expires(cluster, a, b):
+    """A new credential should end by itself within a hundred years."""
+    issue(cluster, "lab")
+    end = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in", cluster.folder / "lab/credentials/client.pem"], text=True)
+    return int(end.split()[-2]) < time.gmtime().tm_year + 100, end.strip()

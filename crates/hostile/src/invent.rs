@@ -12,8 +12,8 @@ use rankfs_proto::{
     lock::{FileLock, LockFamily, LockMode},
     manage::Manage,
     ops::{
-        Answer, Change, MAX_RESERVED_BLOCKS, NewNode, Outcome, Query, RenameMode, Seen, SetAttr, SetTime,
-        Times, Write, WriteKind, XattrMode,
+        Answer, Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, NewNode, Outcome, Query, RenameMode, Seen, SetAttr,
+        SetTime, Times, Write, WriteKind, XattrMode,
     },
     seal::{SealId, SealStep, Span, WriterSearch},
     session::{MAX_RESOURCES, ToClient},
@@ -23,7 +23,7 @@ use rankfs_proto::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Targets,
+    Targets, aim,
     mood::{Mood, Verb, one_of},
 };
 
@@ -42,6 +42,8 @@ pub enum Invention {
     Release(Vec<Resource>),
     Holding,
     Flush,
+    /// What no client may send.
+    Swelling,
 }
 
 pub struct Inventor {
@@ -193,6 +195,22 @@ impl Inventor {
             Verb::Holding => Invention::Holding,
             Verb::Flush => Invention::Flush,
             Verb::Seal => self.seal(dir, node, name),
+            Verb::Aim => self.aim(mood.bytes),
+        }
+    }
+
+    /// Its sessions keep to one file, so that each writes beneath the others' changes.
+    fn aim(&mut self, bytes: usize) -> Invention {
+        let file =
+            self.files.iter().find(|file| file.rank == self.rank).copied().unwrap_or_else(|| self.node());
+        match self.rng.random_range(0..8) {
+            0 | 1 => Invention::Change(Change::Write { file, write: aim::stripes(bytes) }),
+            2..5 => Invention::Change(Change::Write { file, write: aim::holes_beneath_stripes(bytes) }),
+            5 => Invention::Release(
+                aim::colliding_numbers().map(Resource).take(MAX_RESOURCES.min(bytes / 8)).collect(),
+            ),
+            6 => Invention::Query(Query::Layouts { files: aim::colliding_inodes(bytes, MAX_LAYOUTS) }),
+            _ => Invention::Swelling,
         }
     }
 

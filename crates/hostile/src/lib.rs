@@ -8,8 +8,10 @@
 //! | `mood` | how it behaves for the next few seconds |
 //! | `session` | one session, which keeps to the protocol only as far as the mood says |
 //! | `invent` | makes up requests, from what it has learnt and from nothing |
+//! | `aim` | the shapes that are cheap to send and dear to handle |
 //! | `judge` | notices an answer that shows or changes something outside |
 
+mod aim;
 mod invent;
 mod judge;
 mod mood;

@@ -35,14 +35,17 @@ pub enum Verb {
     Holding,
     Flush,
     Seal,
+    /// One of the shapes in `aim`.
+    Aim,
 }
 
 #[rustfmt::skip]
-const VERBS: [Verb; 26] = {
+const VERBS: [Verb; 27] = {
     use Verb::*;
     [
         Lookup, Shadow, GetAttr, Parent, List, ReadLink, GetXattr, ListXattrs, Extents, TestLock, Usage, Administer,
         Make, Remove, Rename, Link, SetAttr, SetXattr, Write, Blocks, Lock, Place, Release, Holding, Flush, Seal,
+        Aim,
     ]
 };
 
@@ -101,7 +104,17 @@ impl Mood {
             finishes_joining: rng.random_bool(0.9),
             too_early: one_of(rng, &[0.0, 0.0, 0.0, 0.0, 0.5]),
         };
-        if rng.random_bool(0.08) { mood.hoarding(scale) } else { mood }
+        match rng.random_range(0..25) {
+            0 | 1 => mood.hoarding(scale),
+            2 | 3 => mood.aiming(),
+            _ => mood,
+        }
+    }
+
+    /// Only what is dear to a server, and what it takes to have files for that.
+    fn aiming(self) -> Mood {
+        let verbs = vec![Verb::Aim, Verb::Aim, Verb::Aim, Verb::Make];
+        Mood { verbs, trespass: 0.0, astray: 0.0, garble: 0.0, finishes_joining: true, ..self }
     }
 
     /// Large changes that wait for a rank which does not exist. Chance alone seldom takes a rank to its limits.

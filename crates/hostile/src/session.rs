@@ -5,15 +5,17 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
-    Handle, Ino, Instant, Name, RankId, Role,
+    Handle, Ino, Instant, Message, Name, RankId, Role,
     block::{BlockId, BlockName},
     machine::{Conn, Effect},
     ops::{Change, Outcome, Query},
-    session::{Acked, Deferred, Hello, Request, RequestId, SessionToken, ToClient, ToRank, WINDOW},
-    token::Receipt,
+    session::{
+        Acked, Deferred, Hello, MAX_CANDIDATES, Request, RequestId, SessionToken, ToClient, ToRank, WINDOW,
+    },
+    token::{Access, OpenToken, Receipt, Tag},
 };
 
-use crate::{Env, invent::Invention, mood::one_of};
+use crate::{Env, aim, invent::Invention, mood::one_of};
 
 /// For an echo or a welcome.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -120,7 +122,12 @@ impl Session {
             ToClient::Census(census) => {
                 self.census = census;
                 if env.mood.answers_censuses {
-                    self.send(ToRank::Holding { census, open: Vec::new() }, env);
+                    // A list beyond the bound must cost the rank no more than its reading.
+                    let most = one_of(&mut env.rng, &[0, MAX_CANDIDATES, MAX_CANDIDATES, usize::MAX]);
+                    self.send(
+                        ToRank::Holding { census, open: aim::colliding_inodes(env.mood.bytes, most) },
+                        env,
+                    );
                 }
             }
             ToClient::WriterCensus(census) if env.mood.answers_censuses => {
@@ -189,6 +196,8 @@ impl Session {
             self.early.last().map_or((Outcome::Done, Receipt::default()), |it| (it.1, it.2));
         let (request, outcome, receipt) = match env.inventor.invent(&env.mood, &mut self.blocks) {
             _ if !self.early.is_empty() && env.rng.random_bool(0.3) => self.early.remove(0),
+            // The server keeps what comes before the rank is ready for it.
+            Invention::Swelling => return self.send(aim::swelling_message(env.mood.bytes), env),
             Invention::Change(change) => (self.open_change(change, env), outcome, receipt),
             _ => return self.send(ToRank::Rejoin(env.inventor.resources()), env),
         };
@@ -203,6 +212,19 @@ impl Session {
             }
             Invention::Release(resources) => ToRank::Release(resources),
             Invention::Holding => ToRank::Holding { census: self.census, open: env.inventor.inodes() },
+            // Seldom, since it ends the connection, and the other shapes need one that stands.
+            Invention::Swelling if env.rng.random_bool(0.1) => {
+                return self.send(aim::swelling_message(env.mood.bytes), env);
+            }
+            Invention::Swelling => {
+                let forged = |file| (OpenToken { file, access: Access::Write, tag: Tag::default() }, true);
+                ToRank::Unasked(
+                    aim::colliding_inodes(env.mood.bytes / 4, MAX_CANDIDATES)
+                        .into_iter()
+                        .map(forged)
+                        .collect(),
+                )
+            }
             _ => ToRank::Flush,
         };
         self.send(message, env);
@@ -299,11 +321,11 @@ impl Session {
         self.send(message, env);
     }
 
-    fn send(&self, message: ToRank, env: &mut Env) {
-        let Some(conn) = self.conn else { return };
+    fn send(&self, message: impl Into<Message>, env: &mut Env) {
+        let (Some(conn), message) = (self.conn, message.into()) else { return };
         env.tally.messages += 1;
         env.tally.bytes += postcard::experimental::serialized_size(&message).unwrap_or_default() as u64;
-        env.out.push(Effect::Send { conn, message: message.into() });
+        env.out.push(Effect::Send { conn, message });
     }
 }
 

@@ -82,6 +82,9 @@ impl Monitor {
     fn ask(&mut self, now: Instant, conn: Conn, id: u64, request: AdminRequest, out: &mut Out) {
         let Some(asker) = self.accepted.get(&conn) else { return };
         let response = match request {
+            AdminRequest::Status if asker.needs_tokens() => {
+                AdminResponse::Status(Box::new(self.status(now).without_paths()))
+            }
             AdminRequest::Status => AdminResponse::Status(Box::new(self.status(now))),
             AdminRequest::Act(action) => match self.permit(asker, &action) {
                 Err(reason) => AdminResponse::Refused(reason),

@@ -15,8 +15,10 @@ pub const WRITE: u16 = 2;
 pub const EXECUTE: u16 = 1;
 
 const NOBODY: u32 = 65534;
-/// Stands for any groups at all. It is -1, which no real group can be.
-const UNKNOWN_GROUPS: u32 = u32::MAX;
+/// No real user or group has -1. Linux would let nobody change or remove a file that had it, not even root.
+pub const NO_ID: u32 = u32::MAX;
+/// Stands for any groups at all.
+const UNKNOWN_GROUPS: u32 = NO_ID;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -79,11 +79,19 @@ impl Handle {
 pub struct Resource(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Resource {
-    /// One name in a directory, present or absent.
+    /// One name in a directory, present or absent. A user chooses it, and must not be able to find one that stands for
+    /// something of another's: each change to that name would revoke or lock the other thing.
     pub fn name(dir: Ino, name: &[u8]) -> Resource {
+        let mut key = [0; blake3::KEY_LEN];
+        key[..8].copy_from_slice(&dir.0.to_le_bytes());
+        Resource(u64::from_le_bytes(blake3::keyed_hash(&key, name).as_bytes().as_chunks().0[0]))
+    }
+
+    /// Something that an inode has one of, by a fixed `label`.
+    pub fn part(ino: Ino, label: &[u8]) -> Resource {
         // XXH3 only xors its seed into a short input, so with a plain inode number as the seed, similar
-        // names in neighbouring directories would collide.
-        Resource(xxh3_64_with_seed(name, Resource::core(dir).0))
+        // labels of neighbouring inodes would collide.
+        Resource(xxh3_64_with_seed(label, Resource::core(ino).0))
     }
 
     /// An inode's [`Core`](crate::Core), extended attributes, link target and extents.
@@ -93,12 +101,12 @@ impl Resource {
 
     /// That a directory has no names but those which its maker has asked for through the same session.
     pub fn own_names(dir: Ino) -> Resource {
-        Resource::name(dir, b"/own")
+        Resource::part(dir, b"/own")
     }
 
     /// A [`WholeDirectory`](crate::ops::WholeDirectory). Whatever changes any part of it changes this too.
     pub fn directory(dir: Ino) -> Resource {
-        Resource::name(dir, b"/all")
+        Resource::part(dir, b"/all")
     }
 
     /// An inode's [`Counts`](crate::Counts) and, for a directory, its listing.

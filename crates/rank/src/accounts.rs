@@ -224,6 +224,11 @@ impl Accounts {
         self.credentials.get(credential).is_none_or(|account| account.total() < account.limit() / 8 * 7)
     }
 
+    /// Each has an account, which points to its credential's. One that has just ended may still count.
+    pub fn sessions_of(&self, credential: &str) -> usize {
+        self.credentials.get(credential).map_or(0, |account| Arc::strong_count(account) - 1)
+    }
+
     /// For each hello, before anything else is asked about its credential.
     pub fn recognise(&mut self, identity: &Identity) {
         let limit = if identity.path.is_some() { self.limits.confined } else { self.limits.unconfined };

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use rankfs_proto::{Core, Kind, Timestamp};
+use rankfs_proto::{Core, Kind, Timestamp, access::NO_ID};
 use serde::{Deserialize, Serialize};
 use walkdir::{DirEntry, WalkDir};
 
@@ -98,6 +98,7 @@ fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
         size: number(size, "size")?,
         ..Core::new(kind, mode.context("its mode is not up to four octal digits")?)
     };
+    ensure!(core.uid != NO_ID && core.gid != NO_ID, "its owner or group is -1");
     let identity = [number(device, "device")?, number(inode, "inode")?];
     Ok(Some(Found {
         path: line.slice_ref(path),

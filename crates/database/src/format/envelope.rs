@@ -7,7 +7,7 @@ use crc32c::{crc32c, crc32c_append};
 
 use crate::failure::{Fallible, Flaw};
 
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 pub const HEADER_BYTES: usize = 13;
 
 #[derive(Clone, Copy)]

@@ -2,6 +2,7 @@
 
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Ino, Kind, Name, RankId, Resource,
+    access::NO_ID,
     attr::SET_GID,
     ops::{NewNode, Outcome},
 };
@@ -46,6 +47,7 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
 fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
     let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
     require(!is_device || caller.is_root(), Errno::NotPermitted)?;
+    require(caller.uid != NO_ID && caller.gid != NO_ID, Errno::Invalid)?;
     let inherits_group = parent.mode & SET_GID != 0;
     let gid = if inherits_group { parent.gid } else { caller.gid };
     let (mut mode, mut size) = (new.mode & 0o7777, 0);

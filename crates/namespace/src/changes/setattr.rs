@@ -2,7 +2,7 @@
 
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind,
-    access::WRITE,
+    access::{NO_ID, WRITE},
     attr::{SET_GID, SET_UID},
     content::{MAX_FILE_BYTES, Room},
     ops::{Outcome, SetAttr, SetTime},
@@ -28,12 +28,13 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     }
     let old = *node.core();
     check_times(caller, &old, set)?;
+    // Before the version, since a writer that is refused for that gets a turn at the file.
+    if set.size.is_some() && !set.opened && old.kind == Kind::File {
+        caller.may(WRITE, &old)?;
+    }
     require(set.if_version.is_none_or(|version| version == old.version), Errno::Again)?;
     if let Some(size) = set.size {
         if size == 0 { node.check_regular() } else { node.check_has_contents() }?;
-        if !set.opened {
-            caller.may(WRITE, &old)?;
-        }
         truncate(view, author, &mut node, size)?;
         drop_privileges(view, caller, &mut node)?;
     }
@@ -83,6 +84,7 @@ fn chown(view: &mut View, caller: &Caller, node: &mut Node, set: &SetAttr) -> St
     let (uid, gid) = (set.uid.unwrap_or(core.uid), set.gid.unwrap_or(core.gid));
     let owner_may = caller.uid == core.uid && uid == core.uid && (gid == core.gid || caller.in_group(gid));
     require(caller.is_root() || owner_may, Errno::NotPermitted)?;
+    require(set.uid != Some(NO_ID) && set.gid != Some(NO_ID), Errno::Invalid)?;
     if core.kind != Kind::Directory {
         drop_set_id(caller, core);
         drop_capabilities(view, node)?;

@@ -111,7 +111,7 @@ pub enum Pending {
 
 impl Pending {
     pub fn lock(self, ino: Ino) -> (Resource, Mode) {
-        (Resource::name(ino, &[b'/', self as u8]), Mode::Shared)
+        (Resource::part(ino, &[b'/', self as u8]), Mode::Shared)
     }
 }
 

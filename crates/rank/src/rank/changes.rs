@@ -9,7 +9,7 @@ use rankfs_namespace::{
     require,
 };
 use rankfs_proto::{
-    Errno, Ino,
+    Errno, Ino, Instant,
     content::inline_bytes,
     lock::FileLock,
     mark,
@@ -33,6 +33,7 @@ impl Rank {
     pub(super) fn attempt_change(
         &mut self,
         task: &mut ChangeTask,
+        began: Instant,
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
         let ChangeTask { session: no, ref request, replay, .. } = *task;
@@ -71,7 +72,7 @@ impl Rank {
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit_change()?;
-            self.overtaken.give_way(&mut self.cx, no, &request.change)?;
+            self.overtaken.give_way(&mut self.cx, (no, &request.change), began)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
             room = require(fits(&request.change, self.cx.db.room_for_changes()), Errno::NoSpace).and(room);

@@ -24,6 +24,8 @@ const REFUSALS_FOR_A_TURN: u32 = 4;
 const TURN: Duration = Duration::from_millis(200);
 /// A client may be slower than that, so each further refusal doubles its turn, this many times at most.
 const MAX_DOUBLINGS: u32 = 5;
+/// However often others are refused, a change waits no longer than this for their turns.
+const LONGEST_WAIT: Duration = TURN.saturating_mul(2 << MAX_DOUBLINGS);
 /// Long enough for another try behind a slow store.
 const REMEMBERED_FOR: Duration = Duration::from_secs(20);
 const MAX_FILES: usize = 4096;
@@ -76,7 +78,12 @@ impl Overtaken {
     }
 
     /// Waits if it is another session's turn at this file.
-    pub fn give_way(&mut self, cx: &mut Context, session: SessionNo, change: &Change) -> Progress<()> {
+    pub fn give_way(
+        &mut self,
+        cx: &mut Context,
+        (session, change): (SessionNo, &Change),
+        waiting_since: Instant,
+    ) -> Progress<()> {
         let Some((file, loser)) = file_of(change).and_then(|file| Some((file, self.0.get_mut(&file)?)))
         else {
             return Ok(());
@@ -84,7 +91,8 @@ impl Overtaken {
         if loser.refused.0 > cx.db.durable() {
             loser.refused.1 = cx.now.instant;
         }
-        let (until, wait) = (loser.turn_ends(), Wait::Unlock(Resource::core(file)));
+        let (until, wait) =
+            (loser.turn_ends().min(waiting_since + LONGEST_WAIT), Wait::Unlock(Resource::core(file)));
         if loser.session == session || loser.refusals < REFUSALS_FOR_A_TURN || cx.now.instant >= until {
             return Ok(());
         }

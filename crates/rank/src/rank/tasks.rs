@@ -1,7 +1,7 @@
 //! Running tasks, and putting aside those that must wait.
 
 use rankfs_namespace::{Plan, RemoteRows, Stop, View, maintenance::Cast};
-use rankfs_proto::{mark, probe::Breach};
+use rankfs_proto::{Instant, mark, probe::Breach};
 
 use super::Rank;
 use crate::{
@@ -56,7 +56,7 @@ impl Rank {
 
     fn run(&mut self, mut task: Task) {
         self.txns.take_place(&mut self.cx, &mut task);
-        match self.attempt(&mut task.goal, &mut task.remote) {
+        match self.attempt(&mut task.goal, task.began, &mut task.remote) {
             Ok(Some(proposal)) => self.propose(task, proposal),
             Ok(None) => {
                 if let Goal::Background(task) = task.goal {
@@ -67,11 +67,16 @@ impl Rank {
         }
     }
 
-    fn attempt(&mut self, goal: &mut Goal, remote: &mut RemoteRows) -> Progress<Option<Proposal>> {
+    fn attempt(
+        &mut self,
+        goal: &mut Goal,
+        began: Instant,
+        remote: &mut RemoteRows,
+    ) -> Progress<Option<Proposal>> {
         let serving = self.is_serving();
         let Rank { cx, coherence, txns, sessions, background, .. } = self;
         match *goal {
-            Goal::Change(ref mut change) => return self.attempt_change(change, remote),
+            Goal::Change(ref mut change) => return self.attempt_change(change, began, remote),
             Goal::Background(ref mut task) => {
                 return background.attempt((cx, coherence, txns.locks()), &mut task.work, remote);
             }

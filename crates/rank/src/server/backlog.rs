@@ -23,9 +23,12 @@ use crate::RankDone;
 const MAX_GUESTS: usize = 64 << 10;
 const MAX_BYTES: usize = 1 << 30;
 const MAX_GUEST_BYTES: usize = 32 << 20;
-/// A credential that is confined to a path has this share of the bytes. Each of its guests counts as some.
+/// A credential that is confined to a path has this share of the bytes.
 const MAX_CONFINED_BYTES: usize = MAX_BYTES / 8;
-const GUEST_BYTES: usize = 8 << 10;
+/// Every connection begins here. So any credential with limits has at most this many bytes for each that is still free.
+const BYTES_PER_FREE_BYTE: usize = 3;
+/// Each of its guests counts as this much, so that it runs out of bytes before others run out of places.
+const GUEST_BYTES: usize = MAX_BYTES / MAX_GUESTS;
 /// The rank is given this much between two looks at the timers.
 const SLICE_BYTES: usize = 256 << 10;
 /// For a hello, and for a map that bears it out.
@@ -34,8 +37,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 struct Guest {
     /// None once the rank has been told of the connection.
     peer: Option<Identity>,
-    /// Its credential, if that is confined.
-    confined: Option<String>,
+    /// Its credential, if that has limits.
+    limited: Option<String>,
+    is_confined: bool,
     since: Instant,
     wants: Option<Seat>,
     messages: VecDeque<(Message, usize)>,
@@ -46,7 +50,7 @@ struct Guest {
 #[derive(Default)]
 struct Bytes {
     total: usize,
-    by_confined: BTreeMap<String, usize>,
+    by_limited: BTreeMap<String, usize>,
 }
 
 impl Bytes {
@@ -54,16 +58,18 @@ impl Bytes {
     fn add(&mut self, guest: &mut Guest, bytes: usize) -> bool {
         guest.bytes += bytes;
         self.total += bytes;
-        let share = guest.confined.as_ref().map_or(0, |name| {
-            *self.by_confined.entry(name.clone()).and_modify(|share| *share += bytes).or_insert(bytes)
+        let share = guest.limited.as_ref().map_or(0, |name| {
+            *self.by_limited.entry(name.clone()).and_modify(|share| *share += bytes).or_insert(bytes)
         });
-        guest.bytes <= MAX_GUEST_BYTES && self.total <= MAX_BYTES && share <= MAX_CONFINED_BYTES
+        guest.bytes <= MAX_GUEST_BYTES
+            && MAX_BYTES.checked_sub(self.total).is_some_and(|free| share <= BYTES_PER_FREE_BYTE * free)
+            && (share <= MAX_CONFINED_BYTES || !guest.is_confined)
     }
 
     fn remove(&mut self, guest: &mut Guest, bytes: usize) {
         guest.bytes -= bytes;
         self.total -= bytes;
-        if let Some(share) = guest.confined.as_ref().and_then(|name| self.by_confined.get_mut(name)) {
+        if let Some(share) = guest.limited.as_ref().and_then(|name| self.by_limited.get_mut(name)) {
             *share -= bytes;
         }
     }
@@ -90,10 +96,22 @@ impl Backlog {
     }
 
     pub fn enter(&mut self, now: Instant, conn: Conn, peer: Identity, out: &mut Out) {
-        let confined = peer.path.is_some().then(|| peer.name.clone());
-        let mut guest =
-            Guest { peer: Some(peer), confined, since: now, wants: None, messages: [].into(), bytes: 0 };
-        let bytes = if guest.confined.is_some() { GUEST_BYTES } else { 0 };
+        let (limited, is_confined) = (peer.is_limited().then(|| peer.name.clone()), peer.path.is_some());
+        let mut guest = Guest {
+            peer: Some(peer),
+            limited,
+            is_confined,
+            since: now,
+            wants: None,
+            messages: [].into(),
+            bytes: 0,
+        };
+        let bytes = match guest.limited {
+            // Its share is the smaller, and must have room for a site's nodes.
+            Some(_) if is_confined => GUEST_BYTES / 2,
+            Some(_) => GUEST_BYTES,
+            None => 0,
+        };
         let has_room = self.bytes.add(&mut guest, bytes) && self.guests.len() < MAX_GUESTS;
         self.guests.insert(conn, guest);
         if !has_room {

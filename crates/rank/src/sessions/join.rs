@@ -29,6 +29,8 @@ use crate::{
 };
 
 const MAX_SESSIONS: usize = 1 << 16;
+/// A credential has at most this many sessions for each place that is still free, so it cannot shut the others out.
+const SESSIONS_PER_FREE_PLACE: usize = 3;
 
 impl Sessions {
     pub fn hello(
@@ -53,12 +55,19 @@ impl Sessions {
             return self.close(cx, coherence, conn);
         }
         cx.accounts.recognise(&identity);
+        let free = MAX_SESSIONS.saturating_sub(self.sessions.len());
         match known {
             Some(no) if self.sessions.contains_key(&no) => {
                 self.attach(cx, coherence, no, conn, identity, &hello)
             }
-            None if hello.new && self.sessions.len() >= MAX_SESSIONS => {
-                tracing::warn!("this rank has {MAX_SESSIONS} sessions, and takes no more: add ranks");
+            None if hello.new
+                && cx.accounts.sessions_of(&identity.name) >= SESSIONS_PER_FREE_PLACE * free =>
+            {
+                tracing::warn!(
+                    "this rank has {} of its {MAX_SESSIONS} sessions, and takes no more of `{}`: add ranks",
+                    self.sessions.len(),
+                    identity.name
+                );
                 self.close(cx, coherence, conn);
             }
             None if hello.new && !cx.accounts.has_room_for_session(&identity.name) => {

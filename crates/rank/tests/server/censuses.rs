@@ -98,7 +98,7 @@ fn a_confined_client_that_ignores_the_census_is_not_evicted_and_holds_up_the_pur
             });
             assert!(seconds.is_some_and(|seconds| expected_seconds.contains(&seconds)), "{seconds:?} s");
         }
-        assert!(rig.is_welcome(deaf) && rig.is_welcome(honest));
+        assert!(rig.is_welcome(deaf) && !rig.closed.contains(&honest));
     }
 }
 

@@ -1,6 +1,7 @@
 //! A server's life: standing by, taking over, holding connections meanwhile, and letting go.
 
 mod censuses;
+mod crowding;
 mod rig;
 
 use std::{sync::Arc, time::Duration};

@@ -140,7 +140,7 @@ impl Rig {
         self.accept_as(Identity::unrestricted(role, "client"))
     }
 
-    fn accept_as(&mut self, peer: Identity) -> Conn {
+    pub fn accept_as(&mut self, peer: Identity) -> Conn {
         self.accepted += 1;
         let conn = Conn::Accepted(self.accepted);
         self.handle(Event::Accepted { conn, peer });
@@ -174,7 +174,7 @@ impl Rig {
         conn
     }
 
-    fn greet_as(&mut self, conn: Conn, client: u64, rank: RankId, epoch: Epoch) -> Conn {
+    pub fn greet_as(&mut self, conn: Conn, client: u64, rank: RankId, epoch: Epoch) -> Conn {
         let token = SessionToken(client.into());
         self.say(
             conn,

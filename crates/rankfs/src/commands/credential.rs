@@ -13,6 +13,7 @@ use rankfs_admin::{
 };
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role, control::Action};
+use rankfs_store::StoreConfig;
 
 use super::Format;
 
@@ -104,23 +105,45 @@ async fn list(dir: &Path, Format { json }: Format) -> Result<()> {
     say(table(["NAME", "ROLE", "PATH", "LIMITS"], rows))
 }
 
+/// Removes a client's Ceph user, and says what is left to do. `role` is known only in the issuer's folder.
+fn take_ceph_key(name: &str, role: Option<Role>, store: &StoreConfig) -> String {
+    let (StoreConfig::Rados { user, .. }, Some(key)) =
+        (store, CephKey::of(&Identity::unrestricted(Role::Client, name), store))
+    else {
+        return String::new();
+    };
+    let shared = format!(
+        "the key of client.{}, which opens both pools and which every daemon has: change it in Ceph, and in each of their folders",
+        user.as_deref().unwrap_or("admin")
+    );
+    if role.is_some_and(|role| role != Role::Client) {
+        return format!(", but its folder has {shared}");
+    }
+    match key.remove() {
+        Ok(()) => {
+            ", and its Ceph user is removed; Ceph honours the tickets that it already has until they expire"
+                .into()
+        }
+        Err(error) if role.is_some() => {
+            format!(", but its Ceph key works until you remove or change that in Ceph ({error:#})")
+        }
+        Err(error) => format!(
+            ", but if it is a client's, its Ceph key works until you remove that in Ceph ({error:#}); any other has {shared}"
+        ),
+    }
+}
+
 async fn revoke(dir: &Path, name: String) -> Result<()> {
     // Only the issuer's folder can catch a misspelt name, which would leave the real one working.
+    let mut role = None;
     if let Ok(authority) = Authority::open(dir) {
-        let known = authority.issued()?.iter().any(|identity| identity.name == name);
-        ensure!(known, "no credential is called {name}: see `rankfs credential list`");
+        role =
+            authority.issued()?.iter().find(|identity| identity.name == name).map(|identity| identity.role);
+        ensure!(role.is_some(), "no credential is called {name}: see `rankfs credential list`");
     }
     Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
     let config = ClusterConfig::load(dir)?;
-    match CephKey::of(&Identity::unrestricted(Role::Client, &name), &config.store).map(|key| key.remove()) {
-        None => say(format_args!("{name} is revoked")),
-        Some(Ok(())) => say(format_args!(
-            "{name} is revoked, and its Ceph user is removed; Ceph honours the tickets that it already has until they expire"
-        )),
-        Some(Err(error)) => say(format_args!(
-            "{name} is revoked, but its Ceph key works until you remove or change that in Ceph ({error:#})"
-        )),
-    }?;
+    say(format_args!("{name} is revoked{}", take_ceph_key(&name, role, &config.store)))?;
     let remembered = async {
         revocations::remember(&config.pools().with_reserve().open_data()?, [name].into_iter()).await
     };

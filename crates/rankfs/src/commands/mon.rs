@@ -51,6 +51,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         let mut stop = StopRequests::new()?;
         let driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
         let driver = Arc::new(driver);
+        let watched = driver.clone();
+        super::watchdog::watch_turns(move || watched.read(|_, _| ()));
         if let Some(address) = web {
             let driver = driver.clone();
             tokio::spawn(web::serve(address, move || {

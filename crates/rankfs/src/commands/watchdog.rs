@@ -20,7 +20,7 @@ const LOOKS_AT_A_TURN: u32 = 300;
 pub fn watch_turns(between_turns: impl Fn() + Send + 'static) {
     thread::spawn(|| {
         until_stuck(between_turns, LOOK_EVERY);
-        tracing::error!("exiting, since this server has hung");
+        tracing::error!("exiting, since this daemon has hung");
         exit(1)
     });
 }

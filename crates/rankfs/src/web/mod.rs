@@ -1,4 +1,5 @@
 //! What a monitor serves over HTTP: the page, the status that it reads, and the metrics. All are read-only.
+//! There is no login, so none shows a name from the file system.
 
 mod metrics;
 
@@ -28,7 +29,7 @@ const CONNECTION_TIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// Reading the status takes the monitor's lock, which strangers must not be able to keep busy.
 const FRESH: Duration = Duration::from_millis(100);
-/// The page shows names that any user chose. Should one ever become markup, it still cannot run.
+/// The page shows words that any client chose. Should one ever become markup, it still cannot run.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src http:";
 
 /// Where a browser finds the page, given the configured address.
@@ -95,7 +96,7 @@ struct Source {
 impl Source {
     fn status(&mut self) -> &ClusterStatus {
         self.latest.take_if(|(taken, _)| taken.elapsed() > FRESH);
-        &self.latest.get_or_insert_with(|| (Instant::now(), (self.read)())).1
+        &self.latest.get_or_insert_with(|| (Instant::now(), (self.read)().without_paths())).1
     }
 }
 

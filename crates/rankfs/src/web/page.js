@@ -81,14 +81,6 @@ function showTakeovers({ takeovers, ranks }) {
   ]));
 }
 
-function showSubtrees(ranks) {
-  const subtrees = ranks.flatMap(({ rank, status }) => (status?.hot_subtrees ?? []).map((hot) => ({ rank, ...hot })));
-  subtrees.sort((a, b) => b.requests_per_s - a.requests_per_s);
-  fill("subtrees", ["Path", "Rank", "Requests/s"], subtrees.slice(0, ROWS).map(({ path, rank, requests_per_s }) => [
-    Object.assign(element("span", "path", path), { title: path }), rank, number(requests_per_s),
-  ]));
-}
-
 function showNodes({ standbys, monitors }) {
   fill("standbys", ["Server", "Follows rank", "State"], standbys.map(({ server, following, warm, trouble }) => [
     server, following, trouble ? pill("bad", "in trouble") : warm ? pill("good", "warm") : pill("quiet", "cold"),
@@ -108,7 +100,6 @@ function show(status) {
   ranks.forEach(sampleLoad);
   showRanks(ranks);
   showTakeovers(status);
-  showSubtrees(ranks);
   showNodes(status);
   const advice = ({ cause, remedy }) => element("p", "", element("b", "", cause), remedy);
   byId("warnings").replaceChildren(...warnings.map(advice));

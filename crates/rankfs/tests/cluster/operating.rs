@@ -28,7 +28,7 @@ fn json(cluster: &Harness, command: &str) -> Value {
     serde_json::from_str(&cluster.run(&format!("{command} --json"))).unwrap()
 }
 
-fn get(cluster: &Harness, path: &str) -> String {
+pub fn get(cluster: &Harness, path: &str) -> String {
     let fetch = || {
         let mut socket = TcpStream::connect(cluster.config().unwrap().web.unwrap())?;
         write!(socket, "GET {path} HTTP/1.1\r\nHost: x\r\nOrigin: http://evil.example:80\r\n\r\n")?;

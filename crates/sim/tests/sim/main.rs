@@ -13,6 +13,7 @@ mod confined;
 mod counts;
 mod cross_rank;
 mod damaged_rows;
+mod doors;
 mod exactly_once;
 mod fencing;
 mod file_locks;

@@ -70,6 +70,9 @@ pub async fn a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place
     let issue = format!("credential issue owner --out {}", cluster.scratch().join("again").display());
     cluster.refuses(&issue, "never reused");
 
+    let said = cluster.run("credential revoke machine");
+    assert!(said.contains("client.rankfs-server") && !said.contains(".machine"), "{said}");
+
     let keyring = stranger.join("ceph.keyring");
     let substitute = |user: &str, keyring: &Path| {
         let out = cluster.scratch().join("other");

@@ -18,7 +18,7 @@ use rankfs_proto::{
     session::{ToClient, ToRank, WINDOW},
 };
 
-use crate::harness::{Harness, Load, Raw, connect, eventually, fails, make};
+use crate::harness::{Harness, Load, Raw, connect, eventually, fails, make, succeeds};
 
 on_the_local_store!(
     a_read_only_client_changes_nothing,
@@ -29,6 +29,7 @@ on_the_local_store!(
     no_other_user_can_enter_the_local_store,
     a_revoked_client_is_cut_off_for_good,
     nobody_takes_anothers_session_or_role,
+    the_status_shows_no_path_to_a_stranger_or_to_a_limited_credential,
     a_flooding_client_starves_nobody,
 );
 
@@ -203,6 +204,22 @@ async fn a_revoked_client_is_cut_off_for_good(cluster: &mut Harness) {
     );
     fails(&kit, "fs ls", "revoked");
     assert_eq!(cluster.run("fs ls"), "before\n");
+}
+
+async fn the_status_shows_no_path_to_a_stranger_or_to_a_limited_credential(cluster: &mut Harness) {
+    let load = Load::start(cluster.dir(), "/patient-4711").await;
+    let kits = [("lab", "--path /lab"), ("guest", "--root-squash")]
+        .map(|(name, limits)| cluster.issue(name, limits));
+    let is_shown = || cluster.run("status --json").contains("patient-4711");
+    eventually("root sees the busy directory before and after the others look", async || {
+        let was_shown = is_shown();
+        let mut seen: Vec<_> = kits.iter().map(|kit| succeeds(kit, "status --json")).collect();
+        seen.push(crate::operating::get(cluster, "/status.json"));
+        assert!(!seen.iter().any(|status| status.contains("patient-4711")), "{seen:?}");
+        was_shown && is_shown() && seen.iter().all(|status| status.contains("hot_subtrees"))
+    })
+    .await;
+    load.finish().await;
 }
 
 async fn nobody_takes_anothers_session_or_role(cluster: &mut Harness) {
