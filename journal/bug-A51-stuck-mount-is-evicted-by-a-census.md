@@ -11,3 +11,5 @@ State: mended
 **Test.** `connections::a_census_is_answered_although_the_machines_owner_is_stuck` among the client's tests.
 
 **Cost.** While a mount is stuck so, its ranks free no deleted file.
+
+**Review.** Somebody else read it for a late answer, a second question and a new connection, and found no way to a purge without proof. A census no longer evicts, so the mend now only keeps the rank's other purges going.

@@ -12,3 +12,5 @@ squashes root then got the extents of its files by their inode numbers, which [H
 **Test.** `a_removed_sealed_tree_stays_closed_or_open_to_a_squashed_client`.
 
 **Cost.** One byte in that name.
+
+**Review.** Somebody else read it for a top that is itself closed, a look-up of the hidden name, a shadow of it, and an orphan whose directory has gone, and found no way in.

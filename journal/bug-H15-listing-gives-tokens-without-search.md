@@ -12,3 +12,5 @@ It was sent a token for the file in it. With a token a file counts as inside, so
 **Test.** `a_squashed_client_gets_no_token_from_a_directory_that_it_may_only_list`.
 
 **Cost.** None.
+
+**Review.** Somebody else read every other query that names a file: a whole directory, a sealed page, a look-up, a shadow and layouts all need the right to search. The outcome of a link or a `setattr` brings a token only for a file that could be reached already.

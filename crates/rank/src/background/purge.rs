@@ -32,6 +32,9 @@ const ITEMS_PER_LOOK: usize = 1024;
 const MAX_PER_ROUND: usize = 1 << 20;
 /// A dead client has been evicted by then.
 const SLOW_CENSUS: Duration = Duration::from_secs(90);
+/// Only an administrator can tell whether a client has reason to keep this many deleted files, so the log names it.
+const MANY_KEPT: usize = 1000;
+const REPORT_EVERY: Duration = Duration::from_secs(600);
 
 pub struct Purger {
     pub(super) scan: RowScan,
@@ -40,6 +43,7 @@ pub struct Purger {
     next_number: u64,
     /// The ranks that had not retired when the census began.
     living: Vec<RankId>,
+    next_report: Instant,
 }
 
 enum State {
@@ -72,7 +76,13 @@ impl Questions for Round {
 impl Purger {
     pub(super) fn new(now: Instant, epoch: u64) -> Purger {
         let scan = RowScan::new(Table::Purges.start(), Table::Purges.start(), now);
-        Purger { scan, state: State::Resting { until: now }, next_number: epoch << 32, living: Vec::new() }
+        Purger {
+            scan,
+            state: State::Resting { until: now },
+            next_number: epoch << 32,
+            living: Vec::new(),
+            next_report: now,
+        }
     }
 
     fn start_purging(&mut self, now: Instant) {
@@ -119,6 +129,10 @@ impl Background {
         number: u64,
         (open, tokens): (&[Ino], &[OpenToken]),
     ) {
+        if open.len() >= MANY_KEPT && cx.now.instant >= self.purge.next_report {
+            self.purge.next_report = cx.now.instant + REPORT_EVERY;
+            tracing::warn!("{} says that it has at least {} deleted files open", cx.name_of(no), open.len());
+        }
         let (Some(census), Some(identity)) = (self.purge.census(), sessions.identity(no)) else { return };
         let Round { first_number, parts } = &census.questions;
         if let Some(place) = census.place_of(no).filter(|place| first_number + place == number) {

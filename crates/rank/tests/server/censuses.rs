@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use rankfs_proto::{
     Caller, Handle, Identity, Ino, Kind, Name, Role,
     machine::Conn,
-    ops::{Change, NewNode, Outcome, Query},
+    ops::{Answer, Change, NewNode, Outcome, Query},
+    seal::{SealStep, Writers},
     session::{Acked, MAX_CANDIDATES, Request, ToClient, ToRank},
-    token::{Access, ClusterKey},
+    token::{Access, ClusterKey, OpenToken},
 };
 use rankfs_store::MemoryStore;
 
@@ -263,4 +264,123 @@ fn a_confined_credential_keeps_only_what_it_could_use() {
         assert!(questions > 0);
         assert_eq!(inodes(&rig), if is_kept { 11 } else { 1 }, "{path}");
     }
+}
+
+/// Root's, with the id that follows the last one answered.
+fn change(rig: &mut Rig, conn: Conn, change: Change) -> Outcome {
+    let replies = |rig: &Rig| {
+        let outcome =
+            |told: &ToClient| if let ToClient::Reply { outcome, .. } = *told { Some(outcome) } else { None };
+        rig.told[&conn].iter().filter_map(outcome).collect::<Vec<_>>()
+    };
+    let (id, (acked, released, kept, proviso)) = (replies(rig).len() as u64, Default::default());
+    rig.say(
+        conn,
+        ToRank::Change(Request { id, acked, caller: Caller::root(), change, released, kept, proviso }),
+    );
+    rig.run(100);
+    replies(rig)[id as usize]
+}
+
+fn make(rig: &mut Rig, conn: Conn, dir: Handle, kind: Kind) -> Handle {
+    let node = NewNode { kind, mode: 0o755, rdev: 0, target: Default::default() };
+    let Outcome::Node(made) = change(rig, conn, Change::Make { dir, name: Name::new("tree"), node }) else {
+        panic!()
+    };
+    made.handle
+}
+
+/// Marks a tree of one file, and looks for its writers beside a session that answers no question. That renews every three
+/// seconds, after saying unasked what `holds` gives, if anything. Returns after how many seconds the search found what.
+fn writers_beside(
+    identity: Identity,
+    holds: impl Fn(Ino) -> Option<Vec<(OpenToken, bool)>>,
+) -> Option<(u64, Option<Ino>)> {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let (sealer, deaf) = (rig.join(0, 1), rig.join_as(identity));
+    rig.run(100);
+    let top = make(&mut rig, sealer, Handle::ROOT, Kind::Directory);
+    let file = make(&mut rig, sealer, top, Kind::File);
+    let Outcome::Sealing { seal, .. } =
+        change(&mut rig, sealer, Change::Seal { node: top, step: SealStep::Begin })
+    else {
+        panic!()
+    };
+    change(&mut rig, sealer, Change::Seal { node: top, step: SealStep::Mark(seal) });
+    let mut search = None;
+    for second in (0..700).step_by(3) {
+        let query = Query::Writers { seal, search };
+        rig.say(sealer, ToRank::Query { id: second, caller: Caller::root(), query, snapshot: None });
+        holds(file.ino).into_iter().for_each(|held| rig.say(deaf, ToRank::Unasked(held)));
+        renew(&mut rig, deaf);
+        rig.run(3000);
+        assert!(rig.is_welcome(deaf));
+        for told in rig.told.remove(&sealer).unwrap_or_default() {
+            match told {
+                ToClient::WriterCensus(census) => rig.say(sealer, ToRank::Writing { census, open: vec![] }),
+                ToClient::Answer { answer: Answer::Writers(writers), .. } => match writers {
+                    Writers::Searching(next) => search = Some(next),
+                    Writers::Found(file) => return Some((second, Some(file))),
+                    Writers::None => return Some((second, None)),
+                },
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_seal_waits_for_a_deaf_client_only_as_far_as_that_could_be_writing() {
+    let node = Identity::unrestricted(Role::Client, "node");
+    assert_eq!(writers_beside(node.clone(), |_| None), None);
+    assert_eq!(writers_beside(Identity { read_only: true, ..node }, |_| None), Some((3, None)));
+    assert!(matches!(writers_beside(confined("lab", "/lab"), |_| None), Some((..30, None))));
+}
+
+#[test]
+fn a_seal_finds_the_writer_that_a_deaf_client_has_named_unasked() {
+    for (name, access, is_written, is_found) in [
+        ("lab", Access::Write, true, true),
+        ("lab", Access::Write, false, false),
+        ("lab", Access::Read, true, false),
+        ("another", Access::Write, true, false),
+    ] {
+        let holds = |file| Some(vec![(ClusterKey::default().open_token(name, file, access), is_written)]);
+        let (_, found) = writers_beside(confined("lab", "/lab"), holds).unwrap();
+        assert_eq!(found.is_some(), is_found, "{name} {access:?} {is_written}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "H5 is open")]
+fn a_confined_credential_does_not_delay_a_seal_outside_its_path() {
+    let (seconds, _) = writers_beside(confined("lab", "/lab"), |_| Some(Vec::new())).unwrap();
+    assert!(seconds < 10, "H5 is open: the seal waited for {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "H22 is open")]
+fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
+    let store = MemoryStore::new();
+    let mut old = Rig::holder(&store);
+    let maker = old.join(0, 1);
+    old.run(100);
+    let dir = make(&mut old, maker, Handle::ROOT, Kind::Directory);
+
+    let mut rig = Rig::new("new", &store);
+    rig.order("new", 2, |_| {});
+    rig.run(1000);
+    let (lingering, reader) = (rig.greet(0, 2), rig.join(0, 2));
+    rig.run(3000);
+    assert!(lingering == maker && rig.is_welcome(reader));
+    let query = Query::Lookup { dir: dir.ino, name: Name::new("f"), counts: false };
+    rig.say(reader, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
+    for _ in 0..300 {
+        rig.order("new", 2, |_| {});
+        [lingering, reader].into_iter().for_each(|conn| renew(&mut rig, conn));
+        rig.run(3000);
+    }
+    let is_answered = rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }));
+    assert!(is_answered, "H22 is open: a look-up has waited for a quarter of an hour");
 }

@@ -1,0 +1,14 @@
+# H22. A client that never finishes joining keeps its directories locked
+
+State: open
+
+**How it showed.** In the rank's tests. A holder died with no witness. A client that had an intent said hello to the successor and renewed, but never said that it was ready. Another's look-up in that directory still waited after a quarter of an hour.
+
+**Cause.** The client may have early replies there that only it knows of, and it is not silent.
+
+**Mend.** None. It needs a takeover that finds no witness, and reaches only directories that the credential has just changed. `rankfs blocked` names the client, and `rankfs client evict` ends it.
+
+**Tried and failed.** On paper only. An honest client looks just the same behind a path that passes its hello and drops the large packets of its replays. To lift its locks, by eviction or otherwise, would lose changes that it was told were done,
+though it is not silent. Closing a connection that renews too early would stop only an attacker who does not then repeat its hello.
+
+**Test.** `censuses::a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever` among the rank's tests, which is expected to fail.
