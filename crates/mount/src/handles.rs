@@ -36,6 +36,11 @@ impl<T> Handles<T> {
         self.open.read().values().filter(|value| is_wanted(value)).cloned().collect()
     }
 
+    /// `visit` must not open or release anything.
+    pub fn for_each(&self, visit: impl FnMut(&Arc<T>)) {
+        self.open.read().values().for_each(visit)
+    }
+
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.open.write().remove(&handle).ok_or(Errno::Io)
     }

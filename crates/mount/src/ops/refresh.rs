@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::{Caller, Core, Handle};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::OpenFile;
 use crate::{
@@ -46,21 +46,19 @@ impl Shared {
         loop {
             tokio::time::sleep(FOLLOW_SIZES_EVERY).await;
             let Some(mount) = mount.upgrade() else { return };
-            let (followed, mut others): (Vec<_>, Vec<_>) =
-                (mount.open_files.filter(OpenFile::reads_directly))
-                    .into_iter()
-                    .partition(|open| open.following.is_needed.load(Relaxed));
+            // One user may have half a million files open, and nothing else runs on this thread meanwhile.
+            let (mut followed, mut by_opener) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
+            mount.open_files.for_each(|open| match open.following.is_needed() {
+                _ if !open.reads_directly() => {}
+                true => followed.push(open.clone()),
+                false => by_opener.entry(open.locking.opener_thread).or_default().push(Arc::downgrade(open)),
+            });
             for open in followed.into_iter().filter(|open| !open.following.is_asking.swap(true, Relaxed)) {
                 tokio::spawn(mount.clone().follow_size(open));
             }
-            others.sort_unstable_by_key(|open| open.locking.opener_thread);
-            for openings in
-                others.chunk_by(|one, next| one.locking.opener_thread == next.locking.opener_thread)
-            {
-                let pid = openings[0].locking.opener_thread;
+            for (pid, openings) in by_opener {
                 if looked_at.lock().insert(pid) {
                     let (mount, looked_at) = (mount.clone(), looked_at.clone());
-                    let openings: Vec<_> = openings.iter().map(Arc::downgrade).collect();
                     tokio::spawn(async move {
                         if mount.reading(pid).await == Reading::Asynchronous {
                             let still_open = openings.iter().filter_map(Weak::upgrade);

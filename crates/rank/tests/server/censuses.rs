@@ -278,7 +278,10 @@ fn change(rig: &mut Rig, conn: Conn, change: Change) -> Outcome {
         conn,
         ToRank::Change(Request { id, acked, caller: Caller::root(), change, released, kept, proviso }),
     );
-    rig.run(100);
+    // It may have to wait out its own cache lease, since nothing here answers a revoke.
+    while replies(rig).len() as u64 == id {
+        rig.run(10);
+    }
     replies(rig)[id as usize]
 }
 
