@@ -1,12 +1,14 @@
 # I11. `rankfs chaos` fails on a busy machine, by its bystanders' waits
 
-State: open
+State: partly mended
 
 **How it showed.** In the runs of [journal 154](154-an-outside-check-after-the-first-mends.md), some calls that no fault excused took over 250 ms, often in the first two seconds. It had been seen before the mends too.
 
-**Cause.** In these runs at least, mostly want of processors. In one, each mount's threads had run for under 4 s and waited over 80 s for a core, about 3 ms at each wake-up, and the servers fared alike.
-It also happens with no job but the bystanders and no fault but kills of standbys, so it takes neither a flood nor a takeover. Whether any of it remains on a quiet machine is not known.
+**Cause.** There are two, at least.
+- **The store.** Chaos now times one-byte writes that go straight to both pools. In 30 s on RADOS with no fault, 160 of them took over 250 ms, and so did 69 calls of bystanders, 63 of them an `fsync` or a `close`. The store's own stalls explained all but 4.
+- **Want of processors.** In one run each mount's threads had run for under 4 s and waited over 80 s for a core, about 3 ms at each wake-up, and the servers fared alike.
 
-**Mend.** None. The limit was left as it is. Look at the other findings of such a run, or pass `--starved`.
+**Mend.** The check was wrong to blame rankfs for the store. A bystander's limit is still 250 ms, but the time for which such a plain write was kept waiting over 100 ms is not counted. On a store that answers sooner, the check is as it was.
+Nothing excuses a busy machine but `--starved`.
 
 **Test.** The case `chaos_finds_bystanders_waiting`, which is expected to fail, and may pass on a quiet machine.

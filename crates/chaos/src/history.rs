@@ -145,6 +145,10 @@ pub enum Event {
     Began(u32, Fault),
     Healed(u32),
     Migrated,
+    /// A write that went straight to the store, and not through rankfs, was slow and has now returned.
+    StoreStalled {
+        began: Time,
+    },
     /// The monitors say that this server is active in this rank.
     Serving {
         rank: RankId,

@@ -128,10 +128,11 @@ impl fmt::Display for Report {
             "trees: {sealed} sealed, {removed} removed, {looks} looks; changes: {changes_made} made, \
              {changes_refused} refused"
         )?;
-        let Totals { timed_calls, longest_wait_ms, .. } = &self.contents;
+        let Totals { timed_calls, longest_wait_ms, longest_own_wait_ms, .. } = &self.contents;
         writeln!(
             f,
-            "bystanders: {timed_calls} calls that no fault excuses, the longest of {longest_wait_ms} ms"
+            "bystanders: {timed_calls} calls that no fault excuses, the longest of {longest_wait_ms} ms, \
+             or {longest_own_wait_ms} ms without the store's own stalls"
         )?;
         writeln!(
             f,

@@ -20,7 +20,7 @@ use super::{
     layout::{Layout, Seat},
     load::{self, Clients, Setting},
     report,
-    testbed::{Testbed, sandbox},
+    testbed::{Testbed, sandbox, store_probe::StoreProbe},
 };
 
 #[derive(clap::Args)]
@@ -126,7 +126,7 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     let testbed =
         Testbed::start(folder, &load.layout, store, args.witnesses, wanted.contains(&Kind::JumpClock))
             .await?;
-    let kinds = possible(wanted, &testbed);
+    let (kinds, store_probe) = (possible(wanted, &testbed), StoreProbe::open(&testbed.cluster).await?);
     let (clients, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
 
     let stage =
@@ -143,6 +143,7 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     tokio::select! {
         result = work => result?,
         never = stage.watch() => match never {},
+        never = store_probe.run(&recorder) => match never {},
     }
     stage.close().await;
 

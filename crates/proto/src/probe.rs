@@ -127,6 +127,8 @@ pub enum Breach {
     HastyTakeover,
     /// A writer whose session may hold no more block ids loses its bytes, and does not wait.
     ReservationsFail,
+    /// A mount's readers go through the kernel's cache.
+    CachedReads,
     /// Lost writes are reported to one flush only.
     ErrorOnce,
     /// A killed job's writes go on top of later ones.

@@ -1,6 +1,6 @@
 //! What was done to the cluster, and who held each rank.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rankfs_proto::{Epoch, RankId, time::EVICT_AFTER};
 
@@ -26,17 +26,20 @@ pub struct Sighting<'a> {
     pub server: &'a str,
 }
 
-/// Both are oldest first.
+/// All are oldest first.
 pub struct Timeline<'a> {
     pub faults: Vec<Span<'a>>,
     pub holders: BTreeMap<RankId, Vec<Sighting<'a>>>,
+    store_stalls: Vec<Range<Time>>,
 }
 
 impl<'a> Timeline<'a> {
     pub fn of(history: &'a History) -> Timeline<'a> {
         let (mut faults, mut holders) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut store_stalls = Vec::new();
         for (log, time, event) in history.events() {
             match event {
+                Event::StoreStalled { began } => store_stalls.push(*began..time),
                 Event::Began(id, fault) => {
                     faults.insert((&log.name, id), Span { from: time, to: NEVER, fault });
                 }
@@ -51,7 +54,19 @@ impl<'a> Timeline<'a> {
         }
         let mut faults: Vec<_> = faults.into_values().collect();
         faults.sort_by_key(|span| span.from);
-        Timeline { faults, holders }
+        store_stalls.sort_by_key(|stall| stall.start);
+        Timeline { faults, holders, store_stalls }
+    }
+
+    /// For how much of `from..to` the store kept a plain write waiting.
+    pub fn store_stalled_for(&self, mut from: Time, to: Time) -> Time {
+        let mut total = 0;
+        for stall in self.store_stalls.iter().take_while(|stall| stall.start < to) {
+            let end = stall.end.min(to).max(from);
+            total += end.saturating_sub(stall.start.max(from));
+            from = end;
+        }
+        total
     }
 
     /// The faults that may be felt at some time in `from..=to`.

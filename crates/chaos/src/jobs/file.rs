@@ -1,6 +1,9 @@
 //! An open file, with each call on it recorded. A call returns whether it succeeded, and the check judges why not.
 
-use std::{fs, io};
+use std::{
+    fs, io, thread,
+    time::{Duration, Instant},
+};
 
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -23,6 +26,8 @@ pub enum FileCall {
     Truncate(u64),
     /// Reads the whole file.
     Read,
+    /// Reads the whole of a log, and then what is added to it, as `tail -f` does.
+    Follow,
     Lock,
     Unlock,
     Sync,
@@ -126,11 +131,21 @@ impl<'a> File<'a> {
     }
 
     pub fn read(&self, piece: u64) {
-        let id = self.opening.begin(FileCall::Read);
+        self.read_as(FileCall::Read, piece, Instant::now());
+    }
+
+    pub fn follow(&self, piece: u64, time: Duration) {
+        self.read_as(FileCall::Follow, piece, Instant::now() + time);
+    }
+
+    /// Only an end of the file that is met after `until` ends it.
+    fn read_as(&self, call: FileCall, piece: u64, until: Instant) {
+        let id = self.opening.begin(call);
         let (mut room, mut decoder, mut at) = (vec![0; piece as usize], Decoder::default(), 0);
         let result = loop {
             match self.descriptor.read(&mut room, at) {
-                Ok(0) => break Ok(decoder.finish()),
+                Ok(0) if Instant::now() >= until => break Ok(decoder.finish()),
+                Ok(0) => thread::sleep(Duration::from_micros(200)),
                 Ok(length) => {
                     decoder.feed(&room[..length]);
                     at += length as u64;

@@ -59,6 +59,8 @@ pub enum JobKind {
     Lock,
     /// Read the shared files while they are written
     Watch,
+    /// Follow the shared log as it grows, with several readers
+    Follow,
     /// Read the outputs of other jobs, and remove most
     Read,
     /// As another user of each mount, keep to one rank, and time each call
@@ -143,6 +145,7 @@ pub fn run(interface: &Interface, args: &Args) -> Result<()> {
         JobKind::Rerun => job.rerun(),
         JobKind::Lock => job.lock(),
         JobKind::Watch => job.watch(),
+        JobKind::Follow => job.follow(),
         JobKind::Read => job.read(),
         JobKind::Bystander => job.stand_by()?,
     };
@@ -336,6 +339,23 @@ impl<'a> Job<'a> {
             self.read_whole(&self.shared_path(name));
         }
         None
+    }
+
+    /// One reader's `open` tells the kernel a new size while the others are reading at the old one.
+    fn follow(&mut self) -> Outputs {
+        thread::scope(|threads| {
+            for _ in 0..3 {
+                let mut thread = Job { random: StdRng::from_rng(&mut self.random), ..*self };
+                threads.spawn(move || (0..4).for_each(|_| _ = thread.follow_once()));
+            }
+        });
+        None
+    }
+
+    fn follow_once(&mut self) -> Option<()> {
+        let file = self.open(&self.shared_path("log"), OFlags::RDONLY)?;
+        file.follow(self.length(4 * KIB..=MIB), Duration::from_millis(self.random.random_range(0..200)));
+        file.close().then_some(())
     }
 
     fn read(&mut self) -> Outputs {

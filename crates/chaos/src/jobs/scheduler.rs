@@ -157,7 +157,8 @@ impl Scheduler {
         Duration::from_millis(match kind {
             JobKind::Stream | JobKind::Outputs => 400 * self.layout.job_scale,
             JobKind::Mapping => 3000,
-            JobKind::Ranges | JobKind::Fork | JobKind::Killed | JobKind::Lock | JobKind::Watch => 600,
+            JobKind::Ranges | JobKind::Fork | JobKind::Killed | JobKind::Lock => 600,
+            JobKind::Watch | JobKind::Follow => 600,
             JobKind::Append | JobKind::Publish | JobKind::Meddle | JobKind::Launch => 200,
             JobKind::Rerun | JobKind::Read | JobKind::Bystander => 20,
         })

@@ -3,6 +3,7 @@
 mod clocks;
 pub mod network;
 pub mod sandbox;
+pub mod store_probe;
 
 use std::{collections::BTreeMap, fs, path::Path};
 

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Handle, Name};
+use rankfs_proto::{Errno, Handle, Name, probe::Breach};
 
 use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
@@ -139,7 +139,7 @@ impl Call {
             return true;
         }
         // Older kernels could not map it, which only an appender can do without.
-        if !kernel.maps_direct_files() || flags & FMODE_EXEC != 0 {
+        if !kernel.maps_direct_files() || Breach::CachedReads.planted() || flags & FMODE_EXEC != 0 {
             return false;
         }
         // Through the cache a file that grows can show zeros, but round it a read that we cannot see can be lost.

@@ -1,6 +1,6 @@
 //! `rankfs chaos`: a short run on RADOS, and that it notices a missing safeguard.
 
-use std::process::Command;
+use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
 
@@ -9,6 +9,11 @@ use crate::harness::BINARY;
 /// `is_right` gets whether the run passed, and its report, which a second check of the saved history must repeat.
 /// A failure leaves the history and the logs behind.
 fn chaos(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value) -> bool) {
+    chaos_with_logs(breach, words, |kept, report, _| is_right(kept, report));
+}
+
+/// The same, where `is_right` also gets the folder of the nodes' logs.
+fn chaos_with_logs(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value, &Path) -> bool) {
     let mut folder = tempfile::Builder::new().disable_cleanup(true).tempdir().unwrap();
     println!("The run's files are in {}", folder.path().display());
     let rankfs = |command: &mut Command| {
@@ -26,7 +31,7 @@ fn chaos(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value) -> bool)
         verdict
     );
     let (kept, report) = verdict;
-    assert!(is_right(kept, &report), "{report:#}");
+    assert!(is_right(kept, &report, &folder.path().join("logs")), "{report:#}");
     folder.disable_cleanup(false);
 }
 
@@ -135,12 +140,26 @@ is_noticed! {
     #[ignore = "slow"] a_missing_takeover_is_noticed: NoTakeover => Takeover, "--seconds 5 --faults kill-holder";
 }
 
-/// Its zombies spoil the journals, and the ranks may stop before anyone can read that a commit was lost.
+/// Its zombies spoil the journals, and the ranks may stop before anyone can read that a commit was lost. Then one must
+/// have stopped for that reason.
 #[test]
 #[ignore = "slow"]
 fn a_missing_fence_is_noticed() {
-    chaos("NoFence", "--seconds 40 --faults zombie --no-jobs", |kept, report| {
-        !kept && ["Linearizable", "Checked"].iter().any(|promise| report["broken"].get(promise).is_some())
+    chaos_with_logs("NoFence", "--seconds 40 --faults zombie --no-jobs", |kept, report, logs| {
+        let logs = fs::read_dir(logs).unwrap().map(|log| fs::read_to_string(log.unwrap().path()).unwrap());
+        let names_a_spoilt_journal =
+            |line: &str| line.contains("the rank is damaged") && line.contains(".journal.");
+        let is_spoilt = logs.into_iter().any(|log| log.lines().any(names_a_spoilt_journal));
+        let broke = |promise| report["broken"].get(promise).is_some();
+        !kept && (broke("Linearizable") || (broke("Checked") && is_spoilt))
+    });
+}
+
+#[test]
+#[ignore = "slow, and it needs a read to land in a narrow window"]
+fn zeros_at_the_end_of_a_growing_log_are_noticed() {
+    chaos("CachedReads", "--seconds 30 --overlap 0 --jobs append,follow --clients 1", |_, report| {
+        report["broken"].get("TrueBytes").is_some()
     });
 }
 

@@ -125,12 +125,13 @@ fn check_stored(cluster: &mut Cluster, auditor: ClientId, expected: &FileSystem)
 /// It must hold exactly these blocks, and the packs that the ranks' tables point into.
 pub fn check_data_pool(cluster: &Cluster, used: &BTreeSet<String>) -> Result<(), String> {
     check_packs(cluster)?;
-    let stored = BTreeSet::from_iter(
-        cluster.data.list("block.").now_or_never().and_then(Result::ok).unwrap_or_default(),
-    );
+    let checked_apart: Vec<_> = cluster.live_ranks().iter().map(|rank| format!("rank.{rank}.")).collect();
+    let all = cluster.data.list("").now_or_never().and_then(Result::ok).unwrap_or_default();
+    let stored: BTreeSet<_> =
+        all.into_iter().filter(|name| !checked_apart.iter().any(|prefix| name.starts_with(prefix))).collect();
     promise!(used.is_subset(&stored), "blocks in use were deleted: {:?}", used - &stored);
     if *used != stored {
-        return Err(format!("unused blocks were never deleted: {:?}", &stored - used));
+        return Err(format!("unused objects were never deleted: {:?}", &stored - used));
     }
     Ok(())
 }

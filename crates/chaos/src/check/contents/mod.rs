@@ -31,7 +31,7 @@ use crate::{
     layout::Layout,
 };
 
-/// The longest that other jobs on a mount, or their ranks, may keep a job waiting.
+/// The longest that other jobs on a mount, or their ranks, may keep a job waiting. A store that stalls adds its own time.
 const BYSTANDER_LIMIT: Time = SECOND / 4;
 
 /// How much was checked.
@@ -48,6 +48,8 @@ pub struct Totals {
     /// The calls of bystanders that no fault could excuse, and the longest of their waits.
     pub timed_calls: usize,
     pub longest_wait_ms: u64,
+    /// The same, without the time for which the store itself had stalled.
+    pub longest_own_wait_ms: u64,
 }
 
 pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
@@ -60,7 +62,7 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
     for (path, openings) in &files {
         let mut report =
             |promise, time, what| findings.push(Finding { promise, time, what: format!("{path}: {what}") });
-        let reads: Vec<_> = openings.iter().flat_map(Read::all_of).collect();
+        let reads: Vec<_> = openings.iter().flat_map(|opening| Read::all_of(evidence, opening)).collect();
         let writes = Write::all(evidence, openings, &reads);
         for read in &reads {
             if let Err((promise, what)) = read.check(evidence, &writes) {
@@ -80,8 +82,11 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
             let wait = call.returned - call.sent;
             totals.timed_calls += 1;
             totals.longest_wait_ms = totals.longest_wait_ms.max(wait / 1000);
-            if wait > BYSTANDER_LIMIT {
-                let what = "no fault had touched this call's rank or its mount";
+            let stalled = evidence.timeline.store_stalled_for(call.sent, call.returned);
+            totals.longest_own_wait_ms = totals.longest_own_wait_ms.max((wait - stalled) / 1000);
+            if wait - stalled > BYSTANDER_LIMIT {
+                let what =
+                    "no fault had touched this call's rank or its mount, and the store does not explain it";
                 report(Promise::Bystanders, call.sent, format!("{what}\n{}", call.show(evidence.clock)));
             }
         }

@@ -37,12 +37,21 @@ struct Sight<'a> {
 }
 
 impl<'a> Read<'a> {
-    pub fn all_of(opening: &'a Opening<'a>) -> impl Iterator<Item = Read<'a>> {
-        opening.calls.iter().filter(|call| *call.what == FileCall::Read).filter_map(move |call| {
+    pub fn all_of(evidence: &Evidence<'_>, opening: &'a Opening<'a>) -> Vec<Read<'a>> {
+        let is_judged = |call: &&Call<'_>| match call.what {
+            FileCall::Read => true,
+            // An eviction may take back records that it has already read, and others then come in their place.
+            FileCall::Follow => {
+                !evidence.timeline.may_be_evicted(opening.client.log, call.sent, call.returned)
+            }
+            _ => false,
+        };
+        let reads = opening.calls.iter().filter(is_judged).filter_map(move |call| {
             let (runs, lock) = (call.reply?.as_ref().ok()?, opening.lock_at(call.sent));
             let since = lock.map_or(opening.opened, |lock| lock.sent);
             Some(Read { call, opening, runs, since, granted: lock.map(|lock| lock.returned) })
-        })
+        });
+        reads.collect()
     }
 
     pub fn length(&self) -> u64 {
@@ -100,9 +109,7 @@ impl<'a> Read<'a> {
         for (range, source) in self.placed_runs() {
             let (write, skip) = sight.writer_of(&range, source)?;
             let is_whole = skip == 0 && range.end - range.start == write.length();
-            // The kernel may have an older size, and so cut a reader's last record short.
-            let is_cut = skip == 0 && range.end == self.length() && !self.opening.client.is_audit();
-            if !is_whole && !is_cut && write.call.succeeded() {
+            if !is_whole && write.call.succeeded() {
                 return sight.breach(
                     Promise::Appends,
                     format!("bytes {range:?} are only part of a record"),

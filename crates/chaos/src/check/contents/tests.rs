@@ -165,6 +165,8 @@ fn a_log_has_each_record_once_whole_and_in_order() {
     log().read(AUDIT, &[whole(3), whole(1)]).breaks(&[Appends]);
     log().read(AUDIT, &[whole(1), whole(3), whole(3)]).breaks(&[Appends]);
     log().read(AUDIT, &[half, whole(3)]).breaks(&[Appends]);
+    Story::new().write(0, 1, None).read(1, &[half]).breaks(&[Appends]);
+    log().open(1).answered(1, Follow, Ok(vec![whole(1), ZEROS, whole(3)])).breaks(&[TrueBytes]);
     log().read(AUDIT, &[whole(1), ZEROS, whole(3)]).breaks(&[TrueBytes]);
     log().read(AUDIT, &[whole(1)]).breaks(&[WritesKept]);
 }
@@ -176,4 +178,14 @@ fn a_lock_excludes_and_hands_contents_over() {
     let passed_on = |runs| locked().call(0, Unlock).call(1, Lock).answered(1, Read, Ok(runs)).call(1, Close);
     passed_on(vec![whole(1)]).breaks(&[]);
     passed_on(Vec::new()).breaks(&[WritesKept]);
+}
+
+#[test]
+fn only_the_time_for_which_the_store_stalled_is_taken_off_a_wait() {
+    let stalls = [(10, 30), (20, 40), (22, 24), (60, 90)];
+    let events = stalls.map(|(began, ended)| (ended, Event::StoreStalled { began })).into();
+    let history = History { logs: vec![Log { name: "conductor".into(), events }] };
+    let timeline = Evidence::of(&history).timeline;
+    let spans = [(0, 100), (25, 70), (40, 60), (65, 70)];
+    assert_eq!(spans.map(|(from, to)| timeline.store_stalled_for(from, to)), [60, 25, 0, 5]);
 }

@@ -1,0 +1,14 @@
+# I8. Three tests of faults prove little, or depend on luck
+
+State: partly mended
+
+**How it showed.** `a_missing_fence_is_noticed` passed on any cluster that had stopped, for whatever reason. `writes_that_an_eviction_loses_are_reported` failed beside other tests.
+`an_undurable_intent_is_noticed` missed its breach once on a busy machine. And CI ran none of the ignored tests.
+
+**Cause.** The first accepted a missing audit as proof. In the second, any child of the test process closed its copies of the writer's descriptors, which committed them. The third needs a fault to land in a narrow window.
+
+**Mend.** The first now accepts a missing audit only if a server has stopped for a spoilt journal. The second's writer is a process of its own, and it is no longer ignored. CI also runs every case in `cases/` that does not depend on luck.
+
+**What is left.** The third still needs luck, so it is run by hand. The simulator notices the same breach, `UndurableIntents`, by a script, in every run of the suite.
+
+**Test.** Those.

@@ -1,0 +1,15 @@
+# I9. Some tests had become weaker
+
+State: partly mended
+
+**How it showed.** [Journal 36](36-tests-that-were-changed.md) judged several changes weaker and left them so. Two later commits changed tests with no row there.
+
+**Mend.**
+- **The simulator's check of the data pool** saw no stray object but a block or a living rank's pack. It again refuses any, a retired rank's included. 1,700 new seeds pass.
+- **Chaos let a reader's last record be cut short,** which a disk never does. That excuse is gone, and a new job, `follow`, follows the shared log with three readers on each client.
+- **The limits on dialing** stay as they are. The old tests demanded redials that had swamped a holder, and a rule that kept a client on an old map, so they were wrong. No promise names those numbers.
+- **`91bc551`** only moved a test's set-up into a function. **`3ce9fe4`** deleted a seed that no longer staged what it was named for. The cause was [I3](bug-I3-an-eviction-in-the-last-step.md).
+
+**What is left.** The differential test's excuses, and the neighbours of a dead sharer that has no witness.
+
+**Test.** `a_log_has_each_record_once_whole_and_in_order`. With the cause of [B6](bug-B6-a-growing-log-reads-as-zeros.md) put back, as the breach `CachedReads`, 15 s of chaos found 8 reads with zeros and 30 with broken records: `zeros_at_the_end_of_a_growing_log_are_noticed`.
