@@ -16,5 +16,7 @@ and a job that never used a dead rank does not wait for it.
 The commands of an interactive shell are separate jobs.
 
 **Tried and failed.** Rejected on paper: waiting for every rank, or for all of a user's changes, lets a dead rank stop jobs that never used it. Going by process leaves a script's `sync` blind.
+The documents used to say that `fsync` waits for *everything* before it, which the code never did. No mend can make that true: if a stranger on the mount has an unsafe change at a dead rank, a sync would have to wait for it, and must not.
+A sync now covers all that it did then, and more. `syncfs` covers everything.
 
-**Review.** The original cases pass, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. A job that waits in a directory's sync now holds up its neighbours: that is [A36](bug-A36-waiting-sync-holds-its-directory.md). From reading only: a commit that carries two jobs' writes to one file counts as the first one's, so the other's sync of a *different* file need not wait for it.
+**Review.** The original cases pass, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. A job that waits in a directory's sync now holds up its neighbours: that is [A36](bug-A36-waiting-sync-holds-its-directory.md). A commit of two jobs' writes counted as the first one's only: that is [A57](bug-A57-a-shared-commit-counts-for-one-job.md).

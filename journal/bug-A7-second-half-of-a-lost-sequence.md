@@ -2,15 +2,19 @@
 
 State: mended
 
-**How it showed.** An eviction lost `mv data data.1`, and the `> data` that followed destroyed data that had long been safe. Every command exited 0.
+**How it showed.** An eviction lost `mv data data.1`, and the `> data` that followed destroyed data that had long been safe. Every command exited 0. With the steps on two ranks, `cp data other/copy; rm data` left neither file.
 
-**Cause.** Only syncs looked at losses.
+**Cause.** Only syncs looked at losses. And ranks know nothing of each other's early replies, so a step at one could be made safe before the client had learnt of a loss at the other.
 
-**Mend.** A loss refuses, with EIO, every change by its job, and everybody's changes to the files and directories that it touched. Others may still make new names there.
-That ends when the audience has heard a sync fail, or a minute after its first refusal: one refusal is too few, since `rm -r` goes on after an error (`client/src/machine/losses.rs`).
+**Mend.** A loss refuses, with EIO, every change by its job, and everybody's changes to the files and directories that it touched. Others may still make new names there. [A70](bug-A70-refusals-outlast-an-eviction.md) says when that ends (`client/src/machine/losses.rs`).
+A change that *destroys* something, which is a removal, a rename, a truncation, a hole, an overwrite or a change of an extended attribute, leaves only once its job's earlier changes at other ranks are safe (`sequences.rs`).
+Bytes that were still buffered when their job lost a change are given up, with an error, if they would replace others.
 
-**Test.** `a_job_that_has_lost_a_change_can_make_no_other_until_it_has_heard` and its neighbours in `client/tests/machine/syncs.rs`, and the case `second_half_of_a_lost_sequence_destroys_safe_files`.
+**Test.** `a_job_that_has_lost_a_change_can_make_no_other_until_it_has_heard`, `a_job_destroys_nothing_until_its_steps_at_other_ranks_are_safe` and `a_buffered_write_replaces_no_bytes_once_its_job_has_lost_a_change` in `client/tests/machine`, and the cases of A7.
+The simulator holds every job to that order, and `breaches::unordered_steps` shows that it notices.
 
-**Cost.** After such a loss, harmless changes fail too. A step that reaches *another* rank before the client has learnt of the loss is not stopped. That would take a sync at each change of rank, and a script that needs it must call one.
+**Cost.** Such a step waits for the other rank's journal and up to 5 ms more, if its job has an unsafe change there; not measured. While that rank is down it waits for the takeover, and keeps its directory locked on that mount: see [A36](bug-A36-waiting-sync-holds-its-directory.md).
+A step that destroys nothing does not wait, or every job that used two ranks would stop with either. So a new marker file can outlive an earlier change at another rank, as it can on two disks, unless the job syncs between them.
 
-**Review.** The original case passes, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. From reading only: a failed sync of the directory does not end the refusals for its files. A failed sync of the file does, or the same user's `sync -f`.
+**Review.** The first mend's original case passes, and its tests were seen to fail with it taken out. From reading only: a failed sync of the directory does not end the refusals for its files. A failed sync of the file does, or the same user's `sync -f`.
+Three scripts on two ranks then lost their data under that mend, which brought the waiting. Nobody else has attacked that.

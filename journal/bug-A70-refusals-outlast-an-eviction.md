@@ -1,11 +1,14 @@
 # A70. After a loss, a job's harmless changes fail for a minute
 
-State: open
+State: mended
 
 **How it showed.** In seed 154006 of [journal 154](154-an-outside-check-after-the-first-mends.md), an eviction lost some early replies of a mount. A job there, which never syncs, then got EIO for every new file, for 36 s until the load ended. That check excuses errors for only 20 s after an eviction.
 
-**Cause.** It is the price of [A7](bug-A7-second-half-of-a-lost-sequence.md): a job that has lost a change can make no other until one of its syncs has failed, or for a minute after its first refusal.
+**Cause.** Since the mend of [A7](bug-A7-second-half-of-a-lost-sequence.md), a job that had lost a change could make no other until one of its syncs had failed, or for a minute after its first refusal. The minute was for `rm -r`, which goes on after an error.
 
-**Mend.** None. The mount cannot tell which changes build on the lost one, and a shorter time would let more of those through, which destroys data. The check was left as strict as it was. After EIO, call `fsync` on the directory or run `sync -f`: that fails too, and ends the refusals.
+**Mend.** The first refusal still comes however late, and tells the job. Refusals then end after 5 s. Only changes that destroy something go on failing for the minute, and only until the job makes a new name, which shows that it has gone on to other work (`client/src/machine/losses.rs`).
+A failed sync ends them at once, as before. A file that has lost writes still gets no new name for a minute.
 
-**Test.** The case `refusals_outlast_an_eviction`, which is expected to fail.
+**Test.** `a_job_that_has_been_refused_and_goes_on_to_other_work_is_refused_no_more` in `client/tests/machine/syncs.rs`, and the case `refusals_outlast_an_eviction`.
+
+**Cost.** A job that ignores its errors for 5 s can then build on the loss. So can one task of a job, if another was refused and it made no change in those 5 s itself. The syncs of an inode that lost a change still fail for a minute, and the first change of such an inode however late, since both are promised.

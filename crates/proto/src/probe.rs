@@ -115,6 +115,8 @@ pub enum Breach {
     EagerSync,
     /// A sync of an inode waits only for the rank that its handle names.
     OneRankSync,
+    /// A job's removal or overwrite does not wait for its earlier changes at other ranks to be safe.
+    UnorderedSteps,
     /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
     ForgottenWrites,
     /// Sessions share inode numbers, after the first few.

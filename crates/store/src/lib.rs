@@ -26,7 +26,7 @@ pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
-pub use rados::{Cluster, DataUser, Login, RadosStore, Service};
+pub use rados::{Cluster, DataUser, Login, RadosStore, Service, has_shut_down};
 pub use settings::replace_file;
 pub use watch::{OpenOperation, Unanswered, Watch};
 

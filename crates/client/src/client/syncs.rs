@@ -31,6 +31,13 @@ impl Client {
         synced.map(drop)
     }
 
+    /// Waits now, if the caller's sync of this inode would have to wait for another rank. It reports nothing.
+    pub async fn prepare_to_sync(&self, caller: &Caller, node: Handle) {
+        if self.0.driver.read(|shell, _| shell.machine.is_unsafe_elsewhere(caller, node)) {
+            _ = self.sync_as(caller, Some(node), ready(false)).await;
+        }
+    }
+
     /// From now on a change of names, attributes or length returns only once it is safe.
     pub fn make_synchronous(&self) {
         self.0.is_synchronous.store(true, Relaxed);
@@ -38,6 +45,11 @@ impl Client {
 
     pub fn is_synchronous(&self) -> bool {
         self.0.is_synchronous.load(Relaxed)
+    }
+
+    /// See [`ClientMachine::note_unheard_writes`](crate::machine::ClientMachine::note_unheard_writes).
+    pub fn note_unheard_writes(&self, job: Job) {
+        self.0.driver.read(|shell, _| shell.machine.note_unheard_writes(job));
     }
 
     /// Forgets what only ended jobs had yet to hear of, since their numbers will be used again.

@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use rankfs_proto::{
+    access::Job,
     content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
     ops::Seen,
@@ -27,10 +28,18 @@ pub const LAST_CHUNK: u64 = u64::MAX;
 pub struct Writer {
     pub opening: OpeningId,
     pub process: Option<u32>,
+    pub job: Option<Job>,
+    /// The client's count of losses when it wrote.
+    pub losses: u64,
 }
 
 impl Writer {
-    const FIRST: Writer = Writer { opening: OpeningId(0), process: None };
+    const FIRST: Writer = Writer::by(OpeningId(0), None);
+
+    /// Enough to tell which writes are that process's.
+    pub const fn by(opening: OpeningId, process: Option<u32>) -> Writer {
+        Writer { opening, process, job: None, losses: 0 }
+    }
 
     fn may_be(self, other: Writer) -> bool {
         self.opening == other.opening
@@ -177,6 +186,11 @@ impl Backlog {
 
     pub fn has_unsent(&self) -> bool {
         self.pieces.len() > self.committing || !self.buffers.is_empty()
+    }
+
+    /// Who wrote the commit that has been begun.
+    pub fn committers(&self) -> impl Iterator<Item = Writer> {
+        self.pieces.iter().take(self.committing).map(|piece| piece.writer)
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {

@@ -84,6 +84,14 @@ impl Contents {
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
+        // Its job may have counted on a copy of those bytes, which has been lost since.
+        let has_lost =
+            |writer: Writer| writer.job.is_some_and(|job| client.has_lost_since(job, writer.losses));
+        if write.overwrites() && file.backlog.committers().any(has_lost) {
+            file.rider.iter_mut().for_each(|rider| rider.is_sent = false);
+            file.backlog.cancel_commit();
+            return self.lose_from(ino, 0, Errno::Io);
+        }
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());
@@ -150,6 +158,9 @@ impl Contents {
         };
         let pieces = file.backlog.end_commit();
         file.on_changed(now, attr);
+        if early.is_some() {
+            client.note_writers(ino, pieces.iter().filter_map(|piece| piece.writer.job).collect());
+        }
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {

@@ -189,7 +189,7 @@ impl Contents {
         file.openings.remove(&id);
         file.refused.note_closed(id);
         if file.backlog.has_writes_of(id) {
-            self.make_late(ino, Writer { opening: id, process: None });
+            self.make_late(ino, Writer::by(id, None));
         }
     }
 
@@ -226,11 +226,13 @@ impl Contents {
         }
     }
 
-    /// Says that the error of an `fsync` has reached its caller.
-    pub fn hear(&mut self, client: &mut ClientMachine, id: OpeningId, caller: &Caller) {
-        let Some(opening) = self.openings.get_mut(&id) else { return };
+    /// Says that the error of an `fsync` has reached its caller. Returns the rank for whose losses that counts.
+    pub fn hear(&mut self, client: &mut ClientMachine, id: OpeningId, caller: &Caller) -> Option<RankId> {
+        let opening = self.openings.get_mut(&id)?;
         opening.heard = client.loss_count();
-        client.hear(caller, Some(self.files[&opening.file.ino].handle));
+        let file = self.files[&opening.file.ino].handle;
+        client.hear(caller, Some(file));
+        Some(client.rank_of(file))
     }
 
     pub fn on_notice(&mut self, client: &mut ClientMachine, notice: &Notice) {

@@ -133,7 +133,7 @@ impl Running {
             }
             _ => return None,
         };
-        Some(Writer { opening, process })
+        Some(Writer::by(opening, process))
     }
 
     pub fn syncs(&self) -> bool {
@@ -248,7 +248,7 @@ impl Contents {
             if data.is_empty() {
                 return Ok(());
             }
-            self.buffer(ino, (opening, caller), offset, data);
+            self.buffer(ino, (opening, caller), offset, data, client.loss_count());
             // The rank clears set-id bits, which must be gone when the write returns.
             if core.mode & (SET_UID | SET_GID) == 0 {
                 return Ok(());

@@ -10,7 +10,7 @@ use rankfs_proto::{
     block::{Block, BlockKey, BlockName},
     content::{Data, Extent},
 };
-use rankfs_store::{SharedStore, Store, StoreError};
+use rankfs_store::{SharedStore, Store, StoreError, has_shut_down};
 
 use super::{Parts, reservations::Reserved, shares::Share};
 
@@ -100,7 +100,7 @@ async fn put(
     let block = loop {
         match upload.put(store).await {
             Ok(block) => break block,
-            Err(StoreError::Unknown(reason)) => pause(store, &reason).await,
+            Err(StoreError::Unknown(reason)) if !has_shut_down() => pause(store, &reason).await,
             Err(StoreError::Full) => return Err(Errno::NoSpace),
             Err(error) => {
                 tracing::error!("cannot write {} to the data pool: {error}", name.object());
@@ -120,7 +120,9 @@ async fn put(
 async fn get(store: &dyn Store, fetch: &Fetch, index: Option<Index>) -> Result<(Bytes, Index), ReadError> {
     loop {
         match rankfs_blocks::get(store, &fetch.block, fetch.range.clone(), index.clone()).await {
-            Err(ReadError::Store(StoreError::Unknown(reason))) => pause(store, &reason).await,
+            Err(ReadError::Store(StoreError::Unknown(reason))) if !has_shut_down() => {
+                pause(store, &reason).await
+            }
             result => return result,
         }
     }

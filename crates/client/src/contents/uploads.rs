@@ -27,6 +27,7 @@ impl Contents {
         (opening, caller): (OpeningId, &Caller),
         offset: Option<u64>,
         data: &Bytes,
+        losses: u64,
     ) {
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
         let opener = self.openings[&opening].caller.uid;
@@ -45,7 +46,7 @@ impl Contents {
             self.due.insert((due, ino));
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
-        let writer = Writer { opening, process: offset.and(caller.process) };
+        let writer = Writer { opening, process: offset.and(caller.process), job: caller.job(), losses };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);

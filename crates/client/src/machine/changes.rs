@@ -42,6 +42,11 @@ impl ClientMachine {
         if self.rests_on_another_session(&order.change, rank) {
             return self.rest(order, TICK);
         }
+        if let Some(other) = self.rank_of_unsafe_step(&order, rank) {
+            self.flush(other);
+            self.env.waits.sent(order.ticket, other);
+            return self.rest(order, TICK);
+        }
         let through = self.session(rank).0.id;
         order.grounds = self.locks.grounds(&order.change, through);
         let (session, env) = self.session(rank);

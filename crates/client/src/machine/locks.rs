@@ -200,7 +200,7 @@ impl ClientMachine {
         }
     }
 
-    /// Fails the unsent changes of these users. Nothing says which files a lock guards, or which job a change is of.
+    /// Fails the unsent and the resting changes of these users. Nothing says which files a lock guards, or which job a change is of.
     pub(super) fn fail_unguarded(&mut self, unsent: &mut Vec<Order>, users: &BTreeSet<u32>) {
         let is_unguarded = |order: &mut Order| {
             let is_harmless = matches!(
@@ -209,7 +209,8 @@ impl ClientMachine {
             );
             !is_harmless && users.contains(&order.caller.uid)
         };
-        for order in unsent.extract_if(.., is_unguarded) {
+        let resting = self.resting.extract_if(.., |(_, order)| is_unguarded(order)).map(|(_, order)| order);
+        for order in unsent.extract_if(.., is_unguarded).chain(resting) {
             self.env.finish(order.ticket, Err(Error::SessionEnded));
         }
     }

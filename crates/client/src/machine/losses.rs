@@ -21,8 +21,11 @@ use rankfs_proto::{
 use super::window::Order;
 use crate::{Error, Lost};
 
-/// One answer may not reach all whom it concerns: a job can be several programs, and `rm -r` goes on after an error.
-/// So refusals go on for this long after the first, as do the failures of an inode's syncs.
+/// One answer may not reach all whom it concerns, since a job can be several programs. So refusals go on for this long
+/// after the first.
+const REFUSE_FOR: Duration = Duration::from_secs(5);
+/// The failures of an inode's syncs go on for this long. So do the refusals of a job that only goes on destroying,
+/// as `rm -r` does after an error.
 const REPEAT_FOR: Duration = Duration::from_secs(60);
 /// Beyond this many records, inodes share theirs.
 const MAX_RECORDS: usize = 1 << 18;
@@ -58,7 +61,44 @@ struct Record {
     number: u64,
     error: Error,
     fails_syncs_until: Instant,
-    refuses_until: Instant,
+    refusals: Refusals,
+}
+
+#[derive(Clone, Copy)]
+enum Refusals {
+    Due,
+    Since(Instant),
+    Over,
+}
+
+/// What a change that may build on a loss would do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effect {
+    Makes,
+    Alters,
+    Destroys,
+}
+
+impl Record {
+    fn refuses(&mut self, scope: Scope, effect: Effect, now: Instant) -> bool {
+        match self.refusals {
+            Refusals::Due => self.refusals = Refusals::Since(now),
+            Refusals::Since(first) if now < first + REFUSE_FOR => {}
+            // The job has been told, and has gone on to other work.
+            Refusals::Since(_) if effect == Effect::Makes => self.refusals = Refusals::Over,
+            Refusals::Since(first) => {
+                let insists = match scope {
+                    Scope::Anywhere => effect == Effect::Destroys,
+                    // It refuses only what would publish a file that is surely damaged.
+                    Scope::Bytes(_) => true,
+                    _ => false,
+                };
+                return insists && now < first + REPEAT_FOR;
+            }
+            Refusals::Over => {}
+        }
+        !matches!(self.refusals, Refusals::Over)
+    }
 }
 
 /// What a sync is of: one inode, with its present rank, or everything.
@@ -79,11 +119,7 @@ impl Losses {
     pub fn note_change(&mut self, order: &Order, told: Outcome, rank: RankId, lost: Lost) {
         let error = Error::from(lost);
         self.put((Scope::Rank(rank), Audience::Anyone), &error);
-        order
-            .caller
-            .job()
-            .into_iter()
-            .for_each(|job| self.put((Scope::Anywhere, Audience::Job(job)), &error));
+        order.jobs().for_each(|job| self.put((Scope::Anywhere, Audience::Job(job)), &error));
         self.note(Scope::Client, &order.caller, &error);
         order.touched(Some(told)).for_each(|ino| self.note(Scope::Inode(ino), &order.caller, &error));
     }
@@ -91,6 +127,11 @@ impl Losses {
     pub fn note_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
         self.note(Scope::Client, writer, &Errno::Io.into());
         self.note(Scope::Bytes(file), writer, &errno.into());
+    }
+
+    /// The job goes on as if its writes had been kept.
+    pub fn note_unheard_writes(&mut self, job: Job) {
+        self.put((Scope::Anywhere, Audience::Job(job)), &Errno::Io.into());
     }
 
     /// Every descriptor that the inode has now must hear of this too, whoever uses it.
@@ -109,12 +150,9 @@ impl Losses {
     }
 
     fn put(&mut self, key: Key, error: &Error) {
-        let (error, never) = (error.clone(), Instant::NEVER);
+        let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
-        self.records.insert(
-            key,
-            Record { number: self.count, error, fails_syncs_until: never, refuses_until: never },
-        );
+        self.records.insert(key, Record { number: self.count, error, fails_syncs_until, refusals });
     }
 
     pub fn count(&self) -> u64 {
@@ -123,6 +161,11 @@ impl Losses {
 
     pub fn since(&self, ino: Ino, count: u64) -> Option<Error> {
         self.of_open.get(&ino).filter(|(number, _)| *number > count).map(|(_, error)| error.clone())
+    }
+
+    pub fn of_job_since(&self, job: Job, count: u64) -> Option<Error> {
+        let record = self.records.get(&(Scope::Anywhere, Audience::Job(job)));
+        record.filter(|record| record.number > count).map(|record| record.error.clone())
     }
 
     pub fn on_closed(&mut self, ino: Ino) {
@@ -158,7 +201,7 @@ impl Losses {
             if !matches!(key.0, Scope::Inode(_) | Scope::Inodes { .. }) {
                 self.records.remove(&key);
             } else if record.fails_syncs_until == Instant::NEVER {
-                (record.fails_syncs_until, record.refuses_until) = (now + REPEAT_FOR, now);
+                (record.fails_syncs_until, record.refusals) = (now + REPEAT_FOR, Refusals::Over);
                 self.expiring.push_back((now + REPEAT_FOR, key));
             }
         }
@@ -166,7 +209,7 @@ impl Losses {
             // It knows that anything may be missing, but its next sync of an inode still tells it what.
             self.records.retain(|&(scope, audience), record| {
                 if audiences(caller).any(|own| own == audience) {
-                    record.refuses_until = now;
+                    record.refusals = Refusals::Over;
                 }
                 !matches!(scope, Scope::Rank(_))
             });
@@ -193,24 +236,26 @@ impl Losses {
                 let own = order.caller.job().map(Audience::Job);
                 let keys =
                     own.into_iter().flat_map(|own| [(Scope::Anywhere, own), (Scope::Inode(dir.ino), own)]);
-                return self.refuse(keys, now);
+                return self.refuse(keys, Effect::Makes, now);
             }
             Change::Link { file, .. } => [Some(file.ino), None],
             Change::Rename { mode, .. } => [source, target.filter(|_| mode == RenameMode::Exchange)],
-            // A commit's bytes were checked when they were written.
+            // A commit's bytes were checked when they were written. Its error may reach nobody, so it tells the job nothing.
             Change::Write { write: Write { kind: WriteKind::Place | WriteKind::Append, .. }, .. } => {
-                return Ok(());
+                let mut jobs = order.jobs().filter(|_| order.destroys());
+                return jobs.find_map(|job| self.of_job_since(job, order.losses_before)).map_or(Ok(()), Err);
             }
             _ if order.alters_files() => [None; 2],
             _ => return Ok(()),
         };
         let scopes =
             order.touched(None).map(Scope::Inode).chain(published.into_iter().flatten().map(Scope::Bytes));
-        self.check(&order.caller, scopes, now)
+        let effect = if order.destroys() { Effect::Destroys } else { Effect::Alters };
+        self.check(&order.caller, scopes, effect, now)
     }
 
     pub fn check_write(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
-        self.check(caller, [Scope::Inode(file)].into_iter(), now)
+        self.check(caller, [Scope::Inode(file)].into_iter(), Effect::Alters, now)
     }
 
     /// A caller with no job is a program that can ask each reply what became of it, and so is never refused.
@@ -218,16 +263,20 @@ impl Losses {
         &mut self,
         caller: &Caller,
         scopes: impl Iterator<Item = Scope>,
+        effect: Effect,
         now: Instant,
     ) -> Result<(), Error> {
-        caller.job().map_or(Ok(()), |_| self.refuse(keys(caller, scopes.chain([Scope::Anywhere])), now))
+        caller
+            .job()
+            .map_or(Ok(()), |_| self.refuse(keys(caller, scopes.chain([Scope::Anywhere])), effect, now))
     }
 
-    fn refuse(&mut self, keys: impl Iterator<Item = Key>, now: Instant) -> Result<(), Error> {
+    fn refuse(&mut self, keys: impl Iterator<Item = Key>, effect: Effect, now: Instant) -> Result<(), Error> {
         let mut verdict = Ok(());
         for key in keys {
-            if let Some(record) = self.records.get_mut(&key).filter(|record| now < record.refuses_until) {
-                record.refuses_until = record.refuses_until.min(now + REPEAT_FOR);
+            if let Some(record) = self.records.get_mut(&key)
+                && record.refuses(key.0, effect, now)
+            {
                 verdict = Err(record.error.clone());
             }
         }

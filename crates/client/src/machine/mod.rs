@@ -12,6 +12,7 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `losses` | what has been lost, and who has yet to hear of it |
+//! | `sequences` | keeps a job from destroying an original whose copy may yet be lost |
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `censuses` | tells the ranks what is open |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
@@ -36,6 +37,7 @@ mod reads;
 mod recent;
 mod routes;
 mod sealed;
+mod sequences;
 mod session;
 mod shadows;
 mod shares;
@@ -178,10 +180,12 @@ impl ClientMachine {
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
-                let named = self.named_by(&change);
+                let (named, serial) = (self.named_by(&change), self.env.next_serial());
                 self.place(Order {
                     ticket,
+                    serial,
                     named,
+                    other_jobs: Vec::new(),
                     losses_before: self.losses.count(),
                     caller,
                     lock_losses: self.locks.losses_under(&change),

@@ -5,6 +5,8 @@
 //! made before it; and all those of the inode's own rank, which cost no further wait. So it never waits for a rank
 //! that neither the inode nor the job has used.
 
+use std::collections::BTreeSet;
+
 use rankfs_proto::{
     Caller, Errno, Handle, Ino, RankId, access::Job, ops::Outcome, probe::Breach, session::ToRank,
 };
@@ -31,7 +33,7 @@ pub(super) struct Sync {
 impl Sync {
     fn covers(&self, rank: RankId, order: &Order, early: Early) -> bool {
         let is_its_own = |ino| {
-            let is_of_its_job = self.job.is_some() && order.caller.job() == self.job;
+            let is_of_its_job = order.jobs().any(|job| Some(job) == self.job);
             !Breach::OneRankSync.planted()
                 && (is_of_its_job || order.touched(Some(early.outcome)).any(|touched| touched == ino))
         };
@@ -98,6 +100,15 @@ impl ClientMachine {
         }
     }
 
+    /// Says that the file's latest commit, which has just been answered early, has writes of all these jobs.
+    pub fn note_writers(&mut self, file: Ino, mut jobs: BTreeSet<Job>) {
+        let early = self.sessions.values_mut().filter_map(|session| session.window.last_early_of(file));
+        if let Some(sent) = early.max_by_key(|sent| sent.order.serial) {
+            jobs.retain(|&job| Some(job) != sent.order.caller.job());
+            sent.order.other_jobs.extend(jobs);
+        }
+    }
+
     /// Puts on record that writes were acknowledged, and will never be committed.
     pub fn note_lost_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
         if !Breach::ForgottenWrites.planted() {
@@ -106,6 +117,12 @@ impl ClientMachine {
         if self.held.contains_key(&file) {
             self.losses.note_open(file, errno.into());
         }
+    }
+
+    /// Says that the job's writes were lost, and that the only error for it went to a call which reports none.
+    /// That counts as a lost change.
+    pub fn note_unheard_writes(&mut self, job: Job) {
+        self.losses.note_unheard_writes(job);
     }
 
     /// Says that the error of such a sync has reached its caller. Until then the losses that it reports stay on record,
@@ -117,6 +134,11 @@ impl ClientMachine {
     /// Refuses a write that may build on a loss.
     pub fn check_write(&mut self, caller: &Caller, file: Ino) -> Result<()> {
         self.losses.check_write(caller, file, self.env.now)
+    }
+
+    /// Whether the job has lost a change since the [count](Self::loss_count) was this, and no sync has told it so.
+    pub fn has_lost_since(&self, job: Job, count: u64) -> bool {
+        self.losses.of_job_since(job, count).is_some()
     }
 
     /// A descriptor keeps this from when it is opened, or last hears of a loss, to ask [`loss_since`](Self::loss_since).
@@ -131,7 +153,7 @@ impl ClientMachine {
 
     /// Forgets what only ended jobs had yet to hear, since their numbers will be used again.
     pub fn forget_jobs(&mut self, has_ended: impl Fn(Job) -> bool) {
-        let mut ended: std::collections::BTreeSet<_> = self.losses.jobs().collect();
+        let mut ended: BTreeSet<_> = self.losses.jobs().collect();
         ended.retain(|&job| has_ended(job));
         if !ended.is_empty() {
             self.losses.forget_jobs(|job| ended.contains(&job));

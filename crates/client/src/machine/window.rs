@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino,
+    access::Job,
     lock::FileLock,
-    ops::{Change, Outcome, Write, WriteKind},
+    ops::{Change, Outcome, SetAttr, Write, WriteKind},
     session::{Acked, Proviso, Request, RequestId, WINDOW},
     token::Receipt,
 };
@@ -23,7 +24,11 @@ const BYTES_PER_PLACE: usize = 8 << 10;
 /// A caller's change. It becomes a new request at each rank that it is sent on to.
 pub(super) struct Order {
     pub ticket: Ticket,
+    /// It was asked for after the early replies with a lower one.
+    pub serial: u64,
     pub caller: Caller,
+    /// A commit has one caller, and may also carry the writes of these.
+    pub other_jobs: Vec<Job>,
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
@@ -69,6 +74,22 @@ impl Order {
                 | Change::ReleaseBlocks { .. }
                 | Change::Write { write: Write { kind: WriteKind::Compact { .. }, .. }, .. }
         )
+    }
+
+    /// Whether it may take away a name, bytes or an extended attribute, which nobody could then get back.
+    pub fn destroys(&self) -> bool {
+        use Change::{Rename, Rmdir, SetXattr, Unlink};
+        match &self.change {
+            Unlink { .. } | Rmdir { .. } | Rename { .. } | SetXattr { .. } => true,
+            Change::SetAttr { set: SetAttr { size, .. }, .. } => size.is_some(),
+            Change::Write { write, .. } => write.overwrites(),
+            _ => false,
+        }
+    }
+
+    /// Those whose change it is.
+    pub fn jobs(&self) -> impl Iterator<Item = Job> {
+        self.caller.job().into_iter().chain(self.other_jobs.iter().copied())
     }
 
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
@@ -236,6 +257,12 @@ impl Window {
             let sent = self.sent.get(&id)?;
             Some((id, sent, sent.early?))
         })
+    }
+
+    /// The latest change of this inode that was answered early.
+    pub fn last_early_of(&mut self, ino: Ino) -> Option<&mut Sent> {
+        let (id, ..) = self.early().rfind(|(_, sent, _)| sent.order.change.home().ino == ino)?;
+        self.get_mut(id)
     }
 
     pub fn unanswered(&mut self) -> impl Iterator<Item = (RequestId, &mut Sent)> {

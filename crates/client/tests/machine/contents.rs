@@ -1,15 +1,15 @@
-//! What one user's stuck commits leave of a session for another's writes.
+//! Where file contents meet the session: what a commit counts for, and what stuck ones leave for another user's writes.
 
 use rankfs_client::{
     Value,
-    contents::{Contents, Op, Output, Settings},
+    contents::{Contents, Op, OpeningId, Output, Settings},
     machine::{Call, Notice},
 };
 use rankfs_proto::{
-    BlockId, Caller, Errno, Now,
+    Attr, BlockId, Caller, Errno, Now,
     block::Place,
     ops::{Change, Outcome, SetAttr},
-    session::WINDOW,
+    session::{ToClient, WINDOW},
 };
 
 use crate::stage::*;
@@ -71,6 +71,73 @@ impl Writers {
         let first = BlockId(1000 * request.id);
         self.stage.reply(0, request.id, Outcome::Blocks { first, count, place: Place::of("client") });
         self.stage.result(ticket).unwrap().unwrap()
+    }
+}
+
+/// Jobs that write a few bytes to a file of rank 1.
+struct Jobs {
+    stage: Stage,
+    contents: Contents,
+    attr: Attr,
+    last_id: u64,
+}
+
+impl Jobs {
+    fn new() -> Jobs {
+        let (stage, mut attr) = (Stage::new(2).joined(&[0, 1]), file(5, 1));
+        attr.core.size = 10;
+        Jobs { stage, contents: Contents::new(Settings::default(), [0; 32]), attr, last_id: 0 }
+    }
+
+    fn write(&mut self, caller: &Caller, offset: u64) -> OpeningId {
+        let opening = self.contents.open(&mut self.stage.machine, caller.clone(), self.attr.handle);
+        self.contents.note_begun(opening);
+        let write = Op::Write { opening, caller: caller.clone(), offset: Some(offset), data: "x".into() };
+        assert_eq!(self.run(write), Some(Ok(())));
+        opening
+    }
+
+    /// Rank 1 answers each commit early.
+    fn run(&mut self, op: Op) -> Option<Result<(), Errno>> {
+        self.last_id += 1;
+        self.contents.submit(Now::default(), &mut self.stage.machine, op, self.last_id);
+        loop {
+            self.contents.poll(Now::default(), &mut self.stage.machine);
+            let (ticket, result) = match self.contents.next_output()? {
+                Output::Done { result, .. } => return Some(result.map(drop)),
+                Output::Call { ticket, call: Call::Read { .. } } => (ticket, Ok(Value::Core(self.attr.core))),
+                Output::Call { ticket, call } => {
+                    let commit = self.stage.call(call);
+                    let id = self.stage.request(1).id;
+                    self.stage.reply_early(1, id, Outcome::Node(self.attr));
+                    (ticket, self.stage.result(commit).unwrap())
+                }
+                Output::Transfer(_) => unreachable!("so few bytes go with their commit"),
+            };
+            self.contents.on_notice(&mut self.stage.machine, &Notice::Done { ticket, result });
+        }
+    }
+}
+
+#[test]
+fn a_commit_counts_for_every_job_whose_writes_it_has() {
+    let (mut jobs, second) = (Jobs::new(), job(1, 2));
+    jobs.write(&job(1, 1), 10);
+    let opening = jobs.write(&second, 11);
+    assert_eq!(jobs.run(Op::Flush { opening }), Some(Ok(())));
+    let sync = jobs.stage.call(Call::Sync { caller: second, of: Some(ROOT) });
+    assert_eq!(jobs.stage.result(sync), None);
+}
+
+#[test]
+fn a_buffered_write_replaces_no_bytes_once_its_job_has_lost_a_change() {
+    for (offset, expected) in [(9, Err(Errno::Io)), (10, Ok(()))] {
+        let (mut jobs, caller) = (Jobs::new(), job(1, 1));
+        jobs.stage.call(Call::Change { caller: caller.clone(), change: create(ROOT, "copy"), session: None });
+        jobs.stage.reply_early(0, 0, Outcome::Done);
+        let opening = jobs.write(&caller, offset);
+        jobs.stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
+        assert_eq!(jobs.run(Op::Flush { opening }), Some(expected));
     }
 }
 

@@ -346,3 +346,7 @@ pub fn create(dir: Handle, name: &str) -> Change {
 pub fn unlink(name: &str) -> Change {
     Change::unlink(ROOT, Name::new(name))
 }
+
+pub fn job(uid: u32, process_group: u32) -> Caller {
+    Caller { uid, process_group: Some(process_group), ..Caller::root() }
+}

@@ -5,14 +5,10 @@ use rankfs_proto::{
     Caller, Errno, Handle, Ino, Name,
     control::Service,
     ops::{Change, Outcome, RenameMode, SetAttr},
-    session::ToClient,
+    session::{ToClient, ToRank},
 };
 
 use crate::stage::*;
-
-fn job(uid: u32, process_group: u32) -> Caller {
-    Caller { uid, process_group: Some(process_group), ..Caller::root() }
-}
 
 fn truncation(node: Handle) -> Change {
     Change::SetAttr { node, set: SetAttr { size: Some(0), ..SetAttr::default() } }
@@ -33,6 +29,10 @@ impl Stage {
     fn evict(&mut self, rank: u16) {
         self.tell(rank, ToClient::Evicted { committed: Some(Vec::new()) });
         self.welcome(rank);
+    }
+
+    fn has_sent_a_change(&mut self, rank: u16) -> bool {
+        self.sent(rank).iter().any(|message| matches!(message, ToRank::Change(_)))
     }
 
     fn sync_waits(&mut self, caller: &Caller, node: Handle) -> bool {
@@ -162,4 +162,45 @@ fn a_truncation_does_not_hide_writes_that_were_lost_while_it_was_on_its_way() {
     stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
     stage.reply(0, 0, Outcome::Node(log));
     assert!(stage.sync_fails(&caller, Some(log.handle)));
+}
+
+#[test]
+fn a_job_destroys_nothing_until_its_steps_at_other_ranks_are_safe() {
+    for is_lost in [false, true] {
+        let (mut stage, own) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+        stage.answered_early(1, &own, create(handle(5, 1), "copy"));
+        stage.answered_early(0, &job(1, 2), unlink("a stranger's"));
+        stage.answered_early(0, &own, create(ROOT, "harmless"));
+        let removal =
+            stage.call(Call::Change { caller: own.clone(), change: unlink("original"), session: None });
+        // A later step must not keep it waiting for ever.
+        stage.answered_early(1, &own, create(handle(5, 1), "later"));
+        stage.pass(20);
+        assert!(!stage.has_sent_a_change(0));
+
+        if is_lost {
+            stage.evict(1)
+        } else {
+            stage.tell(1, ToClient::Safe { through: 0 })
+        }
+        stage.pass(20);
+        assert_eq!(stage.has_sent_a_change(0), !is_lost);
+        assert_eq!(stage.result(removal).is_some_and(|result| result.is_err()), is_lost);
+    }
+}
+
+#[test]
+fn a_job_that_has_been_refused_and_goes_on_to_other_work_is_refused_no_more() {
+    let (mut stage, [works, removes]) = (Stage::new(1).joined(&[0]), [1, 2].map(|n| job(1, n)));
+    [&works, &removes].into_iter().for_each(|job| stage.answered_early(0, job, create(ROOT, "copy")));
+    stage.evict(0);
+    for pause in [600_000, 4000] {
+        stage.pass(pause);
+        assert!(stage.refuses(&works, create(ROOT, "next")));
+        assert!(stage.refuses(&works, unlink("a")) && stage.refuses(&removes, unlink("a")));
+    }
+    stage.pass(2000);
+    assert!(!stage.refuses(&works, create(ROOT, "next")) && !stage.refuses(&works, unlink("a")));
+    assert!(stage.machine.check_write(&removes, Ino(5)).is_ok(), "it may log its errors");
+    assert!(stage.refuses(&removes, unlink("a")));
 }

@@ -134,6 +134,7 @@ impl History {
                 }
             }
             (Call::Sync { .. }, _) if matches!(record.result(), Some(Ok(_))) => self.check_sync(id),
+            (Call::Change { .. }, Some(_)) => self.check_step(id),
             _ => {}
         }
         id

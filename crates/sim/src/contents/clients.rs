@@ -349,11 +349,11 @@ impl Clients {
         match (&call.action, call.failed()) {
             (Action::Sync, true) => cluster.hear(id, caller, None),
             (Action::Fsync, true) => {
-                if cluster.map().ranks.len() == 1 {
-                    self.record.failures_at_the_only_rank.push(call.ended);
-                }
-                self.client(id)
+                let ended = call.ended;
+                let rank = self
+                    .client(id)
                     .input(cluster, id, |contents, machine, _| contents.hear(machine, opening, &caller));
+                self.record.ranks_of_failures.extend(rank.map(|rank| (ended, rank)));
                 cluster.history.note_hearing(cluster.now(), id, caller, Some(file));
             }
             (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, false) => {
@@ -410,7 +410,20 @@ impl Clients {
                     return;
                 };
                 let (job, ino, learnt) = (caller.job(), change.home().ino, self.record.tick());
-                self.record.lost_replies.push(LostReply { client, job, ino, learnt });
+                let Some(Ok(Value::Changed { session, .. })) =
+                    cluster.history.records[ticket as usize].result()
+                else {
+                    unreachable!("it was answered early")
+                };
+                let rank = cluster.map().resolve(session.rank);
+                let other_jobs = match change {
+                    Change::Write { write, .. } if !write.extents.is_empty() => {
+                        let sent = self.client(client).calls[&(ticket as CallId)].1;
+                        self.record.unflushed_jobs(client, ino, sent)
+                    }
+                    _ => Vec::new(),
+                };
+                self.record.lost_replies.push(LostReply { client, job, other_jobs, ino, learnt, rank });
                 let Some(opening) =
                     self.openings.iter().position(|opening| opening.2.ino == change.home().ino)
                 else {

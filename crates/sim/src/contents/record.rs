@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankfs_proto::{Errno, Ino, Instant, access::Job};
+use rankfs_proto::{Errno, Ino, Instant, RankId, access::Job};
 
 use super::files::FileId;
 use crate::{check::history::ClientId, world::Seconds};
@@ -78,8 +78,12 @@ pub struct Loss {
 pub struct LostReply {
     pub client: ClientId,
     pub job: Option<Job>,
+    /// A commit may also have had writes of these.
+    pub other_jobs: Vec<Option<Job>>,
     pub ino: Ino,
     pub learnt: Tick,
+    /// The rank that had answered, or its heir.
+    pub rank: RankId,
 }
 
 #[derive(Default)]
@@ -94,9 +98,15 @@ pub struct Record {
     pub lost_replies: Vec<LostReply>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
     pub settlings: BTreeMap<(ClientId, Ino), Vec<Tick>>,
-    /// The ticks at which an `fsync` failed while there was only one rank.
-    pub failures_at_the_only_rank: Vec<Tick>,
+    /// By the tick at which an `fsync` failed, the rank at which its client took the file to be.
+    pub ranks_of_failures: BTreeMap<Tick, RankId>,
     ticks: Tick,
+}
+
+impl LostReply {
+    fn is_news_to_other_writer(&self, opening: &Opening, failed_syncs: &[(&Call, &Opening)]) -> bool {
+        self.other_jobs.contains(&opening.job) && failed_syncs.iter().all(|(_, by)| by.job != opening.job)
+    }
 }
 
 impl Call {
@@ -162,6 +172,19 @@ impl Record {
         later.filter(tells).map(|call| call.ended).fold(self.openings[write.opening].killed, Tick::min)
     }
 
+    /// The jobs whose writes to the file had been acknowledged by then, with no flush of it since.
+    pub fn unflushed_jobs(&self, client: ClientId, ino: Ino, at: Tick) -> Vec<Option<Job>> {
+        let is_of_file =
+            |call: &&Call| (self.client_of(call), self.openings[call.opening].ino) == (client, ino);
+        let calls =
+            || self.calls.iter().filter(is_of_file).filter(|call| call.succeeded() && call.ended < at);
+        let flushes = calls().filter(|call| matches!(call.action, Action::Flush | Action::Fsync));
+        let flushed = flushes.map(|flush| flush.began).max().unwrap_or(0);
+        let writes =
+            calls().filter(|call| matches!(call.action, Action::Write { .. }) && call.ended > flushed);
+        writes.map(|write| self.openings[write.opening].job).collect()
+    }
+
     /// The syncs on a client that failed in this span, each with its opening.
     pub fn failed_syncs(
         &self,
@@ -190,7 +213,9 @@ impl Record {
         let opening = &self.openings[change.opening];
         self.lost_before(change, change.began).any(|(lost, syncs)| {
             let mut own = syncs.iter().filter(|(_, by)| by.job == lost.job);
-            if lost.ino == opening.ino {
+            if lost.is_news_to_other_writer(opening, &syncs) {
+                true
+            } else if lost.ino == opening.ino {
                 !own.any(|(sync, by)| sync.action == Action::Sync || by.ino == lost.ino)
             } else {
                 lost.job == opening.job && own.next().is_none()
@@ -208,14 +233,13 @@ impl Record {
             // Syncs of the file itself go on failing for a minute.
             let told = syncs.iter().find(|sync| is_of_file(sync) && sync.1.job == lost.job);
             let is_recent = told.is_none_or(|(told, _)| fsync.time < told.ended_at + A_SLOW_MINUTE);
-            // Whoever syncs first on its rank hears too. With several ranks, the record does not say where files are.
-            let is_first = !syncs.iter().any(|sync| {
-                is_own(sync) && sync.0.action == Action::Sync
-                    || is_of_file(sync)
-                    || self.failures_at_the_only_rank.contains(&sync.0.ended)
+            // Whoever syncs first on its rank hears too.
+            let is_first = !syncs.iter().any(|(sync, _)| {
+                sync.action == Action::Sync || self.ranks_of_failures.get(&sync.ended) == Some(&lost.rank)
             });
             (lost.ino == opening.ino && is_recent)
                 || (lost.job == opening.job && !syncs.iter().any(is_own))
+                || lost.is_news_to_other_writer(opening, &syncs)
                 || is_first
         });
         let writes = self.calls.iter().filter(|call| call.succeeded() && call.began < fsync.ended);

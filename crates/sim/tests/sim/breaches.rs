@@ -53,6 +53,11 @@ fn one_rank_sync() {
 }
 
 #[test]
+fn unordered_steps() {
+    is_noticed_by_chance(Breach::UnorderedSteps, Jobs::Contents, "before its earlier step was safe");
+}
+
+#[test]
 fn forgotten_writes() {
     is_noticed_by_chance(Breach::ForgottenWrites, Jobs::Contents, "broken promise");
 }

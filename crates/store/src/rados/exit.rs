@@ -47,6 +47,11 @@ pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
         .ok_or_else(|| io::Error::other("the process is exiting"))
 }
 
+/// Whether no call to Ceph can succeed again, so that to try until one does would keep the process from ending.
+pub fn has_shut_down() -> bool {
+    *EXITING.read_recursive()
+}
+
 extern "C" fn shut_down() {
     let ours = |it: &Connected| it.maker == process::id();
     if CONNECTED.try_lock_for(PATIENCE).is_some_and(|connected| connected.iter().any(ours))

@@ -27,6 +27,7 @@ use serde_json::{Value, json};
 
 pub use self::{
     cluster::{Cluster, Login, Service},
+    exit::has_shut_down,
     users::DataUser,
 };
 use self::{
