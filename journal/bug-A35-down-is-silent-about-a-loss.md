@@ -10,4 +10,6 @@ State: mended
 
 **Test.** The case `down_is_silent_about_a_loss`.
 
-**Cost.** `down` fails after any loss that no `sync -f` has reported, even if the writer was told. It knows nothing of a mount that had ended before it began.
+**Cost.** `down` fails after any loss that no `sync -f` has reported, even if the writer was told.
+
+**Review.** A mount that had ended before `down` began was passed over in silence: that is [A54](bug-A54-down-forgets-a-loss.md).

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rankfs_mount::{is_mounted, unmount as detach};
 use tokio::{
     process::Command,
@@ -61,7 +61,6 @@ impl LocalCluster {
         let (mounts, mut errors) = (self.layout.lock().mounts.clone(), Vec::new());
         for (name, path) in mounts {
             let node = self.node(&name);
-            let logged = node.log_length();
             let ending = async {
                 match node.pid() {
                     _ if !is_mounted(&path) => {}
@@ -71,16 +70,22 @@ impl LocalCluster {
                 node.exited().await;
                 anyhow::Ok(())
             };
-            match (timeout(EXIT_PATIENCE, ending).await, node.pid()) {
-                (Ok(ended), _) => ended?,
-                (Err(_), None) => {}
-                (Err(_), Some(pid)) => bail!(
+            let ended = match (timeout(EXIT_PATIENCE, ending).await, node.pid()) {
+                (Ok(ended), _) => ended,
+                (Err(_), None) => Ok(()),
+                (Err(_), Some(pid)) => Err(anyhow!(
                     "the mount on {} has changes that are not safe yet, or a container still has it, so nothing was stopped. Try again once `rankfs status` \
                      is well, or give those changes up with `kill -9 {pid}`",
                     path.display()
-                ),
+                )),
+            };
+            // The mounts that have ended are forgotten, so the next try could not tell of them.
+            if errors.is_empty() {
+                ended?
+            } else {
+                ended.context(format!("on {}", errors.join(", and on ")))?
             }
-            errors.extend(node.error_since(logged).map(|error| format!("{}: {error}", path.display())));
+            errors.extend(node.last_error().map(|error| format!("{}: {error}", path.display())));
             self.forget_mount(&path)?;
         }
         Ok(errors)

@@ -14,6 +14,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::Launch;
 
+/// Parts one process's lines of a log from the next one's.
+const STARTING: &str = "starting again";
 const LOG_LINES_SHOWN: usize = 5;
 
 pub struct Node<'a> {
@@ -34,7 +36,11 @@ impl Node<'_> {
         let mut words: Vec<OsString> = launch.place(self.name).prefix.into_iter().map(Into::into).collect();
         words.extend([launch.binary.clone().into(), "--cluster".into(), self.dir.into()]);
         words.extend(arguments.iter().chain(launch.tied.then_some(&"--exit-with-stdin")).map(Into::into));
-        let log = fs::File::options().create(true).append(true).open(self.log())?;
+        let mut log = fs::File::options().create(true).append(true).open(self.log())?;
+        if log.metadata()?.len() > 0 {
+            // A full disk must not keep it from starting.
+            _ = std::io::Write::write_all(&mut log, format!("{STARTING}\n").as_bytes());
+        }
         let mut child = Command::new(&words[0])
             .args(&words[1..])
             .envs(launch.environment.iter().cloned())
@@ -73,15 +79,12 @@ impl Node<'_> {
         }
     }
 
-    pub fn log_length(&self) -> usize {
-        fs::metadata(self.log()).map_or(0, |log| log.len() as usize)
-    }
-
-    /// The error with which it has exited, if that was after its log had this length. Only its parent gets its status.
-    pub fn error_since(&self, length: usize) -> Option<String> {
+    /// The error with which its latest process has exited. Only that one's parent gets its status.
+    pub fn last_error(&self) -> Option<String> {
         let log = fs::read(self.log()).ok()?;
-        let log = String::from_utf8_lossy(log.get(length..)?);
-        log.lines().rev().find_map(|line| line.strip_prefix("rankfs: ")).map(str::to_owned)
+        let log = String::from_utf8_lossy(&log);
+        let mut latest = log.lines().rev().take_while(|line| *line != STARTING);
+        latest.find_map(|line| line.strip_prefix("rankfs: ")).map(str::to_owned)
     }
 
     /// Says that the process has exited, with its last words.
