@@ -1,5 +1,5 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
-import ctypes, fcntl, signal, threading, types
+import ctypes, fcntl, signal, sys, threading, types
 
 from rig import *
 
@@ -129,6 +129,23 @@ def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
     return left == b"old" or len(left) == 200_000, f"the script ended with {status}, and the result has {len(left)} bytes"
 
 
+@case("A55")
+@on(small_data_pool)
+def script_removes_its_input_after_a_full_store_lost_the_output(cluster, a, b):
+    """The data pool is full, and scripts run `program > output; rm input`. One program leaves the closing of its output to its exit, and one is part of
+    the shell, so neither can hear of the loss. Their inputs must stay. A third gets the error from `close`, and must be able to clean up."""
+    write = "python3 -c 'import os; os.write(1, bytes(200_000)){}'"
+    programs = {"exits": write.format(""), "builtin": "printf %0200000d 0", "closes": "! " + write.format("; os.close(1)")}
+    for name in programs:
+        (a / name).write_text("input"), sync(a / name)
+    with open(cluster.folder / "cluster/store/data/ballast", "wb", 0) as ballast:
+        ballast.write(bytes(16 * MIB))
+    for name, program in programs.items():
+        subprocess.run(["sh", "-ec", f"{program} > {name}.out; rm {name}"], cwd=a, process_group=0, stderr=subprocess.DEVNULL, timeout=120)
+    left = {name: (read(b / name), len(read(b / f"{name}.out"))) for name in programs}
+    return left == {"exits": (b"input", 0), "builtin": (b"input", 0), "closes": (None, 0)}, f"inputs, and lengths of outputs: {left}"
+
+
 @case("A7")
 @by_hand
 def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
@@ -152,8 +169,31 @@ def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     return well, "; ".join(f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items())
 
 
+@case("A7")
+def step_at_another_rank_outlives_the_lost_one_before_it(cluster, a, b):
+    """A script copies safe files to rank 1, and then removes, empties or overwrites each original on rank 0. An eviction loses the copies. The originals must be whole."""
+    steps = {"removed": "rm {}", "emptied": ": > {}", "overwritten": "echo next | dd of={} conv=notrunc"}
+    (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
+    for name in steps:
+        (a / name).mkdir(), (a / name / "data").write_text("safe\n"), sync(a / name / "data")
+    earn_early_replies(a / "one")
+    jobs = []
+
+    def begin():
+        for name, step in steps.items():
+            script = f"cp {name}/data one/{name}; echo copied; {step.format(name + '/data')}"
+            jobs.append(subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+            outcome(jobs[-1].stdout.readline, within=5)
+        time.sleep(1)
+
+    lose_early_replies(cluster, a, begin, rank=1)
+    ends = [job.wait(120) for job in jobs]
+    left = {name: [read(b / name / "data"), read(b / "one" / name)] for name in steps}
+    return all(b"safe\n" in files for files in left.values()), f"the scripts ended with {ends}, and of the originals and their copies left {left}"
+
+
 @case("A70")
-@expected_to_fail
+@by_hand
 def refusals_outlast_an_eviction(cluster, a, b):
     """A job that never syncs makes one new file after another, and an eviction loses one. Twenty seconds later its calls should work again."""
     create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
@@ -468,14 +508,49 @@ def mount_without_loop_devices(cluster):
 
 
 @case("A14")
-@expected_to_fail
 def umount_without_a_loop_device_does_not_wait(cluster, a, b):
-    return umount_returns_before_anything_is_safe(cluster, mount_without_loop_devices(cluster), b)
+    """While the journal stalls, a script writes a file and unmounts. If it waits, the journal is let go on. Once it has ended, the file must survive a loss of power."""
+    earn_early_replies(node := mount_without_loop_devices(cluster))
+    doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, 0)
+    script = subprocess.Popen(["sh", "-ec", f"printf data > {node}/result; umount {node}"])
+    if waits := outcome(script.wait, within=5) == "waits":
+        mend(), script.wait(120)
+    kill(pid for pid in doomed if pid != cluster.mounts[node].pid), cluster.mounts[node].kill()
+    mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+    return script.returncode == 0 and read(b / "result") == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
 
 
-@case("A35")
-@by_hand
-def down_is_silent_about_a_loss(cluster, a, b):
+def mapped_store_is_saved_by(call, cluster, node, b):
+    """While the journal stalls, a program stores through a mapping and makes that call. If it returns, the store must survive a loss of power."""
+    (b / "mapped").write_bytes(b"old"), sync(b / "mapped")
+    prepare = "import ctypes, mmap, os; file = os.open('mapped', os.O_RDWR); pages = mmap.mmap(file, 3); [(os.pwrite(file, b'old', 0), os.fsync(file)) for _ in range(4)]"
+    steps = f"{prepare}; print(flush=True); input(); pages[:] = b'new'; {call}; print(flush=True); input()"
+    program = subprocess.Popen([sys.executable, "-c", steps], cwd=node, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    program.stdout.readline()
+    doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, 0)
+    program.stdin.write(b"\n")
+    said = outcome(program.stdout.readline, within=5)
+    kill(doomed), program.kill(), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+    return said == "waits" or read(b / "mapped") == b"new", f"the call {'waited' if said == 'waits' else 'returned'}, and the file holds {read(b / 'mapped')}"
+
+
+@case("A14")
+def munmap_without_a_loop_device_does_not_wait(cluster, a, b):
+    return mapped_store_is_saved_by("pages.close()", cluster, mount_without_loop_devices(cluster), b)
+
+
+@case("A17")
+@expected_to_fail
+def syncfs_without_a_loop_device_misses_mapped_stores(cluster, a, b):
+    return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, mount_without_loop_devices(cluster), b)
+
+
+@case("A17")
+def syncfs_misses_mapped_stores(cluster, a, b):
+    return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, a, b)
+
+
+def down_tells_of_a_loss(cluster, b, before_down=lambda node: None):
     """An eviction loses a closed file of the mount that `up` has made, and nobody syncs. `rankfs down` must stop everything, and say so."""
     start_again(cluster, "--mount", node := cluster.folder / "node")
     pid = int((cluster.folder / "cluster/run/mount0.pid").read_text().split()[0])
@@ -486,25 +561,54 @@ def down_is_silent_about_a_loss(cluster, a, b):
     finally:
         del cluster.mounts[node]
     assert read(b / "result") != b"data", "nothing was lost"
+    before_down(node)
     down = cluster.run("down")
     return down.returncode != 0 and "were lost" in down.stderr and not node.is_mount(), f"`down` ended with {down.returncode} and said {down.stderr!r}"
 
 
-@case("A36")
-@expected_to_fail
-def waiting_sync_of_a_directory_holds_up_its_neighbours(cluster, a, b):
-    """The journal of rank 1 stalls with a job's new directory in it, and that job syncs a directory on rank 0. Another job must still be able to make a file there."""
+@case("A35")
+@by_hand
+def down_is_silent_about_a_loss(cluster, a, b):
+    return down_tells_of_a_loss(cluster, b)
+
+
+@case("A54")
+@by_hand
+def down_is_silent_about_a_mount_that_has_ended(cluster, a, b):
+    """The same, if the mount has ended before, as it does when an earlier `down` has stopped waiting for it."""
+    return down_tells_of_a_loss(cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3)))
+
+
+def neighbour_goes_on_beside(script, cluster, a):
+    """The journal of rank 1 stalls, and a job makes a directory there. It goes on in a directory of rank 0, where another job must still be able to make a file."""
     (a / "one").mkdir(), (a / "shared").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
     mend = jam(cluster, 1)
-    user = subprocess.Popen(["sh", "-ec", "mkdir one/made; sync shared"], cwd=a, process_group=0)
+    user = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0)
     time.sleep(2)
     bystander = shell("echo data > shared/other", a)
     mend(), user.wait(60)
     return bystander == 0, f"the bystander ended with {bystander}"
 
 
-@case("A37")
+@case("A36")
+def waiting_sync_of_a_directory_holds_up_its_neighbours(cluster, a, b):
+    return neighbour_goes_on_beside("mkdir one/made; sync shared", cluster, a)
+
+
+@case("A36")
 @expected_to_fail
+def waiting_sync_of_an_open_directory_holds_up_its_neighbours(cluster, a, b):
+    return neighbour_goes_on_beside("exec 3< shared; mkdir one/made; python3 -c 'import os; os.fsync(3)'", cluster, a)
+
+
+@case("A36")
+@expected_to_fail
+def waiting_removal_holds_up_its_neighbours(cluster, a, b):
+    return neighbour_goes_on_beside("touch shared/old; mkdir one/made; rm shared/old", cluster, a)
+
+
+@case("A37")
+@by_hand
 def waiting_umount_cannot_be_killed(cluster, a, b):
     """While the journal stalls, `umount` waits for a closed file. It should end when it is killed."""
     earn_early_replies(a)
@@ -513,7 +617,21 @@ def waiting_umount_cannot_be_killed(cluster, a, b):
     unmount = subprocess.Popen(["umount", a])
     time.sleep(3), unmount.kill()
     said = outcome(unmount.wait, within=5)
-    mend(), unmount.wait(60)
+    mend(), unmount.wait(60), cluster.mounts[a].wait(60)
+    return said == "ok" and read(b / "result") == b"data", f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the file holds {read(b / 'result')}"
+
+
+@case("A37")
+@expected_to_fail
+def killed_umount_stays_while_another_waits(cluster, a, b):
+    """The same, while another mount's `umount` waits too."""
+    (a / "one").mkdir(), (a / "other").mkdir(), earn_early_replies(a / "one", b / "other")
+    mend = jam(cluster, 0)
+    (a / "one/result").write_text("data"), (b / "other/result").write_text("data")
+    other, unmount = [subprocess.Popen(["umount", "--no-canonicalize", node]) for node in (b, a)]
+    time.sleep(3), unmount.kill()
+    said = outcome(unmount.wait, within=5)
+    mend(), unmount.wait(60), other.wait(60)
     return said == "ok", f"the killed umount {'ended' if said == 'ok' else 'stayed'}"
 
 

@@ -479,7 +479,6 @@ def woken_standby_deposes_a_healthy_holder(cluster, a, b):
 
 
 @case("A17")
-@expected_to_fail
 def syncfs_without_a_loop_device_saves_nothing(cluster, a, b):
     return syncfs_saves_nothing(cluster, mount_without_loop_devices(cluster), b)
 

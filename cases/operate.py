@@ -349,6 +349,51 @@ def ceph_of_its_own(cluster):
     return own_ceph("osd_heartbeat_grace = 20")(cluster)
 
 
+WRITE_AT_EXIT = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+static void *fs;
+static char bytes[1 << 20];
+static int save(const char *path) {
+    int file = rankfs_open(fs, path, O_WRONLY | O_CREAT, 0644);
+    rankfs_write(fs, file, bytes, sizeof bytes, 0L);
+    return rankfs_fsync(fs, file);
+}
+static void at_exit(void) { printf("%d", save("/last")), fflush(stdout); }
+int main(int count, char **words) {
+    atexit(at_exit);
+    return rankfs_connect(words[1], NULL, &fs) || save("/first");
+}
+"""
+
+
+def save_at_exit(cluster):
+    """A program registers an exit handler, connects and saves a file. The handler saves another, as a static destructor that flushes a log would. Needs cc."""
+    folder, program = cluster.binary.parent, cluster.folder / "saver"
+    subprocess.run(["cc", "-w", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs"], input=WRITE_AT_EXIT.encode(), check=True)
+    try:
+        return subprocess.run([program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=120, check=True).stdout
+    except subprocess.TimeoutExpired:
+        return "nothing"
+
+
+@case("A56")
+@by_hand
+@on(ceph_of_its_own)
+def library_hangs_in_an_exit_handler(cluster, a, b):
+    said, size = save_at_exit(cluster), (b / "last").stat().st_size
+    return (said, size) in (("0", 1 << 20), ("-5", 0)), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+
+
+@case("A56")
+@expected_to_fail
+@on(ceph_of_its_own)
+def library_cannot_write_from_an_exit_handler(cluster, a, b):
+    said, size = save_at_exit(cluster), (b / "last").stat().st_size
+    return size == 1 << 20, f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+
+
 @case("A14")
 @by_hand
 @on(ceph_of_its_own)

@@ -8,11 +8,13 @@ State: partly mended
 
 **Mend.** Root's writable mounts now have the type `fuseblk`, which does get it: see [A14](bug-A14-umount-does-not-wait.md). That was tried only on Linux 7.3, and kernels before 6.18 may not send it.
 `sync` cannot return an error, so a loss that it meets stays on record for the next `syncfs` or `fsync`.
+A mount with no loop device, or on a kernel before 6.18, makes each change and each `write` safe before it returns, so there is nothing left to save. `-o async` turns that off. No such kernel was at hand, so that choice has only a test of its reading of versions.
 
-**Still open.** On older kernels, and on mounts that cannot have a loop device, both calls still save nothing. There, call `fsync` on each file, or `sync FILE`.
+**Still open.** On such a mount, `syncfs` does not wait for stores through a shared mapping that is still mapped. Call `msync`. The mount cannot mend that: it first hears of a store when the page is written back, and `sync_inodes_sb` in Linux's `fs/fs-writeback.c`
+only starts that and returns, for a file system with `SB_I_NO_DATA_INTEGRITY`, as FUSE is. The one way round is to refuse shared mappings that can be written, which would stop SQLite's WAL and much else.
 
-**Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`. `syncfs_without_a_loop_device_saves_nothing`, in `cases/`, is expected to fail.
+**Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`, and the cases of A17. `syncfs_without_a_loop_device_misses_mapped_stores` is expected to fail.
 
-**Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS.
+**Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS. For the mounts that wait at each change, see A14. Those include root's on older kernels.
 
-**Review.** The original case passes. With every daemon dead, `syncfs` of an idle mount does not wait.
+**Review.** The original case passes. With every daemon dead, `syncfs` of an idle mount does not wait. On root's mount it also waits for a store through a mapping.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_name_that_cannot_be_looked_up_is_an_outage` in `testbed`, and the case `name_outage_loses_a_mounts_first_write`.
 
 **Cost.** A misspelt or missing `mon_host` now makes them wait too, as a wrong address always did. A daemon logs why.
+
+**Review.** librados was given a malformed keyring, a malformed key and no keyring, to see whether those now pass for an outage. The first two give another error, and the last timed out on the absent monitor. Nothing was found.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_line_of_fstab_is_known_to_be_mounted`, in `mount/unmounts.rs`. The example was not run.
 
 **Cost.** A mount that may not call `chroot` or `mknod` still shows `/dev/loopN`.
+
+**Review.** A second `mount -a` knew lines whose folder had a space, a link or a trailing slash, with `ro` and with `sync`, and four of one cluster. Nothing was found.

@@ -1,13 +1,17 @@
 # A36. A directory's `fsync` that waits for another rank holds up its neighbours
 
-State: open
+State: partly mended
 
 **How it showed.** Rank 1 stalled with a job's new directory in it, and that job synced a directory on rank 0. Another job on the same mount, which had never used rank 1, could not make a file in that directory until rank 1 was back.
 
 **Cause.** Since the mend of [A1](bug-A1-fsync-asks-one-rank.md) a sync waits for all of its job's changes, and the kernel keeps the directory locked until a FUSE mount answers. Nothing is lost, and other mounts go on.
+A removal or a rename that waits for its job's earlier steps, as it does since the mend of [A7](bug-A7-second-half-of-a-lost-sequence.md), holds the kernel's locks in the same way.
 
-**Mend.** None. A mount cannot make the kernel let go, and to answer sooner would bring A1 back, which is worse. Meanwhile, kill the job that waits, or give jobs that use several ranks directories of their own to sync.
+**Mend.** Nearly every program syncs a directory by opening it without `O_DIRECTORY`, calling `fsync` and closing it. The kernel holds no lock during the `open`, so the mount waits for the job's other ranks there (`mount/src/ops/directories.rs`).
 
-**Test.** `waiting_sync_of_a_directory_holds_up_its_neighbours`, in `cases/`, is expected to fail.
+**Still open.** A sync through a descriptor that was opened earlier, or with `O_DIRECTORY`, and those removals. `fuse_dir_fsync` and `do_unlinkat` take the lock before they ask, and to answer sooner would bring A1 or A7 back, which is worse.
+Meanwhile, kill the job that waits, or give jobs that use several ranks directories of their own.
 
-**Cost.** None.
+**Test.** The case `waiting_sync_of_a_directory_holds_up_its_neighbours`. The other two cases of A36 are expected to fail.
+
+**Cost.** Such an `open` waits, whatever it is for, if its job has unsafe changes at another rank; not measured.

@@ -1,14 +1,16 @@
 # A37. An `umount` that waits cannot be killed
 
-State: open
+State: partly mended
 
 **How it showed.** The journal stalled, and `umount` waited for a closed file. SIGKILL did not end it. `umount -f` could not either, since the mount had left its path by then.
 
 **Cause.** Since the mend of [A14](bug-A14-umount-does-not-wait.md) the kernel waits for the answer to DESTROY, and no signal ends that wait. The same goes for whichever process lets go of a mount last, after `umount -l`.
 
-**Mend.** None. The mount is not told who waits, so it cannot tell a kill from a harmless signal, and to answer on any would bring A14 back. The wait ends when the changes are safe, or when the mount's process is killed, which gives them up.
-To keep the choice, run `sync -f` first, which can be killed, or begin with `umount -f`, which does not wait.
+**Mend.** While it waits, the mount looks in `/proc` for the threads that wait for a FUSE mount's end. Once all of them are being killed it answers, and its process goes on until the changes are safe (`mount/src/kills.rs`).
 
-**Test.** `waiting_umount_cannot_be_killed`, in `cases/`, is expected to fail.
+**Still open.** The FUSE library does not pass on who sent DESTROY. So a killed `umount` stays while another that began before it, or with it, still waits and has not been killed. It also stays if the mount cannot read its stack.
+Kill those too, or run `sync -f` first, which can always be killed.
 
-**Cost.** None.
+**Test.** The case `waiting_umount_cannot_be_killed`. `killed_umount_stays_while_another_waits` is expected to fail.
+
+**Cost.** One pass over `/proc` for an unmount that takes over 200 ms. If a mount cannot see its own `umount`, which is in another PID namespace, but sees another that is killed just then, its own returns too early.

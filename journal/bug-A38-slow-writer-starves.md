@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_writer_that_takes_a_second_for_each_try_gets_through`, in `sim/tests/sim/overtaken.rs`.
 
 **Cost.** The file's other writers wait that much longer, even if the slow client has died meanwhile; not measured. A client that is slower still can be starved.
+
+**Review.** By reading only: each refusal begins a new turn, so a client that keeps naming an old version on purpose can keep one file's other writers waiting for as long as it likes. Evict it. No way was found for an honest client to do so.

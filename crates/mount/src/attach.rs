@@ -3,6 +3,8 @@
 //! The kernel tells an ordinary FUSE mount of neither `syncfs` nor `umount`, so both would succeed with nothing saved. It
 //! does tell one of the type `fuseblk`, and waits for its answer. That type is for file systems on a block device, so the
 //! mount is given an empty loop device, which it never reads. Only root can do this.
+//!
+//! Any other mount cannot know when those calls are made, and so must have nothing to save at any time.
 
 use std::{
     ffi::CString,
@@ -44,19 +46,31 @@ struct LoopConfig {
     after_flags: [u64; 30],
 }
 
-pub fn attach(filesystem: Filesystem, path: &Path, config: Config) -> io::Result<Session<Filesystem>> {
+/// Calls `if_not_told`, with the reason, if the kernel will keep `syncfs` or `umount` from a mount that can be written.
+pub fn attach(
+    filesystem: Filesystem,
+    path: &Path,
+    config: Config,
+    if_not_told: impl FnOnce(String),
+) -> io::Result<Session<Filesystem>> {
     if !config.mount_options.contains(&MountOption::RO) {
         match mount_on_a_device(path, &config) {
             Ok(connection) => {
+                if !passes_syncfs_on(&rustix::system::uname().release().to_string_lossy()) {
+                    if_not_told("this kernel is older than Linux 6.18".to_owned());
+                }
                 let session = Session::from_fd(filesystem, connection, config.acl, config);
                 return session.inspect_err(|_| _ = table::unmount(path));
             }
-            Err(error) => tracing::warn!(
-                "umount and syncfs will not wait for this mount's changes, as it cannot use a loop device: {error}"
-            ),
+            Err(error) => if_not_told(format!("it cannot use a loop device: {error}")),
         }
     }
     Session::new(filesystem, path, &config)
+}
+
+fn passes_syncfs_on(release: &str) -> bool {
+    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).map(str::parse::<u32>);
+    matches!((numbers.next(), numbers.next()), (Some(Ok(major)), Some(Ok(minor))) if (major, minor) >= (6, 18))
 }
 
 /// Returns the connection to the kernel.
@@ -162,4 +176,10 @@ fn open_to_write(path: &str) -> io::Result<File> {
 
 fn checked(result: libc::c_int) -> io::Result<libc::c_int> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
+
+#[test]
+fn knows_the_kernels_that_pass_syncfs_on() {
+    let releases = ["6.1.0-18-amd64", "6.9", "", "6.18-rc1", "7.3.0"];
+    assert_eq!(releases.map(passes_syncfs_on), [false, false, false, true, true]);
 }

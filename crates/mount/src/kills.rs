@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::process;
@@ -62,6 +63,24 @@ impl Kills {
             }
         }
     }
+}
+
+/// Returns only if the thread that waits for this mount's end is being killed. The FUSE library does not say which that is,
+/// so it must be true of all that have been waiting for any mount's end since the first look.
+pub async fn until_unmounters_are_dying() {
+    const FUNCTION: &str = "fuse_conn_destroy";
+    let turns = Semaphore::new(1);
+    sleep(LOOK_EVERY).await;
+    let mut waiting = process::waiting_in(FUNCTION, None).await;
+    while !waiting.is_empty() {
+        let are_dying = join_all(waiting.iter().map(|&pid| process::is_dying(pid, false, &turns))).await;
+        if !are_dying.contains(&false) {
+            return;
+        }
+        sleep(LOOK_EVERY).await;
+        waiting = process::waiting_in(FUNCTION, Some(waiting)).await;
+    }
+    std::future::pending().await
 }
 
 impl Watched {

@@ -102,7 +102,17 @@ impl Mount {
         let config = options.config(writing == Err(Errno::ReadOnly));
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
-        let session = attach::attach(Filesystem(shared.clone()), path, config)
+        let if_not_told = |why| {
+            if options.accepts_unsaved_syncs() {
+                tracing::warn!("syncfs and umount may save nothing on this mount, as {why}");
+            } else {
+                tracing::warn!(
+                    "each change will wait until it is safe, which is slow, as {why}. With -o async none does, but syncfs and umount may then save nothing"
+                );
+                shared.client.make_synchronous();
+            }
+        };
+        let session = attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.connect(session.notifier());
         let readers =
@@ -119,7 +129,7 @@ impl Mount {
     }
 
     /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
-    /// [tells](attach) of the unmount, that ends only afterwards.
+    /// [tells](attach) of the unmount, that ends only afterwards, unless it is killed.
     pub async fn serve(self) -> Result<(), Error> {
         let Mount { session, shared, entry } = self;
         let readers = shared.readers.get().cloned();
@@ -135,8 +145,17 @@ impl Mount {
             served
         };
         let closing = async {
-            let _kernel_waits = unmounting.await;
-            shared.close().await
+            let kernel_waits = unmounting.await;
+            let letting_go = async {
+                kills::until_unmounters_are_dying().await;
+                tracing::warn!("the unmount was killed: this process goes on until all changes are safe");
+                drop(kernel_waits);
+                std::future::pending().await
+            };
+            tokio::select! {
+                closed = shared.close() => closed,
+                never = letting_go => never,
+            }
         };
         let (served, closed) = tokio::join!(serving, closing);
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;

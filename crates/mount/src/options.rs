@@ -79,6 +79,11 @@ impl Options {
         self.flags.contains(&MountOption::Sync)
     }
 
+    /// Only `async`, given in so many words, accepts that `syncfs` and `umount` may succeed with nothing saved.
+    pub(crate) fn accepts_unsaved_syncs(&self) -> bool {
+        self.flags.contains(&MountOption::Async)
+    }
+
     pub(crate) fn config(&self, is_credential_read_only: bool) -> fuser::Config {
         let mut config = fuser::Config::default();
         config.mount_options =

@@ -215,6 +215,13 @@ pub async fn syncs_the_machine(pid: u32) -> bool {
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
 }
 
+/// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.
+pub async fn closes_in_passing(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    let number = call.split_whitespace().next().and_then(|number| number.parse::<libc::c_long>().ok());
+    number.is_some_and(|number| number != libc::SYS_close)
+}
+
 /// The call's number, its arguments and its place in the program.
 pub async fn waiting_call(pid: u32) -> Option<String> {
     for _ in 0..LOOKS_FOR_SLEEP {
@@ -248,6 +255,24 @@ pub async fn waits_in(pid: u32, function: &str) -> bool {
         }
     }
     false
+}
+
+/// Which of these threads, or of all that the mount can see, wait within that function of the kernel.
+pub async fn waiting_in(function: &'static str, among: Option<Vec<u32>>) -> Vec<u32> {
+    let numbers_in = |path: String| {
+        let entries = fs::read_dir(path).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
+    };
+    let look = move || {
+        let all =
+            || numbers_in("/proc".into()).flat_map(|pid| numbers_in(format!("/proc/{pid}/task"))).collect();
+        let mut threads = among.unwrap_or_else(all);
+        // Reading `wchan` costs little, and passes over most.
+        threads
+            .retain(|&pid| read(pid, "wchan").contains("request") && read(pid, "stack").contains(function));
+        threads
+    };
+    spawn_blocking(look).await.unwrap_or_default()
 }
 
 /// It takes privileges, and a kernel that can trace stacks and name their functions.

@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     task::Poll,
 };
@@ -18,7 +18,7 @@ use rankfs_proto::{Errno, Handle, Name, probe::Breach};
 use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
     kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
-    process::Reading,
+    process::{self, Reading, UNSEEN},
     serve::{Call, Result, Shared},
 };
 
@@ -55,6 +55,8 @@ pub struct OpenFile {
     pub(super) writes: tokio::sync::Mutex<Writes>,
     /// It has appended since it was last flushed or synced.
     pub(super) has_appended: AtomicBool,
+    /// The process whose write was the last to succeed, unless a call has given an error since.
+    trusting_writer: AtomicU32,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
@@ -79,6 +81,7 @@ impl OpenFile {
             is_direct,
             writes: Writes::new(flags).into(),
             has_appended: false.into(),
+            trusting_writer: UNSEEN.into(),
             is_emptying: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
             program: None,
@@ -120,6 +123,11 @@ impl OpenFile {
     /// Whether it can have a mapping whose stores go to the file.
     pub(super) fn may_store(&self) -> bool {
         self.access.read && self.access.write
+    }
+
+    /// For a call whose error reaches the program.
+    fn note_result(&self, result: Result<()>) -> Result<()> {
+        result.inspect_err(|_| self.trusting_writer.store(UNSEEN, Relaxed))
     }
 
     /// For a program's call on the opening, which shows that its `open` has returned.
@@ -236,11 +244,12 @@ impl Call {
                 open.note_in_use(&self.mount);
                 self.check_job().await?;
                 self.name_process();
-                self.write_for_program(&open, offset, appends, data).await?;
+                open.note_result(self.write_for_program(&open, offset, appends, data).await)?;
+                open.trusting_writer.store(self.caller.process.unwrap_or(UNSEEN), Relaxed);
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does this only for a write that goes through its cache.
-                if syncs && open.is_direct {
-                    open.file.fsync_as(&self.caller, self.is_listening()).await?;
+                if (syncs && open.is_direct) || self.mount.client.is_synchronous() {
+                    open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)?;
                 }
             }
             Source::Mapping => self.write_back(&open, offset, data).await?,
@@ -301,7 +310,23 @@ impl Call {
             self.pass_on_before_the_end(file, &open, lock_owner)
         );
         self.follow_commit(&open).await;
-        settled.and(flushed).and(unlocked)
+        let flushed = settled.and(flushed);
+        if flushed.is_err() {
+            self.note_failed_close(&open).await;
+        }
+        flushed.and(unlocked)
+    }
+
+    /// A program that leaves its output to be closed by its exit succeeds although that fails, and its script may go on
+    /// to remove the input.
+    async fn note_failed_close(&self, open: &OpenFile) {
+        let is_the_writer = |id| open.trusting_writer.compare_exchange(id, UNSEEN, Relaxed, Relaxed).is_ok();
+        if self.process().id().is_some_and(is_the_writer)
+            && let Some(job) = self.caller.job()
+            && process::closes_in_passing(self.pid).await
+        {
+            self.mount.client.note_unheard_writes(job);
+        }
     }
 
     pub async fn fsync(mut self, file: FileHandle) -> Result<()> {
@@ -312,7 +337,7 @@ impl Call {
             self.mount.files.commit(open.file.handle().ino).await;
             self.follow_commit(&open).await;
         }
-        open.file.fsync_as(&self.caller, self.is_listening()).await
+        open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)
     }
 
     async fn follow_commit(&self, open: &OpenFile) {

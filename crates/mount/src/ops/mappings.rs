@@ -113,6 +113,9 @@ impl Call {
         drop(turn);
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
         open.file.flush().await?;
+        if self.mount.client.is_synchronous() {
+            open.file.fsync_as(&self.caller, std::future::ready(false)).await?;
+        }
         kernel.note_pages_written(open.id, offset, &pages);
         Ok(())
     }

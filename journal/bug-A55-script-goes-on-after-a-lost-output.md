@@ -1,0 +1,14 @@
+# A55. A script removes its input after a full store has lost its output
+
+State: mended
+
+**How it showed.** With a full data pool, `program > output; rm input` exited 0 under `set -e`, and left an empty output and no input. On a disk the `write` would have failed.
+
+**Cause.** Only `close` had the error, and the program left that to its exit, or was part of a shell, which closes by `dup2`. The mend of [A2](bug-A2-lost-writes-are-forgotten.md) guards only the file itself.
+
+**Mend.** If the last writer's descriptor is closed by any call but `close`, and fails, and no earlier call has given it the error, that counts as a lost change of its job (`mount/src/ops/contents.rs`). So the job's next changes and its next sync fail, as in [A7](bug-A7-second-half-of-a-lost-sequence.md).
+A program that was given the error can clean up as before.
+
+**Test.** The case `script_removes_its_input_after_a_full_store_lost_the_output`.
+
+**Cost.** That job's own `rm` fails for up to a minute, or until it has synced. Any other job can make room. A mount that cannot see its caller's system call takes it for `close`.
