@@ -271,7 +271,7 @@ impl Contents {
         let Progress::Offered(before) = run.progress else {
             self.prepare_write(client, run, (opening, caller), Some(offset), data)?;
             let before = self.hurry(ino);
-            self.buffer(ino, (opening, caller), Some(offset), data);
+            self.buffer(ino, (opening, caller), Some(offset), data, client.loss_count());
             self.hurry(ino);
             self.woken(ino).backlog.make_conditional(before, seen);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
