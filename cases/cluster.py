@@ -268,6 +268,30 @@ def removed_tree_stays_for_ever(cluster, a, b):
     return took is not None, f"opened after the seal: freed in {control} s; opened before it: " + (f"freed in {took} s" if took is not None else "still EPERM after 90 s")
 
 
+@case("D10")
+@by_hand
+def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
+    """The same, but the file has a link outside the tree, by which the mount has found it since. It needs Linux 6.18."""
+    (a / "tree/bin").mkdir(parents=True), (a / "tree/bin/tool").write_bytes(b"x"), os.link(a / "tree/bin/tool", a / "cached")
+    tool = os.open(a / "tree/bin/tool", os.O_RDONLY)
+    (a / "cached").stat()
+    cluster.run("seal", a / "tree").check_returncode(), cluster.run("seal", "--remove", a / "tree").check_returncode()
+    time.sleep(15), os.close(tool)
+    took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 90)
+    return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 90 s"
+
+
+@case("D18")
+@expected_to_fail
+def sealed_files_link_count_stands_still(cluster, a, b):
+    """A sealed file gets a name outside its tree. Both names should show two links."""
+    (a / "tree").mkdir(), (a / "tree/file").write_bytes(b"x")
+    cluster.run("seal", a / "tree").check_returncode()
+    os.link(a / "tree/file", a / "outside")
+    counts = [(b / name).stat().st_nlink for name in ("tree/file", "outside")]
+    return counts == [2, 2], f"its link count is {counts[0]} inside the tree and {counts[1]} outside"
+
+
 @case("D11")
 def retired_tree_stays_for_a_confined_mount(cluster, a, b):
     """A confined mount has once read a sealed tree. Root moves the tree out of that path, and removes it. No job uses it,

@@ -515,10 +515,22 @@ def holder_whose_store_is_read_only(cluster, a, b):
 @case("G23")
 @expected_to_fail
 def request_that_gets_each_holder_killed(cluster, a, b):
-    """One request ends each holder without a word, as the kernel does for lack of memory. Only a debug build has the planted crash."""
-    status, fatal = cluster.status(), {**os.environ, "RANKFS_DIE_AT": "rank: refuses a rename that would make a cycle"}
+    """One request ends each holder without a word, as the kernel does for lack of memory."""
+    return beside_a_fatal_request(cluster, a, b, "RANKFS_DIE_AT")
+
+
+@case("G23")
+@by_hand
+def request_that_overflows_each_holders_stack(cluster, a, b):
+    """It should cost two servers, and then fail."""
+    return beside_a_fatal_request(cluster, a, b, "RANKFS_OVERFLOW_AT")
+
+
+def beside_a_fatal_request(cluster, a, b, crash):
+    """Only a debug build has the planted crashes."""
+    status, fatal = cluster.status(), {**os.environ, crash: "rank: refuses a rename that would make a cycle"}
     servers = [again(cluster, server, env=fatal) for server in status["standbys"] + status["ranks"]]
     (a / "outer/inner").mkdir(parents=True), sync(a / "outer/inner")
-    within(15, lambda: cluster.run("fs", "mv", "/outer", "/outer/inner/outer", timeout=20).returncode)
+    subprocess.run(["timeout", "15", *cluster.command, "fs", "mv", "/outer", "/outer/inner/outer"], stderr=subprocess.DEVNULL)
     said = within(10, save, b / "bystander")
     return said == "worked", f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}"

@@ -45,3 +45,6 @@ Nobody was evicted or deposed. A holder that was killed at 5 s was replaced, and
 
 Those figures showed that a change which follows a reply took two appends, because an idle renewal had left just before it came. After a slow append, a renewal now waits 10 ms for company.
 The outside test of `mkdir`, fsync and `stat` in turn, with appends of 1.2 s, made 6 rounds in 40 s before that and 7 after.
+
+That 60.5 s has not been measured again on real processes. In the simulator, at 5 s, a change that is sent as its holder dies is answered after 40 to 44.5 s, at eight moments of death and with or without a witness.
+`a_change_outlives_its_holder_within_a_minute_on_the_slowest_store` holds it to a minute.

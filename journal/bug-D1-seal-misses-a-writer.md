@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_writer_is_found_among_more_files_than_fit_in_one_answer` in the simulator, and the case.
 
 **Cost.** A new message. A session that claims over four million files is evicted.
+
+**Review.** On a machine with a load of 70, the case ran out of its 100 s after 10,054 files, before any seal. A create costs no more with 14,000 files open than with 2,000. It takes seven trips between the kernel and the mount where it once took three, since the kernel now checks permissions.

@@ -1,6 +1,6 @@
 # D9. While a drain waits, its heir frees no deleted file
 
-State: mended
+State: partly mended
 
 **How it showed.** A drain waited for a file lock. A file that was deleted on the heir was never freed.
 
@@ -12,6 +12,6 @@ State: mended
 
 **Cost.** During a drain, the purge of a stub at the heir reads a row of the other rank.
 
-**What is left.** A deleted file that was once on the drained rank stays until the drain ends.
+**What is left.** A deleted file that was once on the drained rank stays until the drain ends. `an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock` shows that, and is expected to fail.
 
 **Review.** A client was cut off during a drain, at five moments of the purge of the heir's own stub. Its file stayed, but it also did without the rule that keeps such stubs, since a stub that is passed on does not expire. So that rule still has no test, and may not be needed.

@@ -12,3 +12,8 @@ State: mended
 
 **Cost.** Availability. A silent OSD now holds up every fence that it has a copy of at once, where reads went on for a few seconds. With three copies on three hosts, the whole rank waits until Ceph gives up on it.
 With three on eight, all eight fences hang about once in 2,500 ranks, by reckoning. Not measured. Ceph still chooses where the fences lie.
+
+**Review.** Reading both stores' `seal` showed that it always sets the epoch on Ceph, so that even an unchanged one needs every copy. Three ways to spare a rank on three hosts were thought through, and none is sound at a fair price:
+- Reading most of the fences. One machine may have the primary of all eight, as it had of seven here, and a client of Ceph cannot choose.
+- A lease from the monitors. An answer would then be right only if they are, which a stray monitor is not.
+- A lease from the witness. A holder and its witness can be cut off together, so a successor that finds no witness would have to outwait that lease, which must be as long as Ceph takes to give up on a disk.

@@ -11,6 +11,6 @@ The wait for the watchdog has moved from the panic's hook to a handler of SIGABR
 
 What is left: a holder that is killed within the task's first second, as for lack of memory, says nothing. Nor is the decoding of a message or a peer's transaction ever set aside. Journal 85 has the ways that would catch those, and their price. Restart servers automatically, and evict the client.
 
-**Test.** `quarantine::a_request_that_overflows_each_holders_stack_fails_and_the_rank_serves` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
+**Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the case `request_that_overflows_each_holders_stack` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
 
 **Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.

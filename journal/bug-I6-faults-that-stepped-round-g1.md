@@ -1,15 +1,15 @@
 # I6. The simulator's faults step round an unreachable holder
 
-State: partly mended
+State: mended
 
 **How it showed.** Every long cut of a holder took the store from it too, so that it could not evict the clients that it had lost.
 
 **Cause.** That was on purpose, while [G1](bug-G1-a-holder-that-nobody-reaches.md) was open.
 
-**Mend.** Long cuts now leave it the store as often as short ones do. A new blow, `Shun`, cuts a server from its clients, its peers or both: one way, both ways, or at its port with packets dropped or refused. It excuses no eviction.
+**Mend.** Long cuts now leave it the store as often as short ones do. A new blow, `Shun`, cuts a server from some or all of its clients, its peers or both: one way, both ways, or at its port with packets dropped or refused. It excuses no eviction.
 The judge has one new excuse for a takeover. After a cut of 8 s or more between two servers, of which some third still reached the victim, either end may be moved, since nothing can tell them apart.
 
-This entry does not cover the rest of I6: the judge's excuse for A12, and the seeds that turn off the write with no condition.
+The judge's excuse for a rerun that is killed too went with [A12](bug-A12-twice-killed-job-ends-with-its-first-attempt.md). The setting that turned off the write with no condition went with that write, in [A32](bug-A32-overtaken-writer-drops-its-condition.md).
 
 **Test.** The seeds themselves.
 

@@ -61,6 +61,8 @@ pub(super) struct Known {
     pub found_at: Instant,
     /// The directory and name of that look-up.
     pub found_as: (INodeNo, Name),
+    /// It has been found elsewhere too, and the kernel may still have those names.
+    pub has_other_places: bool,
     pub pages: Pages,
     pub size: Size,
     pub truncations: Truncations,
@@ -261,6 +263,7 @@ impl Inodes {
             attr: Attr { handle, core, counts: Counts::default() },
             found_at: now,
             found_as: (INodeNo::ROOT, Name::default()),
+            has_other_places: false,
             pages: Pages::default(),
             size: Size::new(core.size),
             truncations: Truncations::default(),
@@ -273,6 +276,7 @@ impl Inodes {
             renewing: None,
             writing: None,
         });
+        known.has_other_places |= known.lookups > 0 && known.found_as != found_as;
         known.lookups += 1;
         (known.found_at, known.found_as) = (now, found_as);
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });

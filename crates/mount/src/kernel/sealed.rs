@@ -158,6 +158,14 @@ impl Kernel {
         for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(loose) {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
         }
+        // Their earlier names are not known, and may be in the tree. The kernel drops only those that nobody uses.
+        let is_doubtful = |known: &Known| {
+            known.has_other_places && known.tree.is_none() && known.attr.core.kind != Kind::Directory
+        };
+        let doubtful: Vec<_> = self.inodes.last_found(is_doubtful).into_iter().map(|(id, _)| id).collect();
+        if !doubtful.is_empty() {
+            _ = notifier.prune(&doubtful);
+        }
     }
 
     /// The kernel may have directories of the tree from before the seal, which no path has led through since. Once

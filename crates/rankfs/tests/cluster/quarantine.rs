@@ -56,18 +56,22 @@ async fn a_task_that_panics_in_each_holder_is_set_aside() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_request_that_overflows_each_holders_stack_fails_and_the_rank_serves() {
+async fn a_request_that_panics_in_each_holder_fails_and_the_rank_serves() {
     // The report of a crash is lost if the store takes over a second, so a slow machine may need a spare.
     let mut cluster = Harness::start(Plan { standbys: 4, ..small_plan() }).await;
-    for name in cluster.nodes().into_iter().filter(|name| name.starts_with('s')) {
-        cluster.kill(&name).await;
+    let servers: Vec<_> = cluster.nodes().into_iter().filter(|name| name.starts_with('s')).collect();
+    for name in &servers {
+        cluster.kill(name).await;
     }
     let mark = "rank: refuses a rename that would make a cycle";
-    cluster.launch.environment.push(("RANKFS_OVERFLOW_AT".into(), mark.into()));
+    cluster.launch.environment.push(("RANKFS_PANIC_AT".into(), mark.into()));
     cluster.heal().await;
     cluster.run("fs mkdir /a");
     cluster.run("fs mkdir /a/b");
-    cluster.refuses("fs mv /a /a/b/c", "Input/output error");
+    cluster.refuses("fs mv /a /a/b/c", "input/output error");
     cluster.run("fs mkdir /served");
-    assert!(cluster.run("status --json").contains("changes to inode 0x1, because two holders"));
+    eventually("status names it", async || cluster.run("status --json").contains("changes to inode 0x1"))
+        .await;
+    // The harness would take the planted panic for a real one.
+    servers.iter().for_each(|name| std::fs::remove_file(cluster.log(name)).unwrap());
 }

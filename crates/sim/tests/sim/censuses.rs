@@ -101,6 +101,23 @@ fn an_heir_purges_while_the_drain_waits_for_a_lock() {
 }
 
 #[test]
+#[should_panic(expected = "D9 is open")]
+fn an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.dirs[1];
+    let [locked, file] = ["lock", "f"].map(|name| scene.by(A).make(dir, name, Kind::File));
+    let mode = LockMode::Exclusive;
+    let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+    scene.by(A).open(locked);
+    scene.by(A).change(Change::Lock { file: locked, lock });
+    scene.order(Action::Drain { rank: 1, heir: 0 });
+    scene.run_for(seconds(10));
+    scene.by(B).change(unlink(dir, "f"));
+    scene.run_for(seconds(60));
+    assert!(is_purged(&mut scene, file), "D9 is open");
+}
+
+#[test]
 fn a_drain_ends_although_readers_keep_coming() {
     let mut scene = Scene::new(2, 0);
     let readers: Vec<_> = (0..16).map(|_| scene.add_client(0)).collect();

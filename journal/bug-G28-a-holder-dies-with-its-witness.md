@@ -1,0 +1,12 @@
+# G28. A holder that dies with its witness leaves a dead client's directories locked for 45 s
+
+State: no mend is possible
+
+**How it showed.** A holder, its witness and a client all stopped at once. Others' calls in the directories where that client had been writing waited until it was evicted.
+
+**Cause.** That client's memory is then the only place that has its last early replies, and a successor cannot tell a dead client from a silent one. If it served those directories sooner and the client returned, it would have hidden or undone a change that had been answered.
+The promise is that only an eviction loses such a change, and that only 45 s of silence or an administrator evicts.
+
+**Mend.** Each way round gives the reply one more home or the successor more knowledge, and each exists: `witnesses = 2`, and `rankfs client evict`, which a scheduler can run for a node that it knows to be down. Only a cluster with no early replies would never wait.
+
+**Test.** `witnesses::a_witness_that_has_restarted_says_so_and_only_what_the_client_may_have_written_waits_for_it` in the simulator stages the wait, with a client that does return and loses nothing.
