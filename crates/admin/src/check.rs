@@ -36,7 +36,7 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     output::progress,
 };
 
@@ -99,7 +99,7 @@ pub async fn check_blocks(dir: &Path, client: &Client) -> Result<Vec<String>> {
         let mut lost = BTreeMap::new();
         walk_blocks(client, rank, None, async |blocks| {
             let needed = blocks.iter().map(|(_, block)| Needed::block(block));
-            for missing in find_lost(data, needed).await? {
+            for missing in find_lost(data, Look::AtTheEnd, needed).await? {
                 let owners = blocks.iter().filter(|(_, block)| Needed::block(block) == missing);
                 owners.for_each(|(ino, _)| {
                     _ = lost.entry(*ino).or_insert_with(BTreeSet::new).insert(missing.object.clone())

@@ -1,7 +1,7 @@
 //! A rank's objects: their names, and store operations that settle an unknown outcome.
 
 use bytes::Bytes;
-use rankfs_proto::{Epoch, RankId, mark};
+use rankfs_proto::{Epoch, RankId, ids::Generation, mark};
 use rankfs_store::{Guard, Pending, SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -132,8 +132,9 @@ impl Objects {
         self.persist(object, |name| self.store.seal(name, epoch)).await
     }
 
-    pub async fn delete(&self, object: Object) -> Fallible<()> {
-        self.persist(object, |name| self.store.delete(name)).await
+    /// Spares what a restore has put back since the deleter's generation.
+    pub async fn delete(&self, object: Object, deleter: Generation) -> Fallible<()> {
+        self.persist(object, |name| self.store.delete_up_to(name, deleter.last_epoch())).await
     }
 
     /// If `result` is a failure, deletes the objects, which nothing may name. Any that are left count as leaked.
@@ -143,7 +144,8 @@ impl Objects {
         objects: impl Iterator<Item = Object>,
     ) -> Fallible<T> {
         if result.is_err() {
-            let deletions: Vec<_> = objects.map(|object| self.delete(object)).collect();
+            let deletions: Vec<_> =
+                objects.map(|object| self.persist(object, |name| self.store.delete(name))).collect();
             futures::future::join_all(deletions).await;
         }
         result

@@ -36,6 +36,11 @@ impl Generation {
         self.first_of(32)
     }
 
+    /// Holders delete no object of a later epoch than this, since a restore has then made it or laid claim to it.
+    pub fn last_epoch(self) -> Epoch {
+        self.first_epoch() + ((1 << Self::EPOCH_SHIFT) - 1)
+    }
+
     /// Of the rank map, and of the catalog of snapshots.
     pub fn first_version(self) -> u64 {
         self.first_of(48)

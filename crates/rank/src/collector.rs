@@ -3,7 +3,8 @@
 //!
 //! The pool is never listed, and nothing is deleted for the lack of a row. Only an id that a durable record has
 //! declared [`Garbage`] is, and no file can ever be given such an id again. So deleting it is safe at any time, any
-//! number of times and by a deposed holder too, and the cost does not depend on how many objects are alive.
+//! number of times and by a deposed holder too, and the cost does not depend on how many objects are alive. Only a restore
+//! needs such blocks again, and it seals them against the deletions of earlier generations.
 //!
 //! Nothing can stop a frozen client from finishing its upload when it wakes. So the sweep looks for such blocks again
 //! and again, ever more seldom. Its schedule is in the seconds for which the rank has had a holder, which neither a
@@ -18,7 +19,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use rankfs_database::{Database, Key as RawKey, Seq};
 use rankfs_namespace::rows::{self, BlockIds, Garbage, Key, LateUpload, Purge, Table};
-use rankfs_proto::{Instant, machine::Job, mark, probe::Breach, snapshot::SnapshotId};
+use rankfs_proto::{Instant, ids::Generation, machine::Job, mark, probe::Breach, snapshot::SnapshotId};
 use rankfs_store::{SharedStore, Store, StoreError};
 
 use crate::ledger::{Catalog, Edit, Ledger};
@@ -51,6 +52,7 @@ pub enum Collected {
 
 pub struct Collector {
     store: SharedStore,
+    generation: Generation,
     freed: Queue,
     /// What was durable by this record is ripe at this time.
     ripening: (Seq, Instant),
@@ -141,9 +143,10 @@ impl Queue {
 }
 
 impl Collector {
-    pub fn new(now: Instant, store: SharedStore, ledger: &Ledger) -> Collector {
+    pub fn new(now: Instant, generation: Generation, store: SharedStore, ledger: &Ledger) -> Collector {
         Collector {
             store,
+            generation,
             freed: Queue::new(Table::Freed, DELETING_JOBS),
             ripening: (0, now),
             watched: Queue::new(Table::Watched, SWEEPING_JOBS),
@@ -188,10 +191,10 @@ impl Collector {
         let watched = self.watched.take(db, &self.holds);
         let advanced = freed.is_some() || watched.is_some();
         if let Some(rows) = freed.filter(|rows| !rows.is_empty()) {
-            run(Job::light(delete(self.store.clone(), rows)));
+            run(Job::light(delete(self.store.clone(), self.generation, rows)));
         }
         if let Some(rows) = watched.filter(|rows| !rows.is_empty()) {
-            run(Job::light(sweep(self.store.clone(), rows)));
+            run(Job::light(sweep(self.store.clone(), self.generation, rows)));
         }
         advanced
     }
@@ -233,21 +236,21 @@ fn rest_before_next_look(&Garbage { late, watched_for, .. }: &Garbage) -> Option
 }
 
 /// Leaves to the sweep what may never have been stored, so that no number of unused ids holds up the freeing of space.
-async fn delete(store: SharedStore, rows: Rows) -> Collected {
+async fn delete(store: SharedStore, generation: Generation, rows: Rows) -> Collected {
     let stored = rows.iter().filter(|(_, garbage, _)| garbage.late == LateUpload::Impossible);
     let objects = objects(stored);
     stream::iter(objects)
-        .for_each_concurrent(OPERATIONS_PER_JOB, |object| delete_object(&*store, object))
+        .for_each_concurrent(OPERATIONS_PER_JOB, |object| delete_object(&*store, generation, object))
         .await;
     Collected::Deleted(rows)
 }
 
-async fn sweep(store: SharedStore, rows: Rows) -> Collected {
+async fn sweep(store: SharedStore, generation: Generation, rows: Rows) -> Collected {
     // Nearly all are absent, and asking costs the store much less than deleting does.
     let look = async |object: String| {
         if store.guard(&object).await != Err(StoreError::Missing) {
             mark!("rank: sweeps up a block that no file was given");
-            delete_object(&*store, object).await;
+            delete_object(&*store, generation, object).await;
         }
     };
     stream::iter(objects(rows.iter())).for_each_concurrent(OPERATIONS_PER_JOB, look).await;
@@ -258,8 +261,8 @@ fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage, BlockIds)>) -> Vec<
     rows.flat_map(|(_, garbage, _)| garbage.names()).map(|name| name.object()).collect()
 }
 
-async fn delete_object(store: &dyn Store, object: String) {
-    while store.delete(&object).await.is_err() {
+async fn delete_object(store: &dyn Store, generation: Generation, object: String) {
+    while store.delete_up_to(&object, generation.last_epoch()).await.is_err() {
         store.pause(RETRY_AFTER).await;
     }
 }

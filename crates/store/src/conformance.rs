@@ -18,6 +18,7 @@ pub async fn run(store: &dyn Store) {
     appends_need_the_exact_guard(store, "conformance/journal").await;
     swaps_need_the_exact_guard(store, "conformance/document").await;
     seals_only_raise_the_epoch(store, "conformance/sealed").await;
+    a_later_epoch_outlasts_a_deletion(store, "conformance/spared").await;
     one_racer_wins(store, "conformance/race").await;
     loads_never_see_half_a_swap(store, "conformance/whole").await;
     a_seal_stops_a_busy_writer(store, "conformance/busy").await;
@@ -47,6 +48,18 @@ async fn a_missing_object_stays_missing(store: &dyn Store, name: &str) {
         assert_eq!(store.read(name, 0, 1).await, Err(Missing));
         assert_eq!(store.read(name, 0, 0).await, Err(Missing));
         assert_eq!(store.load(name).await, Err(Missing));
+        assert_eq!(store.guard(name).await, Err(Missing));
+    }
+}
+
+async fn a_later_epoch_outlasts_a_deletion(store: &dyn Store, name: &str) {
+    store.create(name, 7, "kept".into()).await.unwrap();
+    assert_eq!(store.delete_up_to(name, 6).await, Ok(()));
+    store.seal(name, 10).await.unwrap();
+    assert_eq!(store.delete_up_to(name, 9).await, Ok(()));
+    assert_eq!(store.load(name).await, Ok(("kept".into(), at(10, 0))));
+    for _ in 0..2 {
+        assert_eq!(store.delete_up_to(name, 10).await, Ok(()));
         assert_eq!(store.guard(name).await, Err(Missing));
     }
 }

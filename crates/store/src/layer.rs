@@ -43,8 +43,8 @@ impl<L: Layer> Store for Layered<L> {
         self.0.around(Some(name), self.1.seal(name, epoch))
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
-        self.0.around(Some(name), self.1.delete(name))
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.0.around(Some(name), self.1.delete_up_to(name, epoch))
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {

@@ -110,7 +110,13 @@ pub trait Store: Send + Sync + 'static {
     fn seal(&self, name: &str, epoch: u64) -> Pending<()>;
 
     /// Succeeds if the object is missing, too.
-    fn delete(&self, name: &str) -> Pending<()>;
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.delete_up_to(name, u64::MAX)
+    }
+
+    /// The same, but it succeeds and does nothing if the object's epoch is higher. That fences a deletion which a frozen
+    /// process has yet to send. On the local store, whoever counts on that must [hold deletions](Pools::hold_deletions).
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()>;
 
     /// Sorted names. It may cost as much as the whole pool is large: never call it during a takeover.
     fn list(&self, prefix: &str) -> Pending<Vec<String>>;

@@ -172,9 +172,11 @@ impl Store for MemoryStore {
         })
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
-        self.run(name, |objects, name| {
-            objects.used -= objects.by_name.remove(name).map_or(0, |object| object.data.len() as u64);
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            if objects.by_name.get(name).is_some_and(|object| object.guard.epoch <= epoch) {
+                objects.used -= objects.by_name.remove(name).map_or(0, |object| object.data.len() as u64);
+            }
             Ok(())
         })
     }

@@ -3,7 +3,13 @@
 //! Two clusters in one pool would give their objects the same names, and each would delete the other's as garbage.
 //! So a new cluster labels its pools before it uses them, and every process reads the label before anything else.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs::{File, TryLockError},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use async_lock::OnceCell;
 use bytes::Bytes;
@@ -90,6 +96,25 @@ impl Pools {
             block_on(data_label.check(&data)).map_err(wrong)?;
         }
         Ok((metadata, data))
+    }
+
+    /// Until the result is dropped, no [`Store::delete_up_to`] lies between its look and its removal. On RADOS none
+    /// ever does.
+    pub fn hold_deletions(&self) -> Result<Vec<File>, SetupError> {
+        let (StoreConfig::Local { .. }, Places { metadata, data }) = (&self.store, self.places()) else {
+            return Ok(Vec::new());
+        };
+        let hold = |folder: String| {
+            let lock = File::open(&folder).map_err(|error| format!("cannot open {folder}: {error}"))?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => Err(format!(
+                    "a server is running or frozen in the middle of a deletion in {folder}, or another restore is \
+                     under way: kill every monitor, server and mount first"
+                )),
+                _ => Ok(lock),
+            }
+        };
+        BTreeSet::from([metadata, data]).into_iter().map(|it| hold(it).map_err(SetupError::Wrong)).collect()
     }
 
     /// Takes the label off, so that no daemon starts on half of a restore.
@@ -254,6 +279,23 @@ mod tests {
             [create(1, "theirs"), create(2, "ours")],
             [Err(StoreError::Exists), Err(StoreError::Exists)]
         );
+    }
+
+    #[test]
+    fn a_restore_and_a_deletion_that_is_under_way_exclude_each_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let pools = pools("ours", dir.path());
+        pools.claim().unwrap();
+        let data = pools.open_data().unwrap();
+        block_on(data.create("block", 0, "kept".into())).unwrap();
+        let held = pools.hold_deletions().unwrap();
+        assert!(matches!(block_on(data.delete_up_to("block", 0)), Err(StoreError::Unknown(_))));
+        assert!(block_on(data.guard("block")).is_ok());
+        drop(held);
+
+        let frozen = File::open(dir.path().join("data")).unwrap();
+        frozen.lock_shared().unwrap();
+        assert!(pools.hold_deletions().unwrap_err().to_string().contains("in the middle of a deletion"));
     }
 
     #[test]

@@ -175,7 +175,7 @@ impl Store for Folder {
         only_reads()
     }
 
-    fn delete(&self, _: &str) -> Pending<()> {
+    fn delete_up_to(&self, _: &str, _: u64) -> Pending<()> {
         only_reads()
     }
 

@@ -25,7 +25,7 @@ use super::{
     in_parallel,
 };
 use crate::{
-    contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     revocations,
 };
 
@@ -59,18 +59,23 @@ pub fn restore(
     let objects = index.objects.iter().collect_vec();
     let sizes =
         in_parallel("checking", &objects, |(name, hash)| Ok(folder.read_object(name, **hash)?.len() as u64))?;
-    in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, contents))?;
+    in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, Look::AtTheEnd, contents))?;
     if block_on(store.guard(MAP_OBJECT)) != Err(StoreError::Missing) {
         may_replace()?;
     }
     // Verifying and asking may have taken hours.
     ensure_stopped(&config, &store)?;
+    let _held = pools.hold_deletions()?;
     // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
     let present = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
     index.map.revoked = block_on(revocations::remember(&data, present.chain(index.map.revoked.clone())))?;
     block_on(claim(generation, &pools, &data))?;
 
     let epoch = generation.first_epoch();
+    // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
+    in_parallel("sealing", &index.ranks, |image| {
+        verify(image, &folder, &data, Look::Sealing(epoch), contents)
+    })?;
     pools.close_metadata(&store)?;
     block_on(store.delete(MAP_OBJECT))?;
     block_on(erase_ranks(&store))?;
@@ -106,16 +111,23 @@ fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
 }
 
 /// Reads all of one rank's rows from the folder, while another thread looks for the contents that they name.
-fn verify(image: &RankImage, folder: &Arc<Folder>, data: &SharedStore, contents: Contents) -> Result<()> {
+fn verify(
+    image: &RankImage,
+    folder: &Arc<Folder>,
+    data: &SharedStore,
+    look: Look,
+    contents: Contents,
+) -> Result<()> {
     let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
     let (read, lost) = thread::scope(|scope| {
         let lost = scope.spawn(|| {
             let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
-            let lost = batches.into_iter().map(|batch| block_on(find_lost(data, batch)));
-            lost.flatten_ok().next().transpose()
+            let lost = batches.into_iter().map(|batch| block_on(find_lost(data, look, batch)));
+            lost.flatten_ok().find(|lost| lost.is_err() || contents == Contents::MustBeWhole).transpose()
         });
         // Sending fails once something is known to be lost.
-        let look_for = move |needed| _ = contents == Contents::MustBeWhole && sender.send(needed).is_ok();
+        let is_wanted = contents == Contents::MustBeWhole || look != Look::AtTheEnd;
+        let look_for = move |needed| _ = is_wanted && sender.send(needed).is_ok();
         image.packs().map(Needed::pack).for_each(&look_for);
         let mut blocks = BlocksInUse::default();
         let visit = move |key: &[u8], value: &[u8]| {
@@ -128,7 +140,7 @@ fn verify(image: &RankImage, folder: &Arc<Folder>, data: &SharedStore, contents:
     if let Some(Needed { object, .. }) = lost? {
         bail!(
             "the backup needs {object}, which the data pool has lost, as it does once a backup's snapshot is removed. \
-             Nothing was changed. Use another backup, or --accept-lost-contents"
+             Nothing was erased. Use another backup, or --accept-lost-contents"
         );
     }
     Ok(())

@@ -2,9 +2,9 @@
 //!
 //! This is safe for a deposed holder too. An object from its epoch or an earlier one that it does not need
 //! can never be needed again, and it leaves those of later epochs alone. Only a restore brings old objects back,
-//! so a listing counts only if the manifest is still this holder's afterwards.
+//! and gives them an epoch that no deletion by an earlier generation reaches.
 
-use rankfs_proto::{Instant, machine::Job, mark};
+use rankfs_proto::{Instant, ids::Generation, machine::Job, mark};
 
 use super::{Database, Finished};
 use crate::{
@@ -60,18 +60,13 @@ impl<L: Ledger> Database<L> {
             && let Some(object) = garbage.doomed.pop()
         {
             garbage.deleting += 1;
-            let objects = self.objects.clone();
-            jobs.run(Job::light(async move { objects.delete(object).await }), Finished::Deletion);
+            let (objects, generation) = (self.objects.clone(), Generation::of(self.last_id.epoch));
+            jobs.run(Job::light(async move { objects.delete(object, generation).await }), Finished::Deletion);
         }
         if now >= garbage.list_at {
             garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
-            let (objects, epoch) = (self.objects.clone(), self.last_id.epoch);
-            let list = async move {
-                let listed = objects.list().await?;
-                let is_ours = objects.find(Object::Manifest).await?.is_some_and(|it| it.epoch == epoch);
-                Ok(if is_ours { listed } else { Vec::new() })
-            };
-            jobs.run(Job::light(list), Finished::Listing);
+            let objects = self.objects.clone();
+            jobs.run(Job::light(async move { objects.list().await }), Finished::Listing);
         }
     }
 

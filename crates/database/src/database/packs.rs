@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use rankfs_proto::{Instant, machine::Job, mark};
+use rankfs_proto::{Instant, ids::Generation, machine::Job, mark};
 use rankfs_store::{SharedStore, StoreError};
 
 use super::{Database, Finished, space::CHECKPOINTS_OF_DATA_ROOM};
@@ -240,8 +240,8 @@ impl<L: Ledger> Database<L> {
             && let Some(pack) = packs.doomed.pop_first()
         {
             packs.deleting += 1;
-            let store = packs.store.clone();
-            let job = Job::light(async move { store.delete(pack).await });
+            let (store, generation) = (packs.store.clone(), Generation::of(self.last_id.epoch));
+            let job = Job::light(async move { store.delete(pack, generation).await });
             jobs.run(job, move |result| Finished::PackDeletion(pack, result));
         }
         if let Some(outage) = packs.outage.as_mut().filter(|outage| now >= outage.probe_at) {

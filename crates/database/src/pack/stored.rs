@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
+use rankfs_proto::ids::Generation;
 use rankfs_store::{Pending, StoreError};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -122,8 +123,8 @@ impl PackStore {
         }
     }
 
-    pub async fn delete(&self, pack: PackId) -> Fallible<()> {
-        self.in_time(pack, self.data.store.delete(&self.name(pack))).await
+    pub async fn delete(&self, pack: PackId, deleter: Generation) -> Fallible<()> {
+        self.in_time(pack, self.data.store.delete_up_to(&self.name(pack), deleter.last_epoch())).await
     }
 
     /// Succeeds if the pool answers for this pack, and has so much room.

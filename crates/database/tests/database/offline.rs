@@ -125,9 +125,7 @@ fn a_snapshot_whose_ledger_is_damaged_makes_no_backup() {
     assert!(verify().unwrap_err().to_string().contains(&ledger));
 }
 
-/// This is what is left of F12.
 #[test]
-#[should_panic = "a restored table was deleted"]
 fn a_holder_that_wakes_amid_its_deletions_spares_what_a_restore_has_put_back() {
     let mut world = World::new(1, Tuning::tiny());
     let holder = world.cold_takeover();

@@ -95,8 +95,8 @@ impl Store for SteppedStore {
         self.hold("seal", name, self.inner.seal(name, epoch))
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
-        self.hold("delete", name, self.inner.delete(name))
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.hold("delete", name, self.inner.delete_up_to(name, epoch))
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {

@@ -21,6 +21,7 @@ use rankfs_namespace::{
 use rankfs_proto::{
     Identity, Ino, Instant, RankId, Resource,
     control::HotSubtree,
+    ids::Generation,
     machine::Conn,
     ops::Outcome,
     token::{Access, OpenToken},
@@ -79,7 +80,7 @@ impl Background {
             lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
-            collector: Collector::new(now, data, ledger),
+            collector: Collector::new(now, Generation::of(epoch), data, ledger),
             balancer: Balancer::new(now),
             writers: WriterCensus::new(now, epoch),
             defiant: BTreeSet::new(),

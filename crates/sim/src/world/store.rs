@@ -216,8 +216,8 @@ impl Store for SimStore {
         self.send((Verb::Seal, name, Some(Guard { epoch, position: 0 })), self.objects.seal(name, epoch))
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
-        self.send((Verb::Delete, name, None), self.objects.delete(name))
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.send((Verb::Delete, name, None), self.objects.delete_up_to(name, epoch))
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {

@@ -186,6 +186,21 @@ impl Folder {
         Ok(())
     }
 
+    /// No call removes a file only if it is as it was. So deleters share a lock on the folder from the look to the
+    /// removal, and a restore takes that for itself.
+    pub fn delete_up_to(&self, name: &str, epoch: u64) -> Result<(), StoreError> {
+        let lock = fs::File::open(&self.root)?;
+        // A file system that has no locks must still be able to delete.
+        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock_shared() {
+            return Err(StoreError::Unknown("a restore is under way".into()));
+        }
+        match self.object(name).and_then(|object| object.head()) {
+            Ok(head) if head.guard.epoch > epoch => Ok(()),
+            Ok(_) | Err(StoreError::Damaged(_) | StoreError::Missing) => self.delete(name),
+            Err(error) => Err(error),
+        }
+    }
+
     /// On its way, it finishes deletes that a crash cut short.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();

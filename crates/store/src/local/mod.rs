@@ -1,6 +1,6 @@
 //! A store in a directory, shared by the processes of one machine.
 //!
-//! It takes no lock, so a process that is stopped or killed at any point holds nobody up. An object's
+//! A process that is stopped or killed at any point holds nobody up, apart from a restore. An object's
 //! guard is the *name* of an empty file, and a change commits by renaming that file: the rename fails if
 //! anyone else got there first. The bytes go beforehand to a file that only their writer ever writes,
 //! so a stale writer has nothing to overwrite.
@@ -165,11 +165,15 @@ impl Store for LocalStore {
         self.run(name, move |shared, name| shared.folder.durable_object(name)?.seal(epoch))
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
-        self.run_on(&DELETERS, name, |shared, name| {
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        self.run_on(&DELETERS, name, move |shared, name| {
             // An open file would keep its space.
             shared.tails.lock().remove(name);
-            shared.folder.delete(name)
+            if epoch == u64::MAX {
+                shared.folder.delete(name)
+            } else {
+                shared.folder.delete_up_to(name, epoch)
+            }
         })
     }
 

@@ -170,12 +170,16 @@ impl Store for RadosStore {
         self.write(name, vec![Step::MustExist, Step::MustNotExceed(EPOCH, epoch), Step::Set(EPOCH, epoch)])
     }
 
-    fn delete(&self, name: &str) -> Pending<()> {
+    fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
+        let steps = match epoch {
+            u64::MAX => vec![Step::Remove],
+            _ => vec![Step::MustExist, Step::MustNotExceed(EPOCH, epoch), Step::Remove],
+        };
         // Only such a write passes even the fail-safe limit.
-        let removal = self.with(Reserve::Spared).write(name, vec![Step::Remove]);
+        let removal = self.with(Reserve::Spared).write(name, steps);
         Box::pin(async {
             match removal.await {
-                Err(StoreError::Missing) => Ok(()),
+                Err(StoreError::Missing | StoreError::Refused) => Ok(()),
                 other => other,
             }
         })

@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
+use rankfs_proto::ids::Generation;
 use rankfs_store::StoreConfig;
 
 use super::{Mounts, eventually};
@@ -158,6 +159,29 @@ fn a_backup_whose_contents_are_gone_is_refused_and_check_finds_them_missing() {
     mounts.sh("test ! -e a/one/large; $RANKFS check");
     mounts.restore("aside --accept-lost-contents");
     assert!(mounts.sh("$RANKFS check || true").contains("has lost contents, since block."));
+}
+
+#[test]
+fn what_a_restore_needs_outlasts_the_deletions_of_earlier_holders_and_not_those_of_later_ones() {
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        head -c 200000 /dev/urandom > large; head -c 5000 large > small
+        cp large small a/; $RANKFS backup copy
+    "#);
+    mounts.stop();
+    mounts.sh("$RANKFS restore copy");
+    let pools = mounts.cluster.config().unwrap().pools();
+    for store in [pools.open_metadata().unwrap(), pools.open_data().unwrap()] {
+        let names = ["block.", "rank."].map(|prefix| mounts.runtime.block_on(store.list(prefix)).unwrap());
+        for name in names.concat() {
+            mounts.runtime.block_on(store.delete_up_to(&name, Generation(0).last_epoch())).unwrap();
+        }
+    }
+    mounts.start_again();
+    mounts.sh(
+        "cmp large a/large; cmp small a/small; $RANKFS check; rm a/large; $RANKFS snapshot remove restored",
+    );
+    eventually("the block is deleted", || mounts.blocks_stored().is_empty());
 }
 
 #[test]
