@@ -10,6 +10,7 @@
 //!                          └─ pack/   the file contents in their rows, in the data pool
 //! ```
 
+mod bookmark;
 mod database;
 mod failure;
 mod fences;

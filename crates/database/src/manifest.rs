@@ -1,11 +1,13 @@
 //! The one mutable object, from which all others of a rank are found. Only its holder's epoch can change it.
 
 use bytes::Bytes;
+use futures::future::join;
 use rankfs_proto::{Epoch, mark};
 use rankfs_store::Guard;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    bookmark,
     failure::{Failure, Fallible},
     format::{self, envelope::Place},
     journal::Position,
@@ -107,14 +109,16 @@ impl Manifest {
     }
 
     /// Seals the manifest and then reads it, formatting the rank if nothing shows that it has served.
-    /// `first_segment` must not have been offered before.
+    /// `first_segment` must not have been offered before. The bookmark comes with it. That is read before the
+    /// manifest shows that no later epoch has come, so no such epoch has moved it.
     pub async fn claim(
         objects: &Objects,
         first_segment: Id,
         has_served: bool,
-    ) -> Fallible<(Manifest, Guard)> {
+    ) -> Fallible<(Manifest, Guard, u64)> {
         let epoch = first_segment.epoch;
-        if let Err(failure) = objects.seal(Object::Manifest, epoch).await {
+        let (sealed, bookmark) = join(objects.seal(Object::Manifest, epoch), bookmark::read(objects, epoch)).await;
+        if let Err(failure) = sealed {
             let Failure::Missing(_) = failure else { return Err(failure) };
             if !has_served && Manifest::read(objects).await?.is_none() {
                 Manifest::ensure_not_lost(objects).await?;
@@ -129,7 +133,7 @@ impl Manifest {
             return Err(Failure::Fenced);
         }
         mark_formatted(objects, guard, epoch).await?;
-        Ok((manifest, guard))
+        Ok((manifest, guard, bookmark?))
     }
 
     /// Does nothing but leak a segment if another epoch formats the rank first.

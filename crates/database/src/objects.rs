@@ -41,6 +41,8 @@ pub enum Object {
     Formatted,
     /// Empty. Only its epoch matters.
     Fence(u8),
+    /// Empty. One for each generation, whose epoch says how far the journal has come.
+    Bookmark(u8),
     Segment(Id),
     /// Empty. An administrator has consented to the loss of exactly these bytes.
     Abandoned(Tail),
@@ -59,6 +61,7 @@ impl Object {
             Object::Manifest => format!("{prefix}manifest"),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Fence(number) => format!("{prefix}fence.{number}"),
+            Object::Bookmark(generation) => format!("{prefix}bookmark.{generation}"),
             Object::Segment(id) => format!("{prefix}journal.{:08}.{:08}", id.epoch, id.number),
             Object::Abandoned(Tail { segment: id, offset, end }) => {
                 format!("{prefix}abandoned.{:08}.{:08}.{offset}-{end}", id.epoch, id.number)

@@ -100,6 +100,7 @@ impl<L: Ledger> Database<L> {
             Object::Manifest
             | Object::Formatted
             | Object::Fence(_)
+            | Object::Bookmark(_)
             | Object::Abandoned(_)
             | Object::Pack(_) => true,
             Object::Marker(pack) => is_unfinished(pack.writer),

@@ -11,7 +11,7 @@ use rankfs_store::{Space, StoreError};
 
 use super::{Database, Packs, checkpoint::Written, scrub::Purpose, space::Pool, throttle::SLOW_APPEND};
 use crate::{
-    Done, Halt, Ledger,
+    Done, Halt, Ledger, Seq,
     failure::{Failure, Fallible, SHORT_PAUSE},
     fences::Renewal,
     journal::frame::Handover,
@@ -68,6 +68,7 @@ impl Lane {
 pub enum Finished {
     Append(Fallible<()>),
     Fence(Renewal),
+    Bookmark(Option<Seq>),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
     FetchedForSnapshot(SnapshotId, Fetched),
@@ -114,6 +115,10 @@ impl<L: Ledger> Database<L> {
                 jobs.run(job, Finished::Fence);
             }
         }
+        let durable = self.journal.durable;
+        if upkeep && self.bookmark.next_move_at(durable) <= now {
+            jobs.run(self.bookmark.begin_move(now, &self.objects, self.last_id.epoch, durable), Finished::Bookmark);
+        }
         let had_warmed = self.has_warmed();
         if is_open(Lane::Fetch) {
             let (Rows { fetcher, tables, .. }, epoch) = (&mut self.rows, Some(self.last_id.epoch));
@@ -158,9 +163,10 @@ impl<L: Ledger> Database<L> {
         let append = may_append.then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         let fences = upkeep.then(|| self.fences.next_renewal_at(&self.journal));
+        let bookmark = upkeep.then(|| self.bookmark.next_move_at(durable));
         pauses
             .into_iter()
-            .chain([newly_warmed, append, spare, fences])
+            .chain([newly_warmed, append, spare, fences, bookmark])
             .flatten()
             .fold(now + SLOW_APPEND, Instant::min)
     }
@@ -173,6 +179,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Fence(renewal) => return self.fences.finish(renewal),
+            Finished::Bookmark(to) => return self.bookmark.moved(to),
             Finished::Space(pool, result) => return self.space_measured(pool, result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {

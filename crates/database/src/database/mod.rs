@@ -41,6 +41,7 @@ use space::SpaceWatch;
 
 use crate::{
     Cold, Halt, Key, Ledger, Packing, Seq, Tuning, Value,
+    bookmark::Bookmark,
     failure::Backoff,
     fences::Fences,
     format::{filter::Hashed, row::Row},
@@ -69,6 +70,7 @@ pub struct Database<L: Ledger> {
     packs: Packs,
     journal: Writer,
     fences: Fences,
+    bookmark: Bookmark,
     checkpoints: Checkpoints,
     compactions: Compactions,
     space: SpaceWatch,
@@ -184,6 +186,7 @@ impl<L: Ledger> Database<L> {
             snapshots: SnapshotKeeper::new(snapshots),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, abandoned, &tuning),
             fences: Fences::default(),
+            bookmark: Bookmark::default(),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),

@@ -12,6 +12,7 @@ use replay::Replay;
 
 use crate::{
     Database, Done, Halt, Ledger, Packing, Tuning,
+    bookmark,
     database::Inheritance,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     fences,
@@ -50,6 +51,8 @@ pub struct Follower<L: Ledger> {
 struct KnownManifest {
     contents: Manifest,
     guard: Guard,
+    /// Only a takeover reads it.
+    bookmark: u64,
     access: Access,
     /// If it is sealed, the fences were too by this time.
     read_at: Instant,
@@ -62,7 +65,7 @@ pub enum Access {
 }
 
 pub enum Finished<L: Ledger> {
-    Manifest(Access, Fallible<Option<(Manifest, Guard)>>),
+    Manifest(Access, Fallible<Option<(Manifest, Guard, u64)>>),
     Ledger(Fallible<L>),
     Stretch(Ticket, Fallible<Stretch<L::Edit>>),
     Merged(Merged),
@@ -232,7 +235,7 @@ impl<L: Ledger> Follower<L> {
             self.replay.as_ref().and_then(|replay| replay.chain.label).map_or(0, |label| label.manifest);
         if self.reading_manifest.is_none() && known.is_none_or(|known| known.contents.version < announced) {
             self.reading_manifest = Some(Access::Tailed);
-            let job = Job::light(async move { Manifest::read(&objects).await });
+            let job = Job::light(async move { Ok(Manifest::read(&objects).await?.map(|(it, guard)| (it, guard, 0))) });
             jobs.run(job, |result| Finished::Manifest(Access::Tailed, result));
         }
     }
@@ -243,8 +246,8 @@ impl<L: Ledger> Follower<L> {
             (Finished::Manifest(access, result), _) => {
                 self.reading_manifest = None;
                 match result? {
-                    Some((contents, guard)) => {
-                        self.adopt(KnownManifest { contents, guard, access, read_at: now })
+                    Some((contents, guard, bookmark)) => {
+                        self.adopt(KnownManifest { contents, guard, bookmark, access, read_at: now })
                     }
                     None => self.rest_until = now + self.tuning.tail_every,
                 }
@@ -273,6 +276,7 @@ impl<L: Ledger> Follower<L> {
         let Some(volume) = chain.sealed_volume() else { return Ok(()) };
         manifest.contents.ensure_version(&self.objects, chain.label.map_or(0, |label| label.manifest))?;
         manifest.contents.ensure_reached(&self.objects, chain.at.segment, volume)?;
+        bookmark::ensure_reached(&self.objects, manifest.bookmark, chain.at.segment, volume)?;
         // The numbers of abandoned records are given again. So a server's word is void once an administrator has given
         // up the tail, and stays void once the holder that cut it, or any later one, has written.
         let checkpointed_by = manifest.contents.checkpoint.ledger.id.epoch;

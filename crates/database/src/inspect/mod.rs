@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Failure, Key, Ledger, Seq, Value,
+    bookmark,
     failure::Flaw,
     format::{envelope::was_one_envelope, row::Row},
     journal::{
@@ -159,7 +160,7 @@ impl Inspector {
         let start = self.manifest.checkpoint.position;
         let (mut segment, mut offset, mut seq, mut volume) =
             (start.segment, start.offset, start.seq, start.volume);
-        let mut announced = 0;
+        let (mut announced, bookmark) = (0, bookmark::read(&self.objects, segment.epoch).await?);
         loop {
             let object = self.objects.name(Object::Segment(segment));
             let (bytes, position) = stretch::fetch(&self.objects, segment, offset).await?;
@@ -176,6 +177,7 @@ impl Inspector {
                     let offset = frames.end;
                     ensure_last(&self.objects, segment, offset, position).await?;
                     self.manifest.ensure_reached(&self.objects, segment, volume)?;
+                    bookmark::ensure_reached(&self.objects, bookmark, segment, volume)?;
                     if announced > self.manifest.version {
                         // A holder may have written another since this one was read.
                         let latest = Manifest::read(&self.objects).await?;
@@ -204,6 +206,8 @@ impl Inspector {
                 self.manifest.reached.seq.saturating_sub(last_sound)
             )));
         }
+        // A segment that was put back by hand may have become shorter than it was.
+        bookmark::remove(&self.objects, tail.segment.epoch).await?;
         tail.abandon(&self.objects).await.map(|()| Some(length))
     }
 }

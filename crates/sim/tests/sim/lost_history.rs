@@ -1,6 +1,6 @@
 //! The store has lost something that was durable. Whoever has evidence of that stops, and deletes nothing.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use rankfs_database::{
@@ -123,6 +123,30 @@ fn a_holder_that_stops_leaves_word_in_the_manifest() {
     let older = scene.inflict(older);
     restart(&mut scene, killed);
     stops_until_restored(scene, older);
+}
+
+/// Every daemon dies so long after a safe change, and the journal then goes back to before it.
+fn go_back_after_all_have_died(after: Duration) {
+    let mut scene = one_segment(1, 0);
+    let older = move_on(&mut scene);
+    scene.run_for(after);
+    let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
+    let killed = kill_all(&mut scene, everybody);
+    let older = scene.inflict(older);
+    restart(&mut scene, killed);
+    stops_until_restored(scene, older);
+}
+
+#[test]
+fn the_store_remembers_how_far_the_journal_had_come_when_every_daemon_died() {
+    go_back_after_all_have_died(millis(200));
+}
+
+/// This is what is left of E2.
+#[test]
+#[should_panic = "the rank serves"]
+fn the_store_remembers_a_change_from_the_instant_in_which_every_daemon_died() {
+    go_back_after_all_have_died(Duration::ZERO);
 }
 
 fn lose_while_down(scene: &mut Scene, prefix: &str) {
