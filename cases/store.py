@@ -109,10 +109,14 @@ def full_disk_cannot_be_emptied(cluster, a, b):
     return way_out(cluster, a, b, lambda: shutil.disk_usage(cluster.disk).free >> 20)
 
 
-def fill_ceph(cluster, a, patience=60):
+def shrink_ceph(cluster):
     used = max(osd["utilization"] for osd in ask(cluster, "osd", "df")["nodes"]) / 100
     for limit, more in ("nearfull", 0.05), ("backfillfull", 0.07), ("full", 0.1):  # so that 200 MiB fill it: an OSD goes by the highest
         tool(cluster, "ceph", "osd", f"set-{limit}-ratio", used + more)
+
+
+def fill_ceph(cluster, a, patience=60):
+    shrink_ceph(cluster)
     file, block, end = create(a / "big"), os.urandom(4 * MIB), time.monotonic() + patience
     is_full = lambda: "full" in ask(cluster, "osd", "pool", "ls", "detail")[-1]["flags_names"].split(",")
 
@@ -131,7 +135,7 @@ def fill_ceph(cluster, a, patience=60):
 
 
 @case("E32")
-@expected_to_fail
+@by_hand
 @on(own_ceph())
 def full_ceph_cannot_be_emptied(cluster, a, b):
     """Both pools lie on the same OSDs, as the guide makes them. A job writes one file until Ceph is full. Removing the file should bring the space back."""
@@ -180,6 +184,104 @@ def full_store_beside_a_snapshot_survives_a_takeover(cluster, a, b):
     return warned and refused and removal[0] and code == 0 and well, (
         f"status {'warned' if warned else 'did not warn'}; creates {'fail' if refused else 'wait'}; after a takeover rm {removal[1]}, and `snapshot remove` gave {code}; {seen}"
     )
+
+
+def fill_and_empty(cluster, a, b, snapshot):
+    """A job fills the store, slowly at the end. `status` should warn before a write fails. A takeover, a hole, `ls`, `rm` and
+    `snapshot remove` should work on the full store, and writes afterwards."""
+    write_until_full(a / "old", 100)
+    snapshot and cluster.run("snapshot", "create", "kept").check_returncode()
+    file, warned, end = create(a / "big"), False, time.monotonic() + 400
+    while not fails(lambda: (os.write(file, os.urandom(MIB)), os.fsync(file))):
+        assert time.monotonic() < end, "the store did not fill up"
+        warned = warned or any("full" in cause for cause in troubles(cluster))
+        time.sleep(0.1 if warned else 0.5)
+    fails(os.close, file), time.sleep(10)
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    steps = {
+        "a hole": took(lambda: subprocess.run(["fallocate", "-p", "-o", "1000", "-l", "100000", b / "old"], check=True), 60),
+        "ls": took(lambda: os.listdir(b), 30),
+        "rm": took(lambda: ((a / "old").unlink(), sync(a)), 60),
+    }
+    if snapshot:
+        steps["snapshot remove"] = took(lambda: cluster.run("snapshot", "remove", "kept").check_returncode(), 60)
+    began = time.monotonic()
+    while not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0]) and time.monotonic() < began + 60:
+        time.sleep(1)
+    seen = ", ".join(f"{name} {said}" for name, (_, said) in steps.items())
+    return warned and works and all(well for well, _ in steps.values()), (
+        f"status {'warned' if warned else 'did not warn'}; {seen}; writing {'works' if works else 'still fails'} {time.monotonic() - began:.0f} s later"
+    )
+
+
+@case("E9")
+@by_hand
+@on(small_disk("200m"))
+def full_disk_is_foretold_and_emptied(cluster, a, b):
+    return fill_and_empty(cluster, a, b, snapshot=False)
+
+
+@case("E9")
+@by_hand
+@on(small_disk("200m"))
+def full_disk_beside_a_snapshot_is_foretold_and_emptied(cluster, a, b):
+    return fill_and_empty(cluster, a, b, snapshot=True)
+
+
+@case("E9")
+@by_hand
+@on(own_ceph())
+def full_ceph_is_foretold_and_emptied(cluster, a, b):
+    return shrink_ceph(cluster) or fill_and_empty(cluster, a, b, snapshot=False)
+
+
+@case("E9")
+@by_hand
+@on(own_ceph())
+def full_ceph_beside_a_snapshot_is_foretold_and_emptied(cluster, a, b):
+    return shrink_ceph(cluster) or fill_and_empty(cluster, a, b, snapshot=True)
+
+
+@case("E20")
+@by_hand
+@on(own_ceph())
+def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
+    """One object of each kind is lost, and put back with `rados put`, which gives it no attributes. `check` should name each while it is gone.
+    Then every file should be there, through a takeover and a restore, and a deleted file's blocks should be freed."""
+    names = lambda pool, prefix: sorted(name for name in tool(cluster, "rados", "-p", pool, "ls").split() if name.startswith(prefix))
+    files, copy = {"large": os.urandom(MIB), "small": os.urandom(5000)}, cluster.folder / "copy"
+
+    def lose_and_put_back(pool, prefix):
+        """Returns those that `check` did not name. A crash leaves some that nothing needs, so one of each kind is enough."""
+        named = False
+        for name in names(pool, prefix):
+            tool(cluster, "rados", "-p", pool, "get", name, copy), tool(cluster, "rados", "-p", pool, "rm", name)
+            named = named or name in command(cluster, "check", timeout=60)[1]
+            tool(cluster, "rados", "-p", pool, "put", name, copy)
+        return [] if named else [prefix]
+
+    def reads_back(mount):
+        return all((mount / name).read_bytes() == contents for name, contents in files.items())
+
+    [(a / name).write_bytes(contents) for name, contents in files.items()]
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    (a / "late").mkdir(), sync(a)
+    unnamed = [it for prefix in ("block.", "rank.0.pack.") for it in lose_and_put_back(DATA, prefix)]
+    stop_daemons(cluster)
+    kinds = ["cluster-id", "rank-map", "map-copy", *(f"rank.0.{kind}" for kind in ("manifest", "journal", "ledger", "table"))]
+    unnamed += [it for prefix in kinds for it in lose_and_put_back(METADATA, prefix)]
+    [lose_and_put_back(METADATA, f"rank.0.{kind}") for kind in ("fence.0", "bookmark", "formatted")]
+    start_daemons(cluster)
+    c = cluster.mount("c")
+    whole = reads_back(c) and (c / "late").is_dir()
+    (c / "later").mkdir(), sync(c), cold_holder(cluster, 0)
+    whole = whole and (c / "later").is_dir() and command(cluster, "check", timeout=60)[0] == 0
+    stop_daemons(cluster), cluster.run("restore", cluster.folder / "backup").check_returncode(), start_daemons(cluster)
+    d = cluster.mount("d")
+    restored = reads_back(d)
+    (d / "large").unlink(), cluster.run("snapshot", "remove", "restored").check_returncode(), time.sleep(30)
+    left = names(DATA, "block.")
+    return not unnamed and whole and restored and not left, f"not named: {unnamed}; whole: {whole}, and after a restore: {restored}; blocks left: {left}"
 
 
 @case("E10")
@@ -540,7 +642,8 @@ def save_objects(cluster, pattern):
 @case("E2")
 @expected_to_fail
 def older_segment_after_every_daemon_has_died(cluster, a, b):
-    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file."""
+    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file.
+    It passes if the journal's bookmark has moved in time."""
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
     put_back = save_objects(cluster, "rank.0.journal.*")
@@ -554,7 +657,6 @@ def older_segment_after_every_daemon_has_died(cluster, a, b):
 
 
 @case("E15")
-@expected_to_fail
 def larger_table_takes_the_files_between_its_own(cluster, a, b):
     """The table of a checkpoint that changed every tenth file is lost. The others, which have no row in it, should be served."""
     fill_directory(cluster, a, 0), checkpoint(cluster)

@@ -1,6 +1,6 @@
 # E15. The loss of one small table gives EIO for every older file
 
-State: partly mended
+State: mended
 
 **How it showed.** A table of 290 bytes, from a checkpoint with one new file, was lost. All 3,000 older files gave EIO.
 
@@ -8,12 +8,14 @@ State: partly mended
 them it has.
 
 **Mend.** For each table of less than one object, the manifest keeps its 64 widest holes: ranges between two neighbouring rows. A
-read or a scan inside a hole needs nothing of the table. That is exact for a table of up to 65 rows, and unlike a second filter it
-serves listings too. A larger table that is lost still takes the sound rows that lie in its narrower holes, and one of 4 MiB or
-more takes its whole range. Those give EIO until it is restored, and never a wrong answer.
+read or a scan inside a hole needs nothing of the table. That is exact for a table of up to 65 rows. Any other has its keys stored a
+second time, in a small object beside each of its own (`database/src/table/keys.rs`). They are read only once the table is found
+damaged, and then spare every read and listing that has none of them. No manifest names them and no backup has them, so a table that
+was restored, or whose keys are lost too, costs what it did before, until it is next rewritten. So do tables beyond 8 million damaged
+rows in one rank.
 
-**Test.** `a_small_table_that_is_lost_takes_no_rows_from_between_its_own` in `crates/database/tests/database/damaged_tables.rs`.
-The case `larger_table_takes_the_files_between_its_own` shows what is left, and is expected to fail.
+**Test.** `a_small_table_that_is_lost_takes_no_rows_from_between_its_own` and
+`a_large_table_that_is_lost_takes_only_its_own_rows_and_its_keys_go_with_it` in `crates/database/tests/database/damaged_tables.rs`, and
+the case `larger_table_takes_the_files_between_its_own`, which was expected to fail until the keys came.
 
-**Cost.** Up to 128 keys in the manifest for each small table, and a comparison for each row that is written to a table. Not
-measured.
+**Cost.** Up to 128 keys in the manifest for each small table. Twice as many objects for the others, and SPACE

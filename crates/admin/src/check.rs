@@ -19,6 +19,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rankfs_client::Client;
 use rankfs_database::inspect::{Inspector, LostTail};
+use rankfs_monitor::backup::stored_map;
 use rankfs_namespace::{
     audit::{Audit, BlocksInUse, Damage, Fact, Passes, facts_of},
     rows::{Key, Table},
@@ -31,13 +32,16 @@ use rankfs_proto::{
     ops::{Answer, Query},
     time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
 };
-use rankfs_rank::Edit;
+use rankfs_rank::{Edit, Ledger};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use crate::contents::Look;
 use crate::{
-    contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
+    Admin,
+    contents::{LOOKS_AT_ONCE, Needed, find_lost},
     output::progress,
+    revocations,
 };
 
 /// About 400 MB of memory to judge.
@@ -91,15 +95,45 @@ pub async fn check_packs(dir: &Path, map: &RankMap) -> Result<Vec<String>> {
     Ok(try_join_all(ranks).await?.into_iter().flatten().map(describe).collect())
 }
 
+/// Reads the metadata straight from the store, since daemons hide damage to what they have in memory, and a rank that
+/// has stopped answers nothing. Returns what is damaged, in words.
+pub async fn check_metadata(dir: &Path) -> Result<Vec<String>> {
+    let pools = ClusterConfig::load(dir)?.pools();
+    let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
+    let (metadata, data) = spawn_blocking(open).await??;
+    let mut damage = Vec::from_iter(rankfs_monitor::backup::find_damage(&metadata).await);
+    let ranks = match stored_map(&metadata).await {
+        Ok(map) => map.living().collect(),
+        Err(_) => Inspector::ranks(&metadata).await?,
+    };
+    let searches = ranks.into_iter().map(|rank| {
+        let search = Inspector::find_damage::<Ledger>(metadata.clone(), rank);
+        let found = spawn_blocking(|| block_on(search));
+        async move { found.await?.with_context(|| format!("cannot read the objects of rank {rank}")) }
+    });
+    damage.extend(try_join_all(searches).await?.concat());
+    damage.extend(
+        revocations::remember(&data, std::iter::empty()).await.err().map(|error| format!("{error:#}")),
+    );
+    if damage.is_empty() {
+        // The daemons may know of a loss that has left no trace in the store.
+        let ranks = Admin::open(dir)?.status().await?.ranks.into_iter();
+        damage.extend(
+            ranks.filter_map(|rank| Some(format!("rank {} has stopped: {}", rank.rank, rank.damage?))),
+        );
+    }
+    Ok(damage)
+}
+
 /// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
-pub async fn check_blocks(dir: &Path, client: &Client) -> Result<Vec<String>> {
+pub async fn check_blocks(dir: &Path, client: &Client, look: Look) -> Result<Vec<String>> {
     let pools = ClusterConfig::load(dir)?.pools();
     let (data, map) = (&spawn_blocking(move || pools.open_data()).await??, client.map());
     let ranks = map.living().map(|rank| async move {
         let mut lost = BTreeMap::new();
         walk_blocks(client, rank, None, async |blocks| {
             let needed = blocks.iter().map(|(_, block)| Needed::block(block));
-            for missing in find_lost(data, Look::AtTheEnd, needed).await? {
+            for missing in find_lost(data, look, needed).await? {
                 let owners = blocks.iter().filter(|(_, block)| Needed::block(block) == missing);
                 owners.for_each(|(ino, _)| {
                     _ = lost.entry(*ino).or_insert_with(BTreeSet::new).insert(missing.object.clone())

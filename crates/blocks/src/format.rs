@@ -36,6 +36,11 @@ pub fn index_span(size: u32) -> Range<usize> {
     size as usize..size as usize + entries + LABEL_BYTES
 }
 
+/// The length of the object that holds a block of this size.
+pub fn stored_bytes(size: u32) -> u64 {
+    index_span(size).end as u64
+}
+
 pub fn label(owner: Ino) -> impl Iterator<Item = u8> {
     owner.0.to_le_bytes().into_iter().chain(*MAGIC)
 }

@@ -11,6 +11,6 @@ mod format;
 mod read;
 mod write;
 
-pub use format::SEGMENT_BYTES;
+pub use format::{SEGMENT_BYTES, stored_bytes};
 pub use read::{Index, ReadError, get, owner};
 pub use write::{Upload, encrypt};

@@ -65,14 +65,22 @@ impl Bookmark {
     }
 
     /// The job returns the record that it has come to.
-    pub fn begin_move(&mut self, now: Instant, objects: &Objects, epoch: Epoch, to: Position) -> Job<Option<Seq>> {
+    pub fn begin_move(
+        &mut self,
+        now: Instant,
+        objects: &Objects,
+        epoch: Epoch,
+        to: Position,
+    ) -> Job<Option<Seq>> {
         (self.is_moving, self.rest_until) = (true, now + MOVE_EVERY);
         let objects = objects.clone();
         Job::light(async move {
             match objects.seal(of(epoch), to.volume).await {
                 // It is refused if it is further on already.
                 Ok(()) | Err(Failure::Fenced) => return Some(to.seq),
-                Err(Failure::Missing(_)) => objects.ensure(of(epoch), to.volume, Default::default()).await.ok()?,
+                Err(Failure::Missing(_)) => {
+                    objects.ensure(of(epoch), to.volume, Default::default()).await.ok()?
+                }
                 Err(Failure::Damaged(_)) => remove(&objects, epoch).await.ok()?,
                 Err(_) => {}
             }

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
 
 use crate::{
     failure::{Failure, Fallible},
@@ -28,7 +28,11 @@ const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 
 pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
     let seal = async |fence| match objects.seal(fence, epoch).await {
-        Err(Failure::Missing(_)) => {
+        // Nobody can keep a lease by one that is lost or cannot be read.
+        Err(failure) if failure.is_damage() => {
+            if let Failure::Damaged(_) = failure {
+                objects.delete(fence, Generation::of(epoch)).await?;
+            }
             objects.ensure(fence, epoch, Default::default()).await?;
             objects.seal(fence, epoch).await
         }

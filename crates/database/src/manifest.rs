@@ -76,6 +76,16 @@ impl Manifest {
         )))
     }
 
+    /// Says a failure in words. An object may be missing only because a later manifest than this one has dropped it.
+    pub fn explain(objects: &Objects, failure: &Failure) -> String {
+        match failure {
+            Failure::Missing(_) => {
+                format!("{failure}, or that of {} if that has been put back", objects.name(Object::Manifest))
+            }
+            other => other.to_string(),
+        }
+    }
+
     /// `None` if neither it nor the mark of a formatted rank is there.
     pub async fn read(objects: &Objects) -> Fallible<Option<(Manifest, Guard)>> {
         let (bytes, guard) = match objects.load(Object::Manifest).await {
@@ -117,7 +127,8 @@ impl Manifest {
         has_served: bool,
     ) -> Fallible<(Manifest, Guard, u64)> {
         let epoch = first_segment.epoch;
-        let (sealed, bookmark) = join(objects.seal(Object::Manifest, epoch), bookmark::read(objects, epoch)).await;
+        let (sealed, bookmark) =
+            join(objects.seal(Object::Manifest, epoch), bookmark::read(objects, epoch)).await;
         if let Err(failure) = sealed {
             let Failure::Missing(_) = failure else { return Err(failure) };
             if !has_served && Manifest::read(objects).await?.is_none() {

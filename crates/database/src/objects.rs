@@ -47,6 +47,8 @@ pub enum Object {
     /// Empty. An administrator has consented to the loss of exactly these bytes.
     Abandoned(Tail),
     Table(Id, u32),
+    /// The keys in that object of a table. It comes and goes with that, and no manifest names it.
+    Keys(Id, u32),
     Ledger(Id, u32),
     /// The only kind that lies in the data pool.
     Pack(PackId),
@@ -55,6 +57,12 @@ pub enum Object {
 }
 
 impl Object {
+    /// For an object of a table, the one that may lie beside it.
+    pub fn keys(self) -> Option<Object> {
+        let Object::Table(id, part) = self else { return None };
+        Some(Object::Keys(id, part))
+    }
+
     pub fn name(self, rank: RankId) -> String {
         let prefix = prefix(rank);
         match self {
@@ -67,6 +75,7 @@ impl Object {
                 format!("{prefix}abandoned.{:08}.{:08}.{offset}-{end}", id.epoch, id.number)
             }
             Object::Table(id, part) => format!("{prefix}table.{:08}.{:08}.{part}", id.epoch, id.number),
+            Object::Keys(id, part) => format!("{prefix}keys.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Ledger(id, part) => format!("{prefix}ledger.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Pack(PackId { writer: id, part }) => {
                 format!("{prefix}pack.{:08}.{:08}.{part}", id.epoch, id.number)
@@ -100,6 +109,7 @@ impl Objects {
         match (fields[0], &fields[3..]) {
             ("journal", []) => Some(Object::Segment(id)),
             ("table", [part]) => Some(Object::Table(id, part.parse().ok()?)),
+            ("keys", [part]) => Some(Object::Keys(id, part.parse().ok()?)),
             ("ledger", [part]) => Some(Object::Ledger(id, part.parse().ok()?)),
             ("marker", [part]) => Some(Object::Marker(PackId { writer: id, part: part.parse().ok()? })),
             _ => None,

@@ -40,7 +40,7 @@ impl Rows {
             match table.get(key, now) {
                 Ok(None) => {}
                 Ok(Some(value)) => return first_miss.map_or(Ok(value), Err),
-                Err(_) if table.stored.holes.skip(key.key) != key.key => {}
+                Err(_) if table.skip(key.key) != key.key => {}
                 Err(cold) => first_miss = first_miss.or(Some(self.fetcher.want(cold, now))),
             }
         }

@@ -1,4 +1,4 @@
-//! The rank map in a backup. No monitor may be running while it is put back.
+//! The stored rank map, for checks and backups. No monitor may be running while it is put back.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use rankfs_proto::{
     ids::Generation,
     token::ClusterKey,
 };
-use rankfs_store::{SharedStore, create_exactly};
+use rankfs_store::{SharedStore, StoreError, create_exactly};
 
 use crate::{
     map_store::{FIRST_EPOCH, load},
@@ -18,6 +18,25 @@ use crate::{
 /// As it is stored, which is with the revoked credentials.
 pub async fn stored_map(store: &SharedStore) -> Result<Arc<RankMap>, String> {
     Ok(load(store).await?.map)
+}
+
+/// What is wrong with either copy of the map, in words. Running monitors have it in memory, and may not have noticed.
+pub async fn find_damage(store: &SharedStore) -> Option<String> {
+    // The second copy is written second, so it is read first.
+    let (name, copy) = (second_copy::OBJECT, store.load(second_copy::OBJECT).await);
+    let stored = match load(store).await {
+        Ok(stored) => stored,
+        Err(damage) => return Some(damage),
+    };
+    match copy.map(|(bytes, _)| Record::decode(&bytes)) {
+        Ok(Ok(copy)) => (copy.version > stored.version).then(|| {
+            format!("the object `{MAP_OBJECT}` is older than `{name}`: restart a monitor, which mends that")
+        }),
+        Err(outage @ StoreError::Unknown(_)) => Some(format!("cannot read `{name}`: {outage}")),
+        _ => {
+            Some(format!("the object `{name}` is missing or damaged: restart a monitor, which makes it anew"))
+        }
+    }
 }
 
 /// Every rank is left vacant. Epochs and versions go on from the new generation, so that whoever remembers an earlier

@@ -239,6 +239,7 @@ async fn read(
         Err(error) => return Err(unreadable(error)),
     }
     let copy_failed = |error| format!("cannot use `{}`: {error}", second_copy::OBJECT);
+    let is_starting = known.is_none();
     let known = match known {
         None => second_copy::load(&store).await.map_err(copy_failed)?.map(Arc::new),
         known => known,
@@ -247,8 +248,27 @@ async fn read(
     if let Some(newer) = known.as_ref().filter(|known| known.version > stored.version) {
         stored = put_back(&store, newer, stored.guard.0).await?;
     }
+    if is_starting {
+        ensure_no_rank_is_forgotten(&store, &stored).await?;
+    }
     second_copy::keep(&store, known.as_deref(), &stored).await.map_err(copy_failed)?;
     Ok(Some(stored))
+}
+
+/// Both copies may have gone back together. A rank that was added since has left its own trace.
+async fn ensure_no_rank_is_forgotten(store: &SharedStore, stored: &Record) -> Result<(), String> {
+    let ranks = stored.map.ranks.len();
+    let manifest = format!("{RANK_OBJECTS}{ranks}.manifest");
+    match store.guard(&manifest).await {
+        Err(StoreError::Missing) => Ok(()),
+        Err(outage @ StoreError::Unknown(_)) => Err(format!("cannot look for {manifest}: {outage}")),
+        // Another monitor may have added the rank since this one looked.
+        _ if load(store).await?.map.ranks.len() > ranks => Ok(()),
+        _ => Err(format!(
+            "the object `{MAP_OBJECT}` is an older copy, for it has no rank {ranks}, and the store has {manifest}: \
+             restore the latest copy, or a backup"
+        )),
+    }
 }
 
 /// No rank stores anything before a map has given it a holder.
@@ -270,7 +290,7 @@ pub async fn load(store: &SharedStore) -> Result<Record, String> {
 }
 
 fn unreadable(error: StoreError) -> String {
-    format!("cannot read the rank map: {error}")
+    format!("cannot read the rank map, which is the object `{MAP_OBJECT}`: {error}")
 }
 
 /// The object's position will pass through values that it has had before. A new epoch keeps a swap that was meant

@@ -26,6 +26,8 @@ use crate::ledger::{Catalog, Edit, Ledger};
 
 /// A reader whose extents have just been replaced gets this long to finish, rather than start again.
 const GRACE: Duration = Duration::from_secs(4);
+/// While the store is full, writers are waiting for these blocks to go.
+const GRACE_WHEN_FULL: Duration = Duration::from_millis(250);
 /// A job takes on rows until it has this many blocks.
 const BLOCKS_PER_JOB: usize = 256;
 const OPERATIONS_PER_JOB: usize = 32;
@@ -169,7 +171,8 @@ impl Collector {
         mut run: impl FnMut(Job<Collected>),
     ) -> bool {
         if self.ripening.1 <= now {
-            let (ripe, _) = std::mem::replace(&mut self.ripening, (db.durable(), now + GRACE));
+            let grace = if db.needs_all_room() { GRACE_WHEN_FULL } else { GRACE };
+            let (ripe, _) = std::mem::replace(&mut self.ripening, (db.durable(), now + grace));
             self.freed.due.end = Table::Freed.end_of(ripe);
         }
         let uptime = self.uptime_seconds(now);

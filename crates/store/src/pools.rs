@@ -3,17 +3,12 @@
 //! Two clusters in one pool would give their objects the same names, and each would delete the other's as garbage.
 //! So a new cluster labels its pools before it uses them, and every process reads the label before anything else.
 
-use std::{
-    collections::BTreeSet,
-    fs::{File, TryLockError},
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc, time::Duration};
 
 use async_lock::OnceCell;
 use bytes::Bytes;
 use futures::executor::block_on;
+use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -106,8 +101,8 @@ impl Pools {
         };
         let hold = |folder: String| {
             let lock = File::open(&folder).map_err(|error| format!("cannot open {folder}: {error}"))?;
-            match lock.try_lock() {
-                Err(TryLockError::WouldBlock) => Err(format!(
+            match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
+                Err(rustix::io::Errno::WOULDBLOCK) => Err(format!(
                     "a server is running or frozen in the middle of a deletion in {folder}, or another restore is \
                      under way: kill every monitor, server and mount first"
                 )),
@@ -294,7 +289,7 @@ mod tests {
         drop(held);
 
         let frozen = File::open(dir.path().join("data")).unwrap();
-        frozen.lock_shared().unwrap();
+        flock(&frozen, FlockOperation::LockShared).unwrap();
         assert!(pools.hold_deletions().unwrap_err().to_string().contains("in the middle of a deletion"));
     }
 

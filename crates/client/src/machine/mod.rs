@@ -334,7 +334,7 @@ impl ClientMachine {
 
     fn on_map(&mut self, map: Arc<RankMap>) {
         let known = &self.routes.map;
-        if map.version <= known.version && !known.ranks.is_empty() {
+        if !map.supersedes(known) && !known.ranks.is_empty() {
             return;
         }
         if known.generation().is_some_and(|ours| Some(ours) != map.generation()) {

@@ -33,7 +33,7 @@ impl Garbage {
     }
 
     pub fn doom(&mut self, objects: impl Iterator<Item = Object>) {
-        self.doomed.extend(objects);
+        self.doomed.extend(objects.flat_map(|object| object.keys().into_iter().chain([object])));
     }
 
     /// More awaits deletion than is being deleted.
@@ -86,6 +86,7 @@ impl<L: Ledger> Database<L> {
     }
 
     fn needs(&self, object: Object) -> bool {
+        let object = if let Object::Keys(id, part) = object { Object::Table(id, part) } else { object };
         self.is_in_use(object) || self.publisher.may_still_name(object)
     }
 
@@ -105,7 +106,9 @@ impl<L: Ledger> Database<L> {
             | Object::Pack(_) => true,
             Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),
-            Object::Table(id, part) => is_unfinished(id) || self.rows.tables.use_object(id, part),
+            Object::Table(id, part) | Object::Keys(id, part) => {
+                is_unfinished(id) || self.rows.tables.use_object(id, part)
+            }
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,
         };
         in_use || self.snapshots.has_object(object)

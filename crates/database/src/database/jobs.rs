@@ -117,7 +117,10 @@ impl<L: Ledger> Database<L> {
         }
         let durable = self.journal.durable;
         if upkeep && self.bookmark.next_move_at(durable) <= now {
-            jobs.run(self.bookmark.begin_move(now, &self.objects, self.last_id.epoch, durable), Finished::Bookmark);
+            jobs.run(
+                self.bookmark.begin_move(now, &self.objects, self.last_id.epoch, durable),
+                Finished::Bookmark,
+            );
         }
         let had_warmed = self.has_warmed();
         if is_open(Lane::Fetch) {

@@ -17,6 +17,8 @@ const CHECKPOINTS_OF_ROOM: u64 = 8;
 pub const CHECKPOINTS_OF_DATA_ROOM: u64 = 4;
 /// Clients and other ranks use room up too, and give it back.
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// Until it hears that there is room again, it refuses changes.
+const ASK_EVERY_WHEN_FULL: Duration = Duration::from_millis(500);
 /// While room is short, it also asks so many times for each segment of the journal, and otherwise once.
 const ASKINGS_WHEN_SHORT: u64 = 16;
 /// What one rank may keep in the reserve. All of them share it.
@@ -131,7 +133,7 @@ impl<L: Ledger> Database<L> {
     }
 
     /// Jobs are failing, or about to, so whatever is deleted should be freed at once.
-    pub(super) fn needs_all_room(&self) -> bool {
+    pub fn needs_all_room(&self) -> bool {
         self.space.tables_when_full.is_some() || self.data_pool_is_short()
     }
 
@@ -173,12 +175,13 @@ impl<L: Ledger> Database<L> {
         let is_short = !self.space.is_ample() || self.data_pool_is_short();
         let stride = self.tuning.segment_bytes as u64 / if is_short { ASKINGS_WHEN_SHORT } else { 1 };
         let volume = self.journal.durable.volume;
+        let period = if self.needs_all_room() { ASK_EVERY_WHEN_FULL } else { ASK_EVERY };
         let SpaceWatch { metadata, data, .. } = &mut self.space;
         let pools =
             [(Pool::Metadata, metadata, &self.objects.store), (Pool::Data, data, self.packs.data_pool())];
         for (pool, gauge, store) in pools {
             if !gauge.asking
-                && gauge.asked.is_none_or(|(at, then)| now - at >= ASK_EVERY || volume - then >= stride)
+                && gauge.asked.is_none_or(|(at, then)| now - at >= period || volume - then >= stride)
             {
                 (gauge.asking, gauge.asked) = (true, Some((now, volume)));
                 jobs.run(Job::light(store.space()), move |result| Finished::Space(pool, result));

@@ -11,8 +11,7 @@ use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
 
 use crate::{
-    Database, Done, Halt, Ledger, Packing, Tuning,
-    bookmark,
+    Database, Done, Halt, Ledger, Packing, Tuning, bookmark,
     database::Inheritance,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     fences,
@@ -235,7 +234,10 @@ impl<L: Ledger> Follower<L> {
             self.replay.as_ref().and_then(|replay| replay.chain.label).map_or(0, |label| label.manifest);
         if self.reading_manifest.is_none() && known.is_none_or(|known| known.contents.version < announced) {
             self.reading_manifest = Some(Access::Tailed);
-            let job = Job::light(async move { Ok(Manifest::read(&objects).await?.map(|(it, guard)| (it, guard, 0))) });
+            let job =
+                Job::light(
+                    async move { Ok(Manifest::read(&objects).await?.map(|(it, guard)| (it, guard, 0))) },
+                );
             jobs.run(job, |result| Finished::Manifest(Access::Tailed, result));
         }
     }
@@ -344,7 +346,7 @@ impl<L: Ledger> Follower<L> {
                 mark!("database: a successor lost to a later one");
                 self.halt = Some(Halt::Fenced);
             }
-            damage => self.halt = Some(Halt::Damaged(damage.to_string())),
+            damage => self.halt = Some(Halt::Damaged(Manifest::explain(&self.objects, &damage))),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! It can run beside a holder, but then finds an object missing if a checkpoint overtakes it.
 
 mod backup;
+mod damage;
 mod packs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,8 +15,7 @@ use rankfs_store::SharedStore;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Failure, Key, Ledger, Seq, Value,
-    bookmark,
+    Failure, Key, Ledger, Seq, Value, bookmark,
     failure::Flaw,
     format::{envelope::was_one_envelope, row::Row},
     journal::{

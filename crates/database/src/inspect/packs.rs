@@ -100,7 +100,7 @@ impl Inspector {
         Ok(())
     }
 
-    async fn reopen(&self) -> Result<Inspector, Failure> {
+    pub(super) async fn reopen(&self) -> Result<Inspector, Failure> {
         let found = Inspector::open(self.objects.store.clone(), self.objects.rank).await?;
         found.ok_or_else(|| Failure::Missing(self.objects.name(Object::Manifest)))
     }

@@ -2,6 +2,7 @@
 
 use super::{
     holes::HoleFinder,
+    keys::Keys,
     policy::table_bytes,
     sample::Sample,
     stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredTable, TableId},
@@ -90,7 +91,9 @@ pub struct TableBuilder {
     holes: HoleFinder,
     part: u32,
     object: Vec<u8>,
-    full_objects: Vec<(u32, Vec<u8>)>,
+    /// Of the rows in `object`.
+    keys: BlockBuilder,
+    full_objects: Vec<(Object, Vec<u8>)>,
 }
 
 fn empty_table(writer: Id, first_part: u32) -> Table {
@@ -116,6 +119,7 @@ impl TableBuilder {
             holes: HoleFinder::default(),
             part: 0,
             object: Vec::new(),
+            keys: BlockBuilder::default(),
             full_objects: Vec::new(),
         }
     }
@@ -157,6 +161,7 @@ impl TableBuilder {
         }
         let hash = Hashed::new(row.key).hash;
         self.block.push(row);
+        self.keys.push(Row::new(row.key, None));
         self.hashes.push(hash);
         if self.table.stored.bytes == 0 {
             self.holes.add(row.key, &self.tuning);
@@ -189,8 +194,8 @@ impl TableBuilder {
             packer.write(&mut self.built.packs).await?;
         }
         let id = self.table.stored.id.writer;
-        for (part, bytes) in std::mem::take(&mut self.full_objects) {
-            self.objects.ensure(Object::Table(id, part), id.epoch, bytes.into()).await?;
+        for (object, bytes) in std::mem::take(&mut self.full_objects) {
+            self.objects.ensure(object, id.epoch, bytes.into()).await?;
         }
         Ok(())
     }
@@ -198,7 +203,8 @@ impl TableBuilder {
     /// After a failure, deletes all the tables that it may have written. The store may be full because of it.
     pub async fn discard_unless<T>(&mut self, result: Fallible<T>) -> Fallible<T> {
         let id = self.table.stored.id.writer;
-        self.objects.discard_unless(result, (0..self.part).map(|part| Object::Table(id, part))).await
+        let written = (0..self.part).flat_map(|part| [Object::Table(id, part), Object::Keys(id, part)]);
+        self.objects.discard_unless(result, written).await
     }
 
     pub async fn finish(mut self) -> Fallible<Built> {
@@ -275,8 +281,16 @@ impl TableBuilder {
     }
 
     fn end_object(&mut self) {
-        self.table.stored.bytes += self.object.len() as u64;
-        self.full_objects.push((self.part, std::mem::take(&mut self.object)));
+        let (stored, keys) = (&mut self.table.stored, self.keys.finish());
+        stored.bytes += self.object.len() as u64;
+        self.full_objects
+            .push((Object::Table(stored.id.writer, self.part), std::mem::take(&mut self.object)));
+        let has_every_hole =
+            stored.bytes < self.tuning.object_bytes as u64 && keys.len() <= self.tuning.holes_per_table + 1;
+        if !has_every_hole {
+            let object = Object::Keys(stored.id.writer, self.part);
+            self.full_objects.push((object, Keys::encode(&self.objects, object, &keys)));
+        }
         self.part += 1;
     }
 

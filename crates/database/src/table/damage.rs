@@ -41,6 +41,10 @@ impl Findings {
         }
     }
 
+    pub fn into_reason(self) -> Option<String> {
+        self.reason
+    }
+
     /// Reads and decodes all of a table that counts, past the cache.
     pub async fn of(table: StoredTable, objects: Objects, holder: Epoch) -> Fallible<Findings> {
         let (StoredTable { id, root, first, .. }, mut findings) = (&table, Findings::default());

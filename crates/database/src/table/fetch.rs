@@ -1,13 +1,15 @@
 //! Brings pieces of tables into the cache: those that somebody waits for, and then those that a manifest
 //! calls hot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use futures::future::BoxFuture;
 use rankfs_proto::{Epoch, machine::Job, mark};
 
 use super::{
     cache::Tables,
     damage::{Damage, Findings},
+    keys::Keys,
     stored::{Extent, Index, Mask, TableId, numbers},
     tree::{Partition, Table, Tick},
 };
@@ -24,6 +26,8 @@ const MAX_READS: usize = 64;
 /// Warming up is never urgent, and the store's reads are scarce.
 const MAX_WARMING_READS: usize = 2;
 const HOT_PARTITIONS_CHECKED_AT_ONCE: usize = 128;
+/// Of all damaged tables together. They stay in memory, beside the cache, for as long as their tables are in use.
+const MOST_KEYS: u64 = 1 << 23;
 
 /// A piece of a table that is being fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +41,7 @@ pub enum Piece {
     Root,
     /// A partition's index, and these of its blocks.
     Partition(usize, Mask),
+    Keys,
 }
 
 impl Piece {
@@ -58,6 +63,7 @@ pub struct Fetched {
 
 enum Contents {
     Root(Block),
+    Keys(Option<Keys>),
     Partition(usize, Option<Index>, Vec<(usize, Fallible<Dense>)>),
 }
 
@@ -65,6 +71,8 @@ enum Contents {
 pub struct Fetcher {
     pub waits: Waits<ColdPiece>,
     pub damage: Damage,
+    /// The damaged tables whose keys have been looked for.
+    keyed: BTreeSet<TableId>,
     hot: VecDeque<ColdPiece>,
     running: usize,
 }
@@ -72,7 +80,12 @@ pub struct Fetcher {
 impl Fetcher {
     /// For a read that cannot go on without the piece.
     pub fn want(&mut self, cold: ColdPiece, now: Tick) -> Miss {
-        if self.damage.covers(cold) { Miss::Damaged } else { self.waits.want(cold, now).into() }
+        match self.damage.covers(cold) {
+            false => self.waits.want(cold, now).into(),
+            true if self.keyed.contains(&cold.table) => Miss::Damaged,
+            // They may show that the read does not need the piece after all.
+            true => self.waits.want(ColdPiece { piece: Piece::Keys, ..cold }, now).into(),
+        }
     }
 
     pub fn warm_like(&mut self, manifest: &Manifest, tables: &Tables) {
@@ -97,7 +110,11 @@ impl Fetcher {
         while self.running < MAX_READS {
             let cold = self.waits.next().or_else(|| self.next_hot(tables))?;
             let table = tables.find(cold.table);
-            let Some(read) = table.and_then(|table| read(table, cold.piece, objects.clone())) else {
+            let read = table.and_then(|table| match cold.piece {
+                Piece::Keys => Some(read_keys(table, tables, objects.clone())),
+                piece => read(table, piece, objects.clone()),
+            });
+            let Some(read) = read else {
                 self.waits.end(cold, true);
                 continue;
             };
@@ -132,6 +149,10 @@ impl Fetcher {
                     sound = findings.note::<()>(Some(piece), Err(failure.clone())).map(drop);
                 }
             }
+        }
+        if cold.piece == Piece::Keys && sound.is_ok() {
+            self.keyed.retain(|table| tables.find(*table).is_some());
+            self.keyed.insert(cold.table);
         }
         self.damage.add(cold.table, findings);
         self.waits.end(cold, sound.is_ok());
@@ -168,12 +189,18 @@ fn refresh(table: &Table, piece: Piece, now: Tick) -> bool {
     slots().all(|slot| slot.block.is_some())
 }
 
+fn read_keys(table: &Table, tables: &Tables, objects: Objects) -> BoxFuture<'static, Fallible<Contents>> {
+    let held: u64 =
+        tables.all.iter().filter(|table| table.keys.is_some()).map(|table| table.stored.rows).sum();
+    let stored = (held + table.stored.rows <= MOST_KEYS).then(|| table.stored.clone());
+    Box::pin(async move {
+        let Some(stored) = stored else { return Ok(Contents::Keys(None)) };
+        Keys::read(objects, stored).await.map(Contents::Keys)
+    })
+}
+
 /// Reads what the table lacks of a piece, if it lacks anything.
-fn read(
-    table: &Table,
-    piece: Piece,
-    objects: Objects,
-) -> Option<futures::future::BoxFuture<'static, Fallible<Contents>>> {
+fn read(table: &Table, piece: Piece, objects: Objects) -> Option<BoxFuture<'static, Fallible<Contents>>> {
     let (id, root) = (table.stored.id, table.stored.root);
     let Piece::Partition(number, mask) = piece else {
         let future = async move { id.read_root(&objects, root).await.map(Contents::Root) };
@@ -206,6 +233,7 @@ fn install(table: &mut Table, contents: Contents, now: Tick, findings: &mut Find
             table.root = Some(root);
         }
         Contents::Root(_) => {}
+        Contents::Keys(keys) => table.keys = keys,
         Contents::Partition(number, index, blocks) => {
             let place = &mut table.partitions[number];
             if let (true, Some(index)) = (place.is_none(), index) {

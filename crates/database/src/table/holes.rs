@@ -2,6 +2,7 @@
 //!
 //! A checkpoint of a few changes has rows of every kind, so its table's range spans nearly all keys. A read that cannot
 //! tell whether the table has its key must fail if the table is lost. These spare the reads that lie between its rows.
+//! A table with more rows than holes has [keys](super::keys) too.
 
 use std::collections::BinaryHeap;
 

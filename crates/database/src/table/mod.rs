@@ -10,6 +10,7 @@ pub mod compact;
 mod damage;
 mod fetch;
 mod holes;
+mod keys;
 mod layers;
 mod policy;
 pub mod read;

@@ -7,6 +7,7 @@ use bumpalo::Bump;
 
 use super::{
     fetch::{ColdPiece, Piece},
+    keys::Keys,
     stored::{Index, Mask, StoredTable, numbers},
 };
 use crate::format::{
@@ -32,6 +33,8 @@ pub struct Table {
     /// One for each row of the root.
     pub partitions: Vec<Option<Box<Partition>>>,
     pub cached_bytes: usize,
+    /// Only once it has been found to be damaged.
+    pub keys: Option<Keys>,
     /// When it came into use. Nothing in it counts as used before that.
     pub born: Tick,
 }
@@ -124,7 +127,12 @@ impl<'a> Keyed<'a> for Step<'a> {
 
 impl Table {
     pub fn cold(stored: StoredTable) -> Table {
-        Table { stored, root: None, partitions: Vec::new(), cached_bytes: 0, born: 0 }
+        Table { stored, root: None, partitions: Vec::new(), cached_bytes: 0, keys: None, born: 0 }
+    }
+
+    /// The first key from `key` on that it may have, as far as that is known without any piece of it.
+    pub fn skip<'a>(&'a self, key: &'a [u8]) -> &'a [u8] {
+        self.keys.as_ref().and_then(|keys| keys.next_from(key)).unwrap_or_else(|| self.stored.holes.skip(key))
     }
 
     /// The inner `None` is a tombstone.
@@ -184,7 +192,7 @@ impl<'a> Cursor<'a> {
     /// The error is the gap that stands in the next block's place.
     fn open_next_block(&mut self) -> Result<Option<&'a Dense>, Step<'a>> {
         let (table, from) = (self.table, self.from);
-        let gap = |first: &'a [u8], cold| Step::Gap(table.stored.holes.skip(first.max(from)), cold);
+        let gap = |first: &'a [u8], cold| Step::Gap(table.skip(first.max(from)), cold);
         let root = table.root.as_ref().ok_or(gap(from, table.lacks(Piece::Root)))?;
         let number = self.next_block.map_or_else(|| root.floor(from).unwrap_or(0), |(number, _)| number);
         if number == root.len() {

@@ -157,6 +157,31 @@ fn a_small_table_that_is_lost_takes_no_rows_from_between_its_own() {
 }
 
 #[test]
+fn a_large_table_that_is_lost_takes_only_its_own_rows_and_its_keys_go_with_it() {
+    let mut world = World::new(1, Tuning { tables_per_rank: 1, cache_bytes: 1 << 20, ..Tuning::tiny() });
+    let holder = world.cold_takeover();
+    let key = |row: u16| [&[5][..], &row.to_be_bytes()].concat();
+    load(&mut world, holder, (0..3000).filter(|row| row % 10 != 0).map(key));
+    let lost = Vec::from_iter((0..3000).step_by(10).map(key));
+    let before = world.objects("table");
+    load_and_lose(&mut world, holder, &Vec::from_iter(lost.iter().map(Vec::as_slice)));
+    assert_eq!(world.objects("table"), before);
+    for row in (0..3000).step_by(10) {
+        assert_eq!(world.try_read(holder, |database| database.get(&key(row)).map(drop)), None);
+        assert_eq!(world.try_read(holder, |database| database.scan(&key(row), &[6], |_, _| true)), None);
+        world.check_get(holder, &key(row + 1));
+        world.check_scan(holder, &key(row + 1), &key(row + 10), 7);
+    }
+
+    let mut world = abandoned(1);
+    let holder = world.cold_takeover();
+    world.write(holder, 400);
+    world.run(3000);
+    let (keys, tables) = (world.objects("keys"), world.objects("table"));
+    assert!(!keys.is_empty() && keys.iter().all(|it| tables.contains(&it.replace("keys", "table"))));
+}
+
+#[test]
 fn a_snapshot_can_be_read_again_once_its_tables_have_been_put_back() {
     let mut world = abandoned(1);
     let holder = world.cold_takeover();

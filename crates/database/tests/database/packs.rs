@@ -167,11 +167,15 @@ fn neighbours_are_read_together_in_any_order_and_a_lone_file_by_itself() {
 
 #[test]
 fn a_flood_of_contents_leaves_the_tables_cached_and_stays_within_its_own_cache() {
-    let (mut world, holder) = with_files(1, 1000);
+    let (mut world, _) = with_files(1, 1000);
+    // The scrub reads past the cache, and a scan can set a merge off, so both are got out of the way.
+    world.tuning.scrub_within *= 10_000;
+    let holder = world.cold_takeover();
     world.check_everything(holder);
+    world.run(3000);
     world.log.clear();
     (0..1000).for_each(|number| world.check_get(holder, &file(number)));
-    assert!(!world.log.iter().any(|(_, _, name, _)| name.contains("table")));
+    assert_eq!(world.log.iter().find(|(_, _, name, _)| name.contains("table")), None);
     world.run(300);
     let sizes = world.database(holder).sizes();
     assert!(sizes.cache_bytes < 3 * sizes.table_bytes + 40_000, "{sizes:?}");

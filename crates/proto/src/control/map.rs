@@ -66,6 +66,13 @@ impl RankMap {
         self.ranks.first().map(|slot| Generation::of(slot.epoch))
     }
 
+    /// Versions are given again if the stored map has gone back while every daemon was down. Epochs are not, or not
+    /// for long, since the store refuses a holder whose epoch it has seen.
+    pub fn supersedes(&self, known: &RankMap) -> bool {
+        self.version > known.version
+            || self.ranks.iter().zip(&known.ranks).any(|(new, old)| new.epoch > old.epoch)
+    }
+
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
         let RankMap { version, ref ranks, ref standbys, balancer, revoked: _ } = *self;

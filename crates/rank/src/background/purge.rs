@@ -26,6 +26,8 @@ use crate::{coherence::Unclaimed, context::Context, sessions::Sessions, tasks::W
 /// Between choosing what to purge and the census. No promise rests on it. It lets a client that has just been given
 /// a handle open it, where that would otherwise fail.
 const GRACE: Duration = Duration::from_secs(4);
+/// While the store is full, writers are waiting for these files to go.
+const GRACE_WHEN_FULL: Duration = Duration::from_secs(1);
 const ITEMS_PER_TASK: usize = 128;
 const ITEMS_PER_LOOK: usize = 1024;
 /// The rest of the queue waits for the next round.
@@ -164,7 +166,7 @@ impl Background {
         }) else {
             return;
         };
-        let until = cx.now.instant + GRACE;
+        let until = cx.now.instant + if cx.db.needs_all_room() { GRACE_WHEN_FULL } else { GRACE };
         if queued {
             purger.scan.to = end;
             purger.scan.restart(until);

@@ -1,32 +1,56 @@
-//! `rankfs check`: verifies the namespace and the packs of small files, looks for the blocks of large ones, and prints the damage.
+//! `rankfs check`: verifies the stored metadata, the namespace and the files' contents, and prints the damage.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Verdict, check, check_blocks, check_packs},
+    check::{Look, Verdict, check, check_blocks, check_metadata, check_packs},
     output::say,
 };
 
 use super::{Format, session};
 
-pub async fn run(dir: &Path, Format { json }: Format) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only look whether the blocks of large files are there and long enough, without reading them
+    #[arg(long)]
+    skim: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(dir: &Path, Args { skim, format: Format { json } }: Args) -> Result<()> {
+    let damage = check_metadata(dir).await?;
+    if !damage.is_empty() {
+        report(json, 0, &damage, 0)?;
+    }
+    // The rest could wait for ever for a rank that has stopped.
+    ensure!(damage.is_empty(), "the store is damaged: put that right, and check again");
     session::as_admin(dir, async |paths| {
         let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         damage.extend(check_packs(dir, &paths.client().map()).await?);
-        damage.extend(check_blocks(dir, paths.client()).await?);
-        if json {
-            say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
-        } else {
-            damage.iter().try_for_each(say)?;
-            say(format_args!("{inodes} inodes checked, {} problems found", damage.len()))?;
-        }
-        if unverified > 0 {
-            eprintln!("rankfs: {unverified} inodes kept changing and were not verified: check again when they are quiet");
-        }
+        damage.extend(
+            check_blocks(dir, paths.client(), if skim { Look::AtTheEnd } else { Look::Throughout }).await?,
+        );
+        report(json, inodes, &damage, unverified)?;
         ensure!(damage.is_empty(), "the namespace is damaged");
         Ok(())
     })
     .await
+}
+
+fn report(json: bool, inodes: u64, damage: &[String], unverified: usize) -> Result<()> {
+    if json {
+        say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
+    } else {
+        damage.iter().try_for_each(say)?;
+        say(format_args!("{inodes} inodes checked, {} problems found", damage.len()))?;
+    }
+    if unverified > 0 {
+        eprintln!(
+            "rankfs: {unverified} inodes kept changing and were not verified: check again when they are quiet"
+        );
+    }
+    Ok(())
 }

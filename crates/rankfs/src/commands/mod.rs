@@ -85,8 +85,8 @@ enum Command {
     Restore(restore::Args),
     /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
     Import(import::Args),
-    /// Verify the whole namespace; the exit status is not 0 on any damage
-    Check(Format),
+    /// Verify the stored metadata, the namespace and the contents; the exit status is not 0 on any damage
+    Check(check::Args),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),

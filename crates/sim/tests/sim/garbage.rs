@@ -69,6 +69,17 @@ pub fn make_file(scene: &mut Scene, dir: Handle, name: &str, chunks: u32) -> (Ha
     (file, names)
 }
 
+#[test]
+fn a_full_store_frees_a_removed_file_without_the_usual_waits() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    make_file(&mut scene, dir, "big", 3);
+    scene.data.set_reserve(1 << 40);
+    scene.run_for(seconds(10));
+    scene.by(A).change(unlink(dir, "big"));
+    expect_stored(&mut scene, 0, 3);
+}
+
 fn expect_stored(scene: &mut Scene, blocks: usize, within: u64) {
     scene.run_for(seconds(within));
     promise!(stored(scene) == blocks, "{} blocks are stored, and {blocks} should be", stored(scene));

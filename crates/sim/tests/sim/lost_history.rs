@@ -128,6 +128,8 @@ fn a_holder_that_stops_leaves_word_in_the_manifest() {
 /// Every daemon dies so long after a safe change, and the journal then goes back to before it.
 fn go_back_after_all_have_died(after: Duration) {
     let mut scene = one_segment(1, 0);
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "so that the bookmark has just moved", Kind::File);
     let older = move_on(&mut scene);
     scene.run_for(after);
     let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
@@ -173,9 +175,13 @@ fn a_lost_rank_map_is_not_made_afresh() {
     lose_while_down(&mut scene, MAP_OBJECT);
     scene.run_for(seconds(5));
     assert!(scene.objects(MAP_OBJECT).is_empty());
+    assert!(monitors_trouble(&scene).contains("`rank-map` is missing"));
+}
+
+fn monitors_trouble(scene: &Scene) -> String {
     let node = scene.monitors[0];
     let status = scene.world.machine::<Monitor>(node).unwrap().status(scene.world.clock(node).instant);
-    assert!(status.monitors[0].trouble.as_ref().is_some_and(|it| it.contains("`rank-map` is missing")));
+    status.monitors[0].trouble.clone().unwrap_or_default()
 }
 
 /// Runs `change`, stops every daemon, and puts back the rank map from before.
@@ -212,6 +218,53 @@ fn an_older_rank_map_undoes_no_change_of_ranks_and_no_revocation() {
     assert!(scene.status().ranks[1].service.is_retired());
     let dir = scene.dirs[0];
     scene.by(A).make(dir, "afterwards", Kind::File);
+}
+
+#[test]
+fn clients_follow_a_rank_map_that_has_gone_back_past_takeovers_which_they_saw() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    put_back_an_older_map(&mut scene, |scene| {
+        // Each new standby makes a new version, and no new epoch.
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            scene.add_server();
+            scene.run_for(seconds(1));
+            scene.by(A).make(dir, name, Kind::File);
+        }
+        for name in ["g", "h", "i"] {
+            let (holder, killed) = (scene.server(0), scene.kill(0));
+            scene.await_successor(0, holder);
+            scene.lift(killed);
+            scene.by(A).make(dir, name, Kind::File);
+        }
+    });
+    scene.by(A).make(dir, "afterwards", Kind::File);
+    assert!(scene.exists(B, dir, "i"));
+}
+
+fn put_back_both_maps(action: Action) -> Scene {
+    let mut scene = Scene::new(1, 2);
+    let older = scene.copy_of("map-copy").unwrap();
+    put_back_an_older_map(&mut scene, |scene| {
+        scene.order(action);
+        scene.run_for(seconds(2));
+        scene.metadata.put_back("map-copy", older);
+    });
+    scene
+}
+
+#[test]
+fn two_older_copies_of_the_rank_map_do_not_pass_beside_a_rank_that_they_lack() {
+    let scene = put_back_both_maps(Action::Grow { serving: 2 });
+    assert!(monitors_trouble(&scene).contains("the store has rank.1.manifest"));
+}
+
+/// This is what is left of E19.
+#[test]
+#[should_panic = "a revocation was undone"]
+fn two_older_copies_of_the_rank_map_undo_no_revocation() {
+    let scene = put_back_both_maps(Action::Revoke { credential: "thief".into() });
+    assert!(scene.status().revoked == ["thief"], "a revocation was undone");
 }
 
 #[test]

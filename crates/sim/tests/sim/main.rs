@@ -14,6 +14,7 @@ mod counts;
 mod cross_rank;
 mod damaged_rows;
 mod doors;
+mod every_harm;
 mod exactly_once;
 mod fencing;
 mod file_locks;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, flock};
 
 use super::{
     extent::{Extent, Header},
@@ -191,7 +191,7 @@ impl Folder {
     pub fn delete_up_to(&self, name: &str, epoch: u64) -> Result<(), StoreError> {
         let lock = fs::File::open(&self.root)?;
         // A file system that has no locks must still be able to delete.
-        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock_shared() {
+        if flock(&lock, FlockOperation::NonBlockingLockShared) == Err(rustix::io::Errno::WOULDBLOCK) {
             return Err(StoreError::Unknown("a restore is under way".into()));
         }
         match self.object(name).and_then(|object| object.head()) {

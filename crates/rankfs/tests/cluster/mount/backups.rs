@@ -185,6 +185,48 @@ fn what_a_restore_needs_outlasts_the_deletions_of_earlier_holders_and_not_those_
 }
 
 #[test]
+fn a_backup_whose_block_has_lost_its_last_bytes_is_refused() {
+    let mounts = Mounts::start();
+    mounts.sh("head -c 200000 /dev/urandom > a/large; $RANKFS backup copy");
+    mounts.stop();
+    mounts.sh(&format!("truncate -s -20 {}/data/*/block.*", mounts.store_folder().display()));
+    mounts.refuses_to_restore("copy", "needs block.");
+}
+
+/// The daemons have these in memory, or never read them, so nothing else would notice before they were needed.
+#[test]
+fn check_names_a_flipped_byte_in_what_a_backup_or_a_successor_would_need() {
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        head -c 200000 /dev/urandom > a/large; head -c 5000 /dev/urandom > a/small
+        $RANKFS credential issue stolen --out kit; $RANKFS credential revoke stolen
+        $RANKFS backup copy; $RANKFS check
+    "#);
+    let in_the_backup =
+        |kind: &str| mounts.sh(&format!("cd copy; ls rank.0.{kind}.* | tail -n 1")).trim().to_owned();
+    let (table, ledger) = (in_the_backup("table"), in_the_backup("ledger"));
+    let pools = mounts.cluster.config().unwrap().pools();
+    let (metadata, data) = (pools.open_metadata().unwrap(), pools.open_data().unwrap());
+    let in_the_data_pool = ["block.", "rank.0.pack.", "revoked-credentials"].map(|prefix| (&data, prefix));
+    for (store, prefix) in [(&metadata, &*table), (&metadata, &ledger), (&metadata, "map-copy")]
+        .into_iter()
+        .chain(in_the_data_pool)
+    {
+        let name = mounts.runtime.block_on(store.list(prefix)).unwrap().remove(0);
+        let flip = || {
+            let (bytes, guard) = mounts.runtime.block_on(store.load(&name)).unwrap();
+            let flipped = bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == bytes.len() / 2));
+            mounts.runtime.block_on(store.swap(&name, guard, flipped.collect())).unwrap();
+        };
+        flip();
+        let said = mounts.sh("if $RANKFS check; then exit 1; fi");
+        assert!(said.contains(&name), "{name}: {said}");
+        flip();
+    }
+    mounts.sh("$RANKFS check");
+}
+
+#[test]
 fn a_backup_whose_pack_is_gone_is_refused() {
     let mounts = Mounts::start();
     mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy");
