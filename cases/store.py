@@ -242,6 +242,29 @@ def full_ceph_beside_a_snapshot_is_foretold_and_emptied(cluster, a, b):
     return shrink_ceph(cluster) or fill_and_empty(cluster, a, b, snapshot=True)
 
 
+@case("E23")
+@by_hand
+@on(small_disk("400m"))
+def migration_beside_a_snapshot_uses_the_reserve_up(cluster, a, b):
+    """Tables take over half of the store, and a snapshot keeps them. Their directory is then pinned to another rank. The migration may wait,
+    but files should be readable and `snapshot remove` should work, and then it should end."""
+    for n in range(3800):
+        (a / f"p/{n % 40}").mkdir(parents=True, exist_ok=True), (a / f"p/{n % 40}/{n}").touch()
+        os.setxattr(a / f"p/{n % 40}/{n}", "user.x", os.urandom(60_000))
+    cluster.run("snapshot", "create", "kept").check_returncode(), time.sleep(5)
+    command(cluster, "pin", "/p", 1, timeout=40)
+    free = min(time.sleep(0.2) or shutil.disk_usage(cluster.disk).free >> 20 for _ in range(50))
+    seen = troubles(cluster)
+    reads = took(lambda: [os.getxattr(b / f"p/{n % 40}/{n}", "user.x") for n in range(0, 3800, 7)], 40)
+    removed = command(cluster, "snapshot", "remove", "kept", timeout=30)[0] == 0
+    end = time.monotonic() + 120
+    while not (ended := command(cluster, "pin", "/p", 1, timeout=20)[0] == 0) and time.monotonic() < end:
+        time.sleep(1)
+    return free > 5 and reads[0] and removed and ended, (
+        f"at least {free} MiB of the disk were free; status: {seen}; reading {reads[1]}; `snapshot remove` {'works' if removed else 'hangs'}; the migration {'ends' if ended else 'does not end'}"
+    )
+
+
 @case("E20")
 @by_hand
 @on(own_ceph())

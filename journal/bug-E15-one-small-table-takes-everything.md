@@ -18,4 +18,5 @@ rows in one rank.
 `a_large_table_that_is_lost_takes_only_its_own_rows_and_its_keys_go_with_it` in `crates/database/tests/database/damaged_tables.rs`, and
 the case `larger_table_takes_the_files_between_its_own`, which was expected to fail until the keys came.
 
-**Cost.** Up to 128 keys in the manifest for each small table. Twice as many objects for the others, and SPACE
+**Cost.** Up to 128 keys in the manifest for each small table. Twice as many objects for the others, and more space: 2.7 MB of keys
+beside 15.2 MB of tables, for a generated import of 306,282 inodes. `status` does not count those. The time to write them was not measured.

@@ -28,8 +28,9 @@ of its three ratios, so it had to write gigabytes within its minute.
 **Review.** A takeover beside a backup on a full Ceph worked, and so did `rm -r` after it. By reading, no replay and no
 participant's commit is asked for room. Two faults were found, [E30](bug-E30-full-ceph-beside-a-backup.md) and
 [E31](bug-E31-full-store-refuses-a-hole.md). The corrections of the case are right: its file could never be freed, and with one
-ratio lowered a busy machine had filled 81% of the 90% after 106 s. Migrations are still not held back, the simulator's store has
+ratio lowered a busy machine had filled 81% of the 90% after 106 s. Migrations were not held back, which is [E23](bug-E23-migration-fills-the-reserve.md). The simulator's store has
 no reserve, and nobody tried to drive an OSD to its fail-safe limit. Chaos took a long write that a full store cut short for an
 error with no cause. It now writes the rest, and that must fail. Its job of locks also left a file of the C library open and
 locked when a second open got ENOSPC, so that the other jobs waited for ever. It now closes it. The case of a full Ceph often
-misses its 20 s, which is [E32](bug-E32-room-comes-back-late.md).
+missed its 20 s, which is [E32](bug-E32-room-comes-back-late.md). Four cases named `full_…_is_foretold_and_emptied` fill each store with
+and without a snapshot, and want a warning first, and then a takeover, a hole, `ls`, `rm`, `snapshot remove` and new writes.

@@ -54,7 +54,7 @@ pub fn restore(
     let (folder, pools) = (Arc::new(folder), config.pools().with_reserve());
     let (store, data) = pools.open_to_restore()?;
     ensure_stopped(&config, &store)?;
-    let generation = next_generation(&pools, &data, &index)?;
+    let generation = next_generation(&pools, &store, &data, &index)?;
 
     let objects = index.objects.iter().collect_vec();
     let sizes =
@@ -154,24 +154,35 @@ fn claim_object(generation: u8) -> String {
 
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
 /// contents that the other needs.
-fn next_generation(pools: &Pools, data: &SharedStore, index: &Index) -> Result<Generation> {
-    let mut owner = index.pools.clone();
+fn next_generation(
+    pools: &Pools,
+    store: &SharedStore,
+    data: &SharedStore,
+    index: &Index,
+) -> Result<Generation> {
+    let (mut owner, mut claimed) = (index.pools.clone(), Generation(0));
     for number in 1..=Generation::LAST.0 {
         match block_on(data.read(&claim_object(number), 0, usize::MAX)) {
-            Ok(claim) => owner = postcard::from_bytes::<(Places, u64)>(&claim).map_or(owner, |(it, _)| it),
-            Err(StoreError::Missing) => {
-                ensure!(
-                    !pools.shares_data_with(&owner),
-                    "the data pool belongs to the file system in {}, and two would delete each other's contents. \
-                     Restore into that, or delete it first. To try a backup out, copy the data pool too",
-                    owner.metadata
-                );
-                return Ok(Generation(number));
+            Ok(claim) => {
+                owner = postcard::from_bytes::<(Places, u64)>(&claim).map_or(owner, |(it, _)| it);
+                claimed = Generation(number);
             }
+            Err(StoreError::Damaged(_)) => claimed = Generation(number),
+            Err(StoreError::Missing) => {}
             Err(error) => return Err(error).context("cannot read the data pool"),
         }
     }
-    bail!("the cluster has been restored {} times, and cannot be again", Generation::LAST.0)
+    ensure!(
+        !pools.shares_data_with(&owner),
+        "the data pool belongs to the file system in {}, and two would delete each other's contents. \
+         Restore into that, or delete it first. To try a backup out, copy the data pool too",
+        owner.metadata
+    );
+    // A claim may have been lost, and a generation that came twice would give its block ids twice.
+    let present = block_on(stored_map(store)).ok().and_then(|map| map.generation());
+    let last = [present, index.map.generation()].into_iter().flatten().fold(claimed, Generation::max);
+    ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);
+    Ok(Generation(last.0 + 1))
 }
 
 async fn claim(generation: Generation, pools: &Pools, data: &SharedStore) -> Result<()> {

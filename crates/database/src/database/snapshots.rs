@@ -205,7 +205,7 @@ impl<L: Ledger> Database<L> {
         Some(SnapshotReader { rows, pages: &mut self.packs.cache, scan_rows: self.tuning.scan_rows })
     }
 
-    pub(super) fn has_snapshots(&self) -> bool {
+    pub fn has_snapshots(&self) -> bool {
         !self.snapshots.stored.all.is_empty()
     }
 

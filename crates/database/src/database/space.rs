@@ -109,6 +109,13 @@ impl<L: Ledger> Database<L> {
         }
     }
 
+    /// What moves to another rank is stored twice until this one has merged its tables, or for as long as a snapshot has
+    /// it. It moves faster than the store tells its room, so beside a snapshot that must not even be near its end.
+    pub fn has_room_to_migrate(&self) -> bool {
+        let is_at_stake = self.has_snapshots() && self.space.is_critical();
+        !self.space.metadata.has_at_most(if is_at_stake { u64::MAX } else { 0 })
+    }
+
     /// In words, if a pool is full or nearly so.
     pub fn lack_of_room(&self) -> Option<String> {
         let lows = [("metadata", self.space.metadata.low()), ("data", self.space.data.low())];

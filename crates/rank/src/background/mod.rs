@@ -49,6 +49,7 @@ const ROWS_PER_LOOK: usize = 64;
 /// Most of them are waiting, for clients to empty their caches or for a vote.
 const EXPORTS_AT_ONCE: usize = 1024;
 const EXPORT_REST: Duration = Duration::from_millis(100);
+const WITHOUT_ROOM_REST: Duration = Duration::from_secs(1);
 const SHADOW_REST: Duration = Duration::from_secs(20);
 /// Longer than a dead client's cache lease, which a step may have to wait out.
 pub const STUCK_AFTER: Duration = Duration::from_secs(20);
@@ -126,6 +127,14 @@ impl Background {
             // The rest say so by dropping their batch.
             _ => {}
         }
+    }
+
+    pub fn migration_waits_for(&self, cx: &Context) -> Option<String> {
+        let waits =
+            !cx.db.has_room_to_migrate() && self.exporting.iter().any(|key| matches!(key, Key::Export(_)));
+        waits.then(|| {
+            "more room in the metadata pool, or fewer snapshots, before a migration can go on".into()
+        })
     }
 
     /// A request was made in this directory.
@@ -327,6 +336,9 @@ impl Background {
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
         cx.admit_change()?;
+        if matches!(work, Work::Export(_)) && !cx.db.has_room_to_migrate() {
+            return Err(Wait::Until(cx.now.instant + WITHOUT_ROOM_REST).into());
+        }
         let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());
         let tombstones = match work {
             Work::Bequeath(sessions) if heir.is_some() => drain::tombstones_of(cx.db.ledger(), sessions),

@@ -75,7 +75,10 @@ impl Rank {
             self.overtaken.give_way(&mut self.cx, (no, &request.change), began)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
-            room = require(fits(&request.change, self.cx.db.room_for_changes()), Errno::NoSpace).and(room);
+            let space = self.cx.db.room_for_changes();
+            let is_copy =
+                space != ChangesRoom::Any && self.cx.db.has_snapshots() && may_move_a_file(&request.change);
+            room = require(fits(&request.change, space) && !is_copy, Errno::NoSpace).and(room);
         }
 
         let mut edits = Edits::new();
@@ -158,6 +161,11 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
         ContentsRoom::None => Ok(require(!write.is_bulky, Errno::Bulky)),
         ContentsRoom::Now | ContentsRoom::Soon => Ok(Ok(())),
     }
+}
+
+/// A snapshot would keep the old rows, and the new ones would be another rank's, which is not asked for room.
+fn may_move_a_file(change: &Change) -> bool {
+    matches!(change, Change::Rename { from_dir, to_dir, .. } if from_dir.rank != to_dir.rank)
 }
 
 /// A full store has room only for what deletes, replaces, ends with its session or is stored already.

@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 pub struct Args {
     /// A folder that `rankfs backup` has filled
     folder: PathBuf,
-    /// Do not look for the files' contents in the data pool. Files whose contents are gone will give EIO
+    /// Go on though the data pool has lost some of the files' contents. Those files will give EIO
     #[arg(long)]
     accept_lost_contents: bool,
 }

@@ -5,12 +5,12 @@ use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
     Errno, Handle, Identity, Kind, Name, Role,
     control::{Action, Phase},
-    ops::{Change, Query},
+    ops::{Change, Outcome, Query},
     snapshot::{Schedule, SnapshotRequest},
 };
 use rankfs_sim::{
     check::wire::{Cue, CueKind},
-    cluster::{Cluster, Fault, Ways},
+    cluster::{Cluster, Fault, Shape, Ways},
     dice::{Dice, millis, seconds},
     promise,
     random::Snapshotter,
@@ -100,6 +100,38 @@ pub fn it_waits_for_an_early_reply_that_only_an_absent_client_knows_of() {
     scene.lift(away);
     snapshotter.take_one(&mut scene);
     end(scene, snapshotter);
+}
+
+#[test]
+fn a_migration_waits_while_a_snapshot_would_have_it_fill_the_store() {
+    let mut scene = Scene::with(Shape { tuning: rankfs_database::Tuning::default(), ..Shape::new(2, 0) }, 0);
+    let mut snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+    let dir = scene.own_dir(A, 0);
+    let snapshot = snapshotter.take_one(&mut scene);
+    scene.metadata.set_reserve((1 << 40) - (100 << 20));
+    scene.run_for(seconds(5));
+    scene.by(A).change(Change::Move { dir, to: 1, pinned: true });
+    scene.run_for(seconds(10));
+    assert_eq!(scene.by(B).make(dir, "meanwhile", Kind::File).rank, 0);
+    assert!(format!("{:?}", scene.status()).contains("before a migration can go on"));
+    snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshot));
+    scene.by(A).await_move(dir, 1);
+}
+
+#[test]
+fn a_full_store_moves_no_file_to_another_rank_while_a_snapshot_would_keep_its_old_rows() {
+    let mut scene = Scene::with(Shape { tuning: rankfs_database::Tuning::default(), ..Shape::new(2, 0) }, 0);
+    let mut snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+    let (here, there) = (scene.dirs[0], scene.dirs[1]);
+    scene.by(A).make(here, "f", Kind::File);
+    let snapshot = snapshotter.take_one(&mut scene);
+    scene.metadata.set_reserve(1 << 40);
+    scene.run_for(seconds(5));
+    assert_eq!(scene.by(A).change(rename((here, "f"), (there, "f"))), Outcome::Error(Errno::NoSpace));
+    scene.promptly(A, rename((here, "f"), (here, "g")), seconds(1));
+    snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshot));
+    scene.run_for(seconds(1));
+    scene.promptly(A, rename((here, "g"), (there, "g")), seconds(1));
 }
 
 #[test]
