@@ -2,7 +2,7 @@
 
 use super::{
     holes::HoleFinder,
-    keys::Keys,
+    keys::KeysBuilder,
     policy::table_bytes,
     sample::Sample,
     stored::{Extent, Index, MAX_PARTITION_BLOCKS, StoredTable, TableId},
@@ -92,7 +92,7 @@ pub struct TableBuilder {
     part: u32,
     object: Vec<u8>,
     /// Of the rows in `object`.
-    keys: BlockBuilder,
+    keys: KeysBuilder,
     full_objects: Vec<(Object, Vec<u8>)>,
 }
 
@@ -119,7 +119,7 @@ impl TableBuilder {
             holes: HoleFinder::default(),
             part: 0,
             object: Vec::new(),
-            keys: BlockBuilder::default(),
+            keys: KeysBuilder::default(),
             full_objects: Vec::new(),
         }
     }
@@ -161,7 +161,7 @@ impl TableBuilder {
         }
         let hash = Hashed::new(row.key).hash;
         self.block.push(row);
-        self.keys.push(Row::new(row.key, None));
+        self.keys.push(row.key);
         self.hashes.push(hash);
         if self.table.stored.bytes == 0 {
             self.holes.add(row.key, &self.tuning);
@@ -281,15 +281,15 @@ impl TableBuilder {
     }
 
     fn end_object(&mut self) {
-        let (stored, keys) = (&mut self.table.stored, self.keys.finish());
+        let (stored, keys) = (&mut self.table.stored, std::mem::take(&mut self.keys));
         stored.bytes += self.object.len() as u64;
         self.full_objects
             .push((Object::Table(stored.id.writer, self.part), std::mem::take(&mut self.object)));
-        let has_every_hole =
-            stored.bytes < self.tuning.object_bytes as u64 && keys.len() <= self.tuning.holes_per_table + 1;
+        let has_every_hole = stored.bytes < self.tuning.object_bytes as u64
+            && stored.rows <= self.tuning.holes_per_table as u64 + 1;
         if !has_every_hole {
             let object = Object::Keys(stored.id.writer, self.part);
-            self.full_objects.push((object, Keys::encode(&self.objects, object, &keys)));
+            self.full_objects.push((object, keys.finish(&self.objects, object)));
         }
         self.part += 1;
     }
