@@ -198,13 +198,37 @@ def a_directory_that_is_opened_during_its_rename_has_gone(cluster, a, b):
     return not errors, f"{len(errors)} of {opened} descriptors failed, with {set(errors) or 'nothing'}"
 
 
+def watch_for_deletion(path):
+    watcher = libc.inotify_init1(os.O_NONBLOCK)
+    assert libc.inotify_add_watch(watcher, bytes(path), 0x400) > 0
+    return watcher
+
+
 @case("C62")
 @expected_to_fail
-def a_watcher_is_not_told_that_its_file_is_deleted(cluster, a, b):
+def a_watcher_is_not_told_at_once_that_its_file_is_deleted(cluster, a, b):
     """inotify must give IN_DELETE_SELF for a file that this very mount removes."""
     (a / "f").touch()
-    watcher = libc.inotify_init1(os.O_NONBLOCK)
-    libc.inotify_add_watch(watcher, bytes(a / "f"), 0x400)
+    watcher = watch_for_deletion(a / "f")
     (a / "f").unlink(), time.sleep(1)
     is_told = not fails(os.read, watcher, 4096)
-    return is_told, f"the watcher was {'told' if is_told else 'not told'}"
+    return is_told, f"the watcher was {'told' if is_told else 'not told'} within a second"
+
+
+@case("C62")
+def a_watched_file_is_never_freed(cluster, a, b):
+    """Two files are watched, and one is removed by each node. Their room must come back, and their watchers must be told."""
+    def stored():
+        return int(subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0])
+
+    watchers = []
+    for name in ("here", "there"):
+        (a / name).write_bytes(os.urandom(16 * MIB)), sync(a / name)
+        watchers.append(watch_for_deletion(a / name))
+    assert stored() >= 32
+    (a / "here").unlink(), (b / "there").unlink()
+    until = time.monotonic() + 120
+    while (left := stored()) >= 16 and time.monotonic() < until:
+        time.sleep(0.5)
+    told = sum(not fails(os.read, watcher, 4096) for watcher in watchers)
+    return left < 16 and told == 2, f"{left} MiB were left, and {told} of 2 watchers were told"

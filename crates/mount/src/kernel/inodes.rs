@@ -130,7 +130,7 @@ impl Kernel {
         };
         drop(directories);
         self.prune(id);
-        (id, with_spare_link(counts))
+        (id, self.counts_to_keep(dir, id, counts))
     }
 
     /// Has the kernel forget the inodes that it found longest ago, if this one's shard has too many. It keeps any

@@ -114,6 +114,8 @@ impl Removal<'_> {
 /// What is known of the link count that the kernel has for one file.
 #[derive(Default)]
 pub(super) struct Links {
+    /// A census has named it, so it has [no name left](super::unlinked).
+    pub is_unlinked: bool,
     /// The kernel holds the file's lock until it has counted an unlink, so only the latest can matter.
     uncounted: Option<Uncounted>,
     /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.

@@ -3,15 +3,26 @@
 //! It may be using one that it has not opened here: as the source of a bind mount, or through an `O_PATH` descriptor.
 //! It does not say which, but it can be asked to forget those that it is not using. So an inode is kept from being
 //! purged for as long as the kernel has it, and at each census the kernel is asked to forget it.
+//!
+//! It also keeps an inode that inotify watches, until it drops a name of it and finds no links. It has been given a
+//! [spare one](super::links), so the [helper](super::helper) looks up those that stay, and is told that they have none.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use rankfs_proto::{Ino, Kind};
+use fuser::INodeNo;
+use rand::seq::IndexedRandom;
+use rankfs_proto::{Counts, Ino, Kind};
 
-use super::Kernel;
+use super::{Kernel, helper, links::with_spare_link};
+
+/// Each takes a thread of the helper's.
+const LOOK_UPS_FOR_A_CENSUS: usize = 256;
 
 /// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
 #[derive(Default)]
@@ -30,6 +41,15 @@ impl Kernel {
         };
         let known: Vec<_> = unlinked.filter(is_known).collect();
         let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
+        let has_stayed = |&&id: &&INodeNo| {
+            self.inodes.with(id, |known| {
+                mem::replace(&mut known.links.is_unlinked, true) && known.pages.openings == 0
+            })
+        };
+        let stayed: Vec<_> = ids.iter().filter(has_stayed).collect();
+        stayed
+            .choose_multiple(&mut rand::rng(), LOOK_UPS_FOR_A_CENSUS)
+            .for_each(|&&id| drop(self.helper.look_up(id, 0)));
         if !ids.is_empty() {
             crate::readers::spawn_blocking(move || {
                 let is_refused =
@@ -38,5 +58,15 @@ impl Kernel {
             });
         }
         known
+    }
+
+    /// The counts with which to answer a look-up in `dir`.
+    pub(super) fn counts_to_keep(&self, dir: INodeNo, id: INodeNo, counts: Counts) -> Counts {
+        let is_unlinked = self.inodes.with(id, |known| {
+            // A removal that was lost gives the name back.
+            known.links.is_unlinked &= dir == helper::DIRECTORY;
+            known.links.is_unlinked
+        });
+        if is_unlinked { Counts { links: 0, ..counts } } else { with_spare_link(counts) }
     }
 }
