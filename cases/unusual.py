@@ -1,8 +1,8 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
-import ctypes, errno, mmap, resource, signal, socket, struct, tempfile
+import collections, ctypes, errno, mmap, random, resource, signal, socket, struct, tempfile
 
 from access import mount_with
-from names import end, error_of, libc, start
+from names import EXCHANGE, end, error_of, libc, rename_with, start
 from rig import *
 
 CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
@@ -140,6 +140,21 @@ def synced_appends_by_io_uring_are_not_in_their_files(cluster, a, b):
     return not missing, f"another node missed {missing} of {submitted} synced appends"
 
 
+@case("B47")
+def zeros_that_are_stored_beyond_an_earlier_end_are_lost(cluster, a, b):
+    """A program with a ring, whose writes go through the cache, syncs a mapped file, writes beyond its end, and clears some of that in its mapping."""
+    assert libc.syscall(206, ctypes.c_long(1), ctypes.byref(ctypes.c_ulong())) == 0
+    (a / "f").write_bytes(bytes(mmap.PAGESIZE))
+    mapping = mmap.mmap(file := create(a / "f"), 0)
+    os.ftruncate(file, 2)
+    mapping[0:2] = b"ab"
+    os.fsync(file), os.pwrite(file, b"wxyz", 4)
+    mapping[5:7] = bytes(2)
+    os.fsync(file)
+    seen = (b / "f").read_bytes()
+    return seen == b"ab\0\0w\0\0z", f"the file has {seen}"
+
+
 def after_anothers_rename(old, new, last_call):
     last_call(old)
     start(os.rename, old, new).join()
@@ -232,3 +247,45 @@ def a_watched_file_is_never_freed(cluster, a, b):
         time.sleep(0.5)
     told = sum(not fails(os.read, watcher, 4096) for watcher in watchers)
     return left < 16 and told == 2, f"{left} MiB were left, and {told} of 2 watchers were told"
+
+
+@case("C63")
+@expected_to_fail
+def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
+    """One process renames a file to and fro, and another looks for its old name. `/proc` must go on showing a name that it has."""
+    def look():
+        while True:
+            os.path.exists(a / "one")
+
+    file, looker, wrong = create(a / "one"), start(look), 0
+    for _ in range(200):
+        for old, new in (("one", "two"), ("two", "one")):
+            os.rename(a / old, a / new), time.sleep(0.002)
+            if os.readlink(f"/proc/self/fd/{file}") != str(a / new):
+                wrong += 1
+                os.close(file)
+                file = create(a / new)
+    end(looker)
+    return not wrong, f"after {wrong} of 400 renames the descriptor showed a deleted file"
+
+
+@case("C64")
+@expected_to_fail
+def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
+    """Two nodes exchange directories within and across parents, while one of them uses the files inside."""
+    def exchange(mount):
+        return error_of(rename_with, EXCHANGE, mount / "one", mount / random.choice(["two", "below/three"]))
+
+    def repeat(work):
+        random.seed()
+        while True:
+            work()
+
+    for name in ("one", "two", "below/three"):
+        (a / name).mkdir(parents=True), (a / name / "f").touch()
+    others = [start(repeat, work) for work in (lambda: exchange(b), lambda: os.path.exists(a / "one/f"), lambda: fails(os.listdir, a / "one"))]
+    errors, until = collections.Counter(), time.monotonic() + 20
+    while time.monotonic() < until and "ESTALE" not in errors:
+        errors[exchange(a)] += 1
+    end(*others)
+    return set(errors) == {None}, f"the exchanges gave {dict(errors)}"

@@ -41,8 +41,8 @@ struct Original {
     serial: u64,
     /// Without the zeros at its end.
     bytes: Box<[u8]>,
-    /// The kernel has written the page back only this far, and may then have put zeros over the rest.
-    cut_at: usize,
+    /// The bytes that lay beyond the end of a write-back, and that the kernel may then have put zeros over. Mostly empty.
+    may_be_zeroed: Vec<bool>,
 }
 
 impl Kernel {
@@ -73,7 +73,7 @@ impl Kernel {
         let cut_at = end % originals.page_bytes;
         if cut_at > 0 {
             let original = originals.files.get_mut(&id).and_then(|file| file.pages.get_mut(&(end - cut_at)));
-            original.into_iter().for_each(|original| original.cut_at = original.cut_at.min(cut_at as usize));
+            original.into_iter().for_each(|original| original.note_cut(cut_at as usize));
             drop(originals);
             self.inodes.with(id, |known| known.pages.note_padding(end));
         }
@@ -158,7 +158,7 @@ impl Originals {
         let Some(file) = self.files.get_mut(&id) else { return };
         self.last_serial += 1;
         let original =
-            Original { serial: self.last_serial, bytes: without_last_zeros(page), cut_at: usize::MAX };
+            Original { serial: self.last_serial, bytes: without_last_zeros(page), may_be_zeroed: Vec::new() };
         self.by_age.insert(original.serial, (id, offset));
         self.bytes += original.cost();
         file.pages.insert(offset, original).inspect(|older| self.stop_counting(older));
@@ -178,9 +178,7 @@ impl Originals {
             page.resize(self.page_bytes as usize, 0);
             page[skip..skip + part.len()].copy_from_slice(part);
             original.bytes = without_last_zeros(&page);
-            if (skip..skip + part.len()).contains(&original.cut_at) {
-                original.cut_at = skip + part.len();
-            }
+            original.may_be_zeroed.iter_mut().skip(skip).take(part.len()).for_each(|doubt| *doubt = false);
             if self.by_age.contains_key(&original.serial) {
                 self.bytes = self.bytes - cost + original.cost();
             }
@@ -238,7 +236,15 @@ impl Originals {
 
 impl Original {
     fn differs(&self, index: usize, byte: u8) -> bool {
-        byte != self.bytes.get(index).copied().unwrap_or(0) && (byte != 0 || index < self.cut_at)
+        byte != self.bytes.get(index).copied().unwrap_or(0)
+            && (byte != 0 || self.may_be_zeroed.get(index) != Some(&true))
+    }
+
+    fn note_cut(&mut self, at: usize) {
+        if at < self.bytes.len() {
+            self.may_be_zeroed.resize(at, false);
+            self.may_be_zeroed.resize(self.bytes.len(), true);
+        }
     }
 
     fn cost(&self) -> usize {
