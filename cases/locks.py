@@ -377,7 +377,7 @@ def waiter_starves_behind_a_busy_worker(cluster, a, b):
 @by_hand
 @on(own_network)
 def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
-    """A job locks a file on rank 1, to guard one on rank 0. Its node loses its path to rank 1 alone, which evicts it after 45 s. Another node gets the lock,
+    """A job locks a file on rank 1, to guard one on rank 0. Its node keeps a path only to rank 0, so that rank 1 evicts it after 45 s. Another node gets the lock,
     and writes and syncs. The first job's write must now wait or fail."""
     node = mount_in_group(cluster, "node", 7000)
     (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
@@ -392,7 +392,9 @@ def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
         there.send(None), there.recv(), there.send(outcome(store, node, b"late"))
 
     first = start(job)
-    here.recv(), firewall(f"meta skgid 7000 tcp dport {cluster.status()['ranks'][1]['address'].split(':')[1]} drop")
+    status = cluster.status()
+    ports = ", ".join(it["address"].split(":")[1] for it in (status["ranks"][1], *status["monitors"], *status["standbys"]))
+    here.recv(), firewall(f"meta skgid 7000 tcp dport {{ {ports} }} drop")
     fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
     here.send(None), time.sleep(5), firewall()
     said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
