@@ -419,7 +419,7 @@ def removed_tree_goes_from_under_a_job(cluster, a, b):
 
 
 @case("C13")
-@expected_to_fail
+@by_hand
 def closed_files_flock_is_still_held(cluster, a, b):
     """One program takes an flock without waiting, and closes the file, on two nodes in turn. Nobody else uses the file, so it should never be refused. (compatibility.md)"""
     (a / "lock").touch()
@@ -493,7 +493,7 @@ def chaos_finds_bystanders_waiting(cluster, a, b):
 
 
 @case("C17")
-@expected_to_fail
+@by_hand
 def record_locks_crossed_between_mounts_wait_for_ever(cluster, a, b):
     """Two processes on different nodes each lock a byte, and then wait for the other's."""
     both = multiprocessing.Barrier(2)

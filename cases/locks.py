@@ -1,5 +1,5 @@
 """File locks, and what their next holders see. One needs a network namespace of its own and `nft`."""
-import ctypes, fcntl, signal, sqlite3, struct, threading
+import ctypes, fcntl, mmap, signal, sqlite3, struct, threading
 
 from rig import *
 
@@ -416,3 +416,60 @@ def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
     go.touch()
     status = worker.stdout.read().strip()
     return status != "0", f"the job's own mkdir: {own}; its worker's exited with {status}"
+
+
+@case("C13")
+@by_hand
+def flock_is_refused_while_its_closers_mount_is_slow(cluster, a, b):
+    """A job's mapping is all that is left of its locked opening. It unmaps that while its mount has no processor for half a second. Another node must then get
+    the lock without waiting."""
+    (a / "lock").write_text("x")
+    file, libc = os.open(a / "lock", os.O_RDONLY), ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    fcntl.flock(file, fcntl.LOCK_EX)
+    page = libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    os.close(file)
+    was_held, mount = not is_free(b / "lock"), cluster.mounts[a]
+    mount.send_signal(signal.SIGSTOP), time.sleep(0.1), libc.munmap(ctypes.c_void_p(page), ctypes.c_size_t(1))
+    threading.Timer(0.5, mount.send_signal, [signal.SIGCONT]).start()
+    free = is_free(b / "lock")
+    return was_held and free, f"it was held while the file was mapped: {was_held}; it was free afterwards: {free}"
+
+
+@case("A44")
+def job_reads_its_mapping_after_a_forced_unmount(cluster, a, b):
+    """A job has a file locked and mapped when its mount is aborted. While it can still read that, nobody else may get the lock. Afterwards they must."""
+    (a / "table").write_text("old")
+    mapped = multiprocessing.Event()
+
+    def job():
+        file = create(a / "table")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        page = mmap.mmap(file, 3)
+        assert page[:] == b"old"
+        mapped.set(), time.sleep(600)
+
+    holder = start(job)
+    assert mapped.wait(120)
+    subprocess.run(["umount", "-f", a], stderr=subprocess.DEVNULL), time.sleep(3)
+    early = is_free(b / "table")
+    end(holder)
+    later = within(120, lambda: outcome(fcntl.flock, create(b / "table"), fcntl.LOCK_EX))
+    return not early and later == "ok", f"another node got the lock beside the mapping: {early}; after the job had gone: {later}"
+
+
+@case("A45")
+@expected_to_fail
+@on(own_network)
+def killed_jobs_appends_land_after_its_reruns(cluster, a, b):
+    """A job appends to its log, and is killed while its node is cut off. Its rerun appends and syncs, and then the first node comes back."""
+    node, appended = mount_in_group(cluster, "node", 7000), multiprocessing.Event()
+    (b / "log").touch()
+    job = start(lambda: (os.write(os.open(node / "log", os.O_WRONLY | os.O_APPEND), b"first "), appended.set(), time.sleep(60)))
+    assert appended.wait(60)
+    firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset"), end(job)
+    with open(b / "log", "a") as log:
+        log.write("rerun "), log.flush(), os.fsync(log.fileno())
+    firewall(), time.sleep(10)
+    left = (b / "log").read_text().split()
+    return left == ["first", "rerun"], f"the log has {left}"

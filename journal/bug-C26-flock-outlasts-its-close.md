@@ -7,8 +7,8 @@ locked file, as HDF5 does. On one mount its own next lock was refused 95 times i
 
 **Cause.** The job's other files were committed only once the kernel had told of the opening's end, which is after `close` has returned.
 
-**Mend.** A holder's `close` passes on its job's files before it returns. And a request waits, for a second at most, for an opening on its own mount that has ended and is giving up a lock in its way.
+**Mend.** A holder's `close` passes on its job's files before it returns. And a request waits for an opening that has ended and is giving up a lock in its way: see [C13](bug-C13-closed-files-flock-is-still-held.md).
 
-**Test.** `a_holders_close_passes_on_its_other_files_before_it_returns`. The wait has no test of its own.
+**Test.** `a_holders_close_passes_on_its_other_files_before_it_returns`.
 
 **Cost.** A holder's `close` of any copy of the descriptor waits for its job's outputs, as an unlock does.

@@ -50,6 +50,7 @@ impl Judge {
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::Extents { file: ino, .. }
+            | Query::AwaitLock { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
             Query::Layouts { .. } | Query::Usage | Query::Snapshots(SnapshotRequest::List) => false,

@@ -110,11 +110,21 @@ pub struct Tenure {
     departed: Vec<Process>,
     /// When the owner last went from having no lock to asking for one.
     pub since: Instant,
+    /// When a descriptor of the opening was last closed, if that may have been its last.
+    pub closed_at: Option<Instant>,
 }
 
 impl Tenure {
     pub fn new(opening: FileHandle, lock: FileLock, takers: Vec<Process>) -> Tenure {
-        Tenure { opening, lock, holders: takers.clone(), takers, departed: Vec::new(), since: Instant::now() }
+        Tenure {
+            opening,
+            lock,
+            holders: takers.clone(),
+            takers,
+            departed: Vec::new(),
+            since: Instant::now(),
+            closed_at: None,
+        }
     }
 
     /// For a process that is making a call.
@@ -229,6 +239,7 @@ impl Jobs {
     /// For a `close` that these tenures outlast. Its caller may exit, and leave its children to a stranger. It may take long.
     pub fn note_close(&self, file: Ino, outlasts: impl Fn(&Tenure) -> bool, closer: Closer) {
         let Closer { thread, process: closer, opener } = closer;
+        self.change_tenures(file, &outlasts, |tenure| tenure.closed_at = Some(Instant::now()));
         let Some(id) = closer.id() else { return };
         let children: Vec<_> =
             process::children(id).into_iter().map(|it| self.process(it, closer.uid)).collect();
@@ -251,6 +262,19 @@ impl Jobs {
             tenure.departed.extend(gone);
             tenure.departed.drain(..tenure.departed.len().saturating_sub(MAX_DEPARTED));
         }
+    }
+
+    pub fn change_tenures(
+        &self,
+        file: Ino,
+        is_meant: impl Fn(&Tenure) -> bool,
+        change: impl Fn(&mut Tenure),
+    ) {
+        self.tenures.lock().get_mut(&file).into_iter().flatten().filter(|it| is_meant(it)).for_each(change);
+    }
+
+    pub fn all_tenures(&self) -> Vec<Tenure> {
+        self.tenures.lock().values().flatten().cloned().collect()
     }
 
     pub fn tenures(&self, file: Ino, is_wanted: impl Fn(&Tenure) -> bool) -> Vec<Tenure> {

@@ -91,6 +91,7 @@ impl Mount {
             shared.client.make_synchronous();
         }
         tokio::spawn(Shared::forget_ended_jobs(Arc::downgrade(&shared)));
+        tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         tokio::spawn(Shared::follow_sizes(Arc::downgrade(&shared)));
         if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {
             tracing::warn!(
@@ -146,6 +147,7 @@ impl Mount {
         };
         let closing = async {
             let kernel_waits = unmounting.await;
+            shared.outwait_mappers().await;
             let letting_go = async {
                 kills::until_unmounters_are_dying().await;
                 tracing::warn!("the unmount was killed: this process goes on until all changes are safe");

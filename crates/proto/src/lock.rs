@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Timestamp;
+
 /// The most of its owner's locks that one request may replace. Beyond that it fails with `NoLocks`, so a
 /// client gives up a longer list in several requests.
 pub const MAX_LOCKS_REPLACED: usize = 256;
@@ -15,6 +17,9 @@ pub const MAX_LOCKS_NAMED: usize = 32;
 pub const POLLED_WITHIN: Duration = Duration::from_millis(150);
 /// Once it has waited this long, others leave the lock free until it does.
 pub const STARVED_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a refusal waits for the lock's holder to say that it still has it.
+pub const HOLDERS_TIME: Duration = Duration::from_secs(3);
 
 /// As on Linux, the two families ignore each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,4 +65,12 @@ impl FileLock {
         };
         parts.into_iter().flatten()
     }
+}
+
+/// Stands for one wait for a record lock. It is passed from each waiter to the owner in its way, and if it comes back
+/// they wait in a circle. Nobody passes on the mark of an earlier wait than its own, so only the last to come is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaitMark {
+    pub began: Timestamp,
+    pub secret: u64,
 }

@@ -9,7 +9,7 @@ use crate::{
     Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
     block::Place,
     content::{Extent, Room},
-    lock::FileLock,
+    lock::{FileLock, WaitMark},
     manage::{Manage, Report},
     seal::{SealId, SealStep, SealedPage, Span, WriterSearch, Writers},
     snapshot::{SnapshotList, SnapshotRequest},
@@ -112,6 +112,13 @@ pub enum Query {
     /// removed sealed tree, that is the top.
     Outermost {
         dir: Ino,
+    },
+    /// A `TestLock`, which also sends the client in the way a [`LockAwaited`](crate::session::ToClient::LockAwaited).
+    AwaitLock {
+        file: Ino,
+        lock: FileLock,
+        mark: WaitMark,
+        hops: u8,
     },
 }
 

@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Caller, Epoch, Ino, Instant, RankId, Resource,
-    lock::FileLock,
+    lock::{FileLock, WaitMark},
     ops::{Answer, Change, Outcome, Query},
     snapshot::SnapshotId,
     token::{OpenToken, Receipt},
@@ -207,6 +207,11 @@ pub enum ToRank {
     /// The tokens of the files that the client holds, and whether it is writing each. It is sent even if there are none,
     /// in parts of [`MAX_CANDIDATES`], and a renewal follows the last.
     Unasked(Vec<(OpenToken, bool)>),
+    /// Answers the `LockWanted` with this number.
+    LocksKept {
+        file: Ino,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -272,6 +277,19 @@ pub enum ToClient {
     },
     /// For the `Census` that follows.
     Candidates(Candidates),
+    /// Another client is about to be refused a lock on this file. Give up those whose openings have been closed, and
+    /// answer with `LocksKept`.
+    LockWanted {
+        file: Ino,
+        number: u64,
+    },
+    /// Somebody waits for this lock. The mark has been passed on `hops` times.
+    LockAwaited {
+        file: Ino,
+        held: FileLock,
+        mark: WaitMark,
+        hops: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

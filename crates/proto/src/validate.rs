@@ -64,7 +64,11 @@ impl ToRank {
             ToRank::Unasked(held) => at_most(held, MAX_CANDIDATES, Errno::TooBig),
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
-            ToRank::Ready | ToRank::Revoked { .. } | ToRank::Goodbye | ToRank::Flush => Ok(0),
+            ToRank::Ready
+            | ToRank::Revoked { .. }
+            | ToRank::LocksKept { .. }
+            | ToRank::Goodbye
+            | ToRank::Flush => Ok(0),
         }
     }
 }
@@ -118,6 +122,7 @@ impl Query {
             | Query::ListXattrs { .. }
             | Query::Extents { .. }
             | Query::TestLock { .. }
+            | Query::AwaitLock { .. }
             | Query::Usage
             | Query::Writers { .. }
             | Query::Manage(_) => Ok(0),

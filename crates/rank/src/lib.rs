@@ -11,6 +11,7 @@
 //! | `ledger` | the journaled state that is wholly in memory |
 //! | `accounts` | the memory that is charged to each session and credential |
 //! | `locks` | what open transactions hold |
+//! | `lock_holders` | asking a file lock's holder before another is refused, and telling it who waits |
 //! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
 //! | `collector` | deleting blocks that no file uses |
@@ -34,6 +35,7 @@ mod collector;
 mod context;
 mod host;
 mod ledger;
+mod lock_holders;
 mod lock_waiters;
 mod locks;
 mod outbox;

@@ -31,7 +31,7 @@ use shell::{Finished, Shell, Waiter};
 
 use crate::{
     ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
-    machine::{Call, ClientMachine, Config, LockTroubles},
+    machine::{Call, ClientMachine, Config, Inquiry, LockNews, LockTroubles},
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -262,6 +262,15 @@ impl Client {
     /// Whether they are sure to stand now, even if the client has been asleep or cut off.
     pub(crate) fn is_surely_live(&self, session: SessionId) -> bool {
         self.0.driver.read(|shell, now| shell.machine.is_surely_live(now.instant, session))
+    }
+
+    /// See [`ClientMachine::refer_lock_news`].
+    pub fn lock_news(&self) -> tokio::sync::mpsc::Receiver<LockNews> {
+        self.0.driver.read(|shell, _| shell.refer_lock_news())
+    }
+
+    pub fn confirm_locks(&self, inquiry: Inquiry) {
+        self.0.driver.with(|shell, _, out| shell.machine.confirm_locks(inquiry, out));
     }
 
     pub fn lock_troubles(&self) -> LockTroubles {

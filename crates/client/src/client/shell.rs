@@ -14,11 +14,13 @@ use super::{contents::ContentsShell, reply::Fate};
 use crate::{
     Ending, Lost, Result, SessionEnd, Ticket, Value,
     contents::FIRST_TICKET,
-    machine::{Call, ClientMachine, Notice, Out, Question},
+    machine::{Call, ClientMachine, LockNews, Notice, Out, Question},
 };
 
 /// How many ended sessions a slow listener may fall behind by.
 const SESSION_ENDS_KEPT: usize = 64;
+/// A rank does without an answer to any more.
+const LOCK_NEWS_KEPT: usize = 4096;
 /// The data pool is looked at this often at most. No timer is set for it, as a monitor is heard every 2 s.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const REPORT_DATA_POOL_AFTER: Duration = Duration::from_secs(3);
@@ -48,6 +50,7 @@ pub(super) struct Shell {
     session_ends: Option<broadcast::Sender<SessionEnd>>,
     /// A rank asks one at a time.
     questions: Option<mpsc::UnboundedSender<Question>>,
+    lock_news: Option<mpsc::Sender<LockNews>>,
 }
 
 impl Shell {
@@ -63,6 +66,7 @@ impl Shell {
             mapped: Some(mapped),
             session_ends: None,
             questions: None,
+            lock_news: None,
         }
     }
 
@@ -81,6 +85,13 @@ impl Shell {
         let (sender, receiver) = mpsc::unbounded_channel();
         self.questions = Some(sender);
         self.machine.refer_censuses();
+        receiver
+    }
+
+    pub fn refer_lock_news(&mut self) -> mpsc::Receiver<LockNews> {
+        let (sender, receiver) = mpsc::channel(LOCK_NEWS_KEPT);
+        self.lock_news = Some(sender);
+        self.machine.refer_lock_news();
         receiver
     }
 
@@ -159,6 +170,11 @@ impl Machine for Shell {
             && let Some(question) = self.machine.next_question()
         {
             _ = questions.send(question);
+        }
+        while let Some(listener) = &self.lock_news
+            && let Some(news) = self.machine.next_lock_news()
+        {
+            _ = listener.try_send(news);
         }
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());

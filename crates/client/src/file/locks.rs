@@ -23,7 +23,8 @@ use futures::{
 use parking_lot::Mutex;
 use rankfs_proto::{
     Caller, Errno,
-    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, POLLED_WITHIN, STARVED_AFTER},
+    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, POLLED_WITHIN, STARVED_AFTER, WaitMark},
+    ops::Query,
 };
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -31,15 +32,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{File, Files, Result, inode::Inode};
+use super::{File, Files, Result, Shared, inode::Inode};
 use crate::{Error, SessionId, lock_set::LockSet, machine::LostLocks};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A wait is given up in the middle of a request only after this long, since a lock that is free should be had.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(200);
-/// How long a request waits for an opening that has ended to give up a lock that is in its way.
-const ENDING_PATIENCE: Duration = Duration::from_secs(1);
+const LOOK_FOR_DRAINS_EVERY: Duration = Duration::from_secs(1);
 
 /// Those whose writes a lock may guard.
 pub trait Job: Clone + Send + Sync + 'static {
@@ -90,8 +90,6 @@ struct Table {
     owners_turns: FxHashMap<(LockFamily, u64), Weak<Turn>>,
     /// The locks that callers are waiting for, and since when.
     waits: Vec<Weak<(FileLock, Instant)>>,
-    /// The openings that have ended, and have yet to give up their locks.
-    endings: Vec<Weak<u64>>,
 }
 
 /// An opening's part in locking.
@@ -143,11 +141,8 @@ impl File {
             self.unlock(job, Selection::Range(lock)).await?;
             return self.flush().await;
         }
-        // The `close` of such an opening has returned already.
-        let began = Instant::now();
-        while self.inode.locks.table.lock().is_ending_in_the_way(lock) && began.elapsed() < ENDING_PATIENCE {
-            sleep(FIRST_PAUSE).await;
-        }
+        let shared = &self.inode.shared;
+        shared.follows_drains.call_once(|| drop(tokio::spawn(follow_drains(Arc::downgrade(shared)))));
         let owners_turn = self.inode.owners_turn(lock).await;
         if self.inode.locks.table.lock().is_downgrade(lock) {
             job.pass_on().await?;
@@ -224,12 +219,6 @@ impl File {
 
     pub async fn unlock_opening_for(&self, job: &impl Job) -> Result<()> {
         self.locker.ended.store(true, Ordering::SeqCst);
-        let ending = Arc::new(self.locker.id);
-        {
-            let endings = &mut self.inode.locks.table.lock().endings;
-            endings.retain(|ending| ending.strong_count() > 0);
-            endings.push(Arc::downgrade(&ending));
-        }
         self.unlock(job, Selection::Opening(self.locker.id)).await
     }
 
@@ -244,10 +233,17 @@ impl File {
         (like.family, like.owner) == (held.family, held.owner)
     }
 
-    /// The owners on this client whose locks are in the way of this one.
-    pub fn owners_in_the_way(&self, wanted: FileLock) -> Vec<u64> {
-        let table = self.inode.locks.table.lock();
-        table.held.iter().filter(|&(held, _)| clash(held, wanted)).map(|(held, _)| held.owner).collect()
+    /// Whether another owner on this client has a lock that is in the way of this one.
+    pub fn has_rival_here(&self, wanted: FileLock) -> bool {
+        let wanted = self.with_true_owner(wanted);
+        self.inode.locks.table.lock().held.iter().any(|(held, _)| clash(held, wanted))
+    }
+
+    /// For one who waits for this lock. Whoever is in its way may hear of the mark.
+    pub async fn pass_mark(&self, lock: FileLock, mark: WaitMark, hops: u8) {
+        let (client, file) = (&self.inode.shared.client, self.inode.handle);
+        let rank = client.machine(|machine| machine.rank_of(file));
+        _ = client.query(rank, Query::AwaitLock { file: file.ino, lock, mark, hops }).await;
     }
 
     /// Whether this opening's `flock` has gone.
@@ -282,7 +278,33 @@ impl File {
     }
 }
 
+/// A lock ends with its session, which a rank that is being drained must wait for. So each is taken again through the
+/// session with its file's new rank, which replaces it in one step.
+async fn follow_drains(shared: Weak<Shared>) {
+    loop {
+        sleep(LOOK_FOR_DRAINS_EVERY).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let files = shared.client.machine(|machine| machine.files_with_locks_to_move());
+        let inodes: Vec<_> =
+            files.iter().filter_map(|file| shared.open.lock().get(file)?.upgrade()).collect();
+        join_all(inodes.iter().map(|inode| inode.move_locks())).await;
+    }
+}
+
 impl Inode {
+    async fn move_locks(&self) {
+        let client = &self.shared.client;
+        let next = || client.machine(|machine| machine.locks_to_move(self.handle.ino).next());
+        loop {
+            let _turn = self.locks.turn.lock().await;
+            let Some((lock, uid)) = next() else { return };
+            _ = client.lock(&Caller { uid, ..Caller::root() }, self.handle, lock).await;
+            if next() == Some((lock, uid)) {
+                return;
+            }
+        }
+    }
+
     async fn owners_turn(&self, lock: FileLock) -> OwnedMutexGuard<()> {
         let turn = {
             let turns = &mut self.locks.table.lock().owners_turns;
@@ -432,11 +454,6 @@ impl Table {
                 && clash(lock, wanted)
                 && !self.held.iter().any(|(held, _)| clash(held, wanted))
         })
-    }
-
-    fn is_ending_in_the_way(&self, lock: FileLock) -> bool {
-        let mut endings = self.endings.iter().filter_map(Weak::upgrade);
-        endings.any(|ending| self.held.iter().any(|(held, by)| by == *ending && clash(held, lock)))
     }
 
     fn is_downgrade(&self, lock: FileLock) -> bool {

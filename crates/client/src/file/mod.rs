@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, Once};
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},
@@ -72,11 +72,13 @@ pub struct Files(Arc<Shared>);
 struct Shared {
     client: Client,
     open: Mutex<FxHashMap<Ino, Weak<Inode>>>,
+    /// From its first lock on.
+    follows_drains: Once,
 }
 
 impl Files {
     pub fn new(client: Client) -> Files {
-        Files(Arc::new(Shared { client, open: Mutex::default() }))
+        Files(Arc::new(Shared { client, open: Mutex::default(), follows_drains: Once::new() }))
     }
 
     /// Rises whenever writes may have been lost. Bytes that were cached before may then be ones that no

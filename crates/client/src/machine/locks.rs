@@ -5,18 +5,20 @@
 //! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use rankfs_proto::{
     Handle, Ino, Instant,
-    lock::{FileLock, LockMode, MAX_LOCKS_NAMED},
+    lock::{FileLock, LockMode, MAX_LOCKS_NAMED, WaitMark},
+    machine::Conn,
     mark,
     ops::{Change, SetAttr, WriteKind},
+    session::ToRank,
 };
 
-use super::{ClientMachine, SessionId, window::Order};
+use super::{ClientMachine, Out, SessionId, window::Order};
 use crate::{Error, lock_set::LockSet};
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
@@ -30,8 +32,24 @@ pub struct LockTroubles {
     pub doubted: Vec<(Ino, FileLock)>,
 }
 
+/// What a rank says of a lock that this client holds.
+pub enum LockNews {
+    /// Answer with [`confirm_locks`](ClientMachine::confirm_locks), once no lock on the file is left over from a `close`.
+    Wanted(Inquiry),
+    /// Somebody waits for this owner.
+    Awaited { owner: u64, mark: WaitMark, hops: u8 },
+}
+
+pub struct Inquiry {
+    pub file: Ino,
+    conn: Conn,
+    number: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Locks {
+    /// For the machine's owner, if it has asked for them.
+    news: Option<VecDeque<LockNews>>,
     /// When the client last learnt of an eviction. An administrator's is by all ranks at once.
     pub evicted_at: Instant,
     /// Each is one row at the rank, with the same range.
@@ -179,6 +197,54 @@ impl ClientMachine {
     /// Whether the inode's rank has taken our session in, on a connection that still stands.
     pub fn is_connected_for(&self, node: Handle) -> bool {
         self.sessions.get(&self.rank_of(node)).is_some_and(|session| session.link.is_welcomed())
+    }
+
+    /// For an owner that hears of a `close` late, or has several processes. It must take each
+    /// [`next_lock_news`](Self::next_lock_news).
+    pub fn refer_lock_news(&mut self) {
+        self.locks.news.get_or_insert_default();
+    }
+
+    pub fn next_lock_news(&mut self) -> Option<LockNews> {
+        self.locks.news.as_mut()?.pop_front()
+    }
+
+    pub fn confirm_locks(&mut self, Inquiry { file, conn, number }: Inquiry, out: &mut Out) {
+        if self.sessions.values().any(|session| session.link.is(conn)) {
+            self.env.send(conn, ToRank::LocksKept { file, number });
+            out.append(&mut self.env.out);
+        }
+    }
+
+    pub(super) fn on_lock_wanted(&mut self, conn: Conn, file: Ino, number: u64) {
+        match &mut self.locks.news {
+            Some(news) => news.push_back(LockNews::Wanted(Inquiry { file, conn, number })),
+            None => self.env.send(conn, ToRank::LocksKept { file, number }),
+        }
+    }
+
+    pub(super) fn on_lock_awaited(&mut self, file: Ino, lock: FileLock, mark: WaitMark, hops: u8) {
+        // If it has gone since, the waiter is about to get it.
+        if self.locks.held.get(&file).is_some_and(|held| held.within(lock).next().is_some())
+            && let Some(news) = &mut self.locks.news
+        {
+            news.push_back(LockNews::Awaited { owner: lock.owner, mark, hops });
+        }
+    }
+
+    /// The files with locks that keep a session with a rank that has asked it to leave.
+    pub fn files_with_locks_to_move(&self) -> Vec<Ino> {
+        let is_any_leaving = self.sessions.values().any(|session| session.leaving);
+        let files = self.locks.held.keys().copied().take_while(|_| is_any_leaving);
+        files.filter(|&file| self.locks_to_move(file).next().is_some()).collect()
+    }
+
+    /// Those locks, each with its user.
+    pub fn locks_to_move(&self, file: Ino) -> impl Iterator<Item = (FileLock, u32)> {
+        let is_leaving =
+            |id: SessionId| self.sessions.get(&id.rank).is_some_and(|it| it.id == id && it.leaving);
+        let held = self.locks.held.get(&file).into_iter().flat_map(LockSet::iter);
+        held.filter(move |(_, by)| is_leaving(by.session)).map(|(lock, by)| (lock, by.uid))
     }
 
     /// The rank of `session` lacks a lock that the order named.

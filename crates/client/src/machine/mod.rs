@@ -57,7 +57,7 @@ use std::{
 };
 
 pub use call::*;
-pub use locks::{LockTroubles, LostLocks};
+pub use locks::{Inquiry, LockNews, LockTroubles, LostLocks};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
@@ -399,6 +399,8 @@ impl ClientMachine {
             ToClient::MoreWriters { census, after } => {
                 self.on_writer_census(conn, census, Bound::Excluded(after))
             }
+            ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
+            ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);

@@ -101,8 +101,7 @@ impl OpenFile {
     /// Counts it as open, until its release.
     pub fn flags(&self, mount: &Shared) -> FopenFlags {
         if self.is_sealed {
-            // Without a flush, an `fcntl` lock lasts until the release. It is a read lock, in nobody's way.
-            return FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return FopenFlags::FOPEN_KEEP_CACHE;
         }
         mount.kernel.note_opening(self.id, self.access.read);
         if self.may_store() {

@@ -15,7 +15,10 @@ use rankfs_client::{
     file::{Access, Job},
     machine::LockTroubles,
 };
-use rankfs_proto::{Errno, Ino, lock::FileLock};
+use rankfs_proto::{
+    Errno, Ino,
+    lock::{FileLock, HOLDERS_TIME},
+};
 use rustc_hash::FxHashSet;
 use tokio::{
     sync::broadcast::error::RecvError,
@@ -36,6 +39,10 @@ const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
 /// For where a guess would hold up a job for strangers' files, or lose their stores.
 const LONG_PROC_PATIENCE: Duration = Duration::from_secs(2);
+/// For the kernel to tell of the end of an opening that nobody seems to have any more.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
+const LOOK_AT_CLOSES_EVERY: Duration = Duration::from_millis(1);
+const LOOK_AT_MAPPERS_EVERY: Duration = Duration::from_millis(500);
 const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(50);
 
 /// What locks, on whatever file, need to know of an opening.
@@ -277,7 +284,7 @@ impl OpenFile {
 async fn look_at_job<T: Send + 'static>(
     holders: &[Process],
     patience: Duration,
-    look: fn(u32) -> Option<Vec<T>>,
+    look: impl Fn(u32) -> Option<Vec<T>> + Send + 'static,
 ) -> Option<Vec<T>> {
     let holders = holders.to_vec();
     let looking = spawn_blocking(move || {
@@ -288,6 +295,62 @@ async fn look_at_job<T: Send + 'static>(
 }
 
 impl Shared {
+    /// Returns once the file has no lock that a `close` has ended. The kernel tells of that only after the `close` has
+    /// returned, but `/proc` shows at once that the descriptor has gone.
+    pub(super) async fn finish_closes(&self, file: Ino) {
+        let began = Instant::now();
+        for tenure in self.jobs.tenures(file, |it| it.closed_at.is_some()) {
+            if self.is_still_open(&tenure).await {
+                continue;
+            }
+            let is_it = |it: &Tenure| it.opening == tenure.opening && it.closed_at.is_some();
+            while began.elapsed() < RELEASE_PATIENCE && !self.jobs.tenures(file, is_it).is_empty() {
+                sleep(LOOK_AT_CLOSES_EVERY).await;
+            }
+            // Somebody has it whom the mount cannot find.
+            self.jobs.change_tenures(file, is_it, |it| _ = it.closed_at.take_if(|at| *at < began));
+        }
+        let mut closings = self.closings.all();
+        closings.retain(|it| it.open.file.handle().ino == file);
+        let closings: Vec<_> = closings.into_iter().map(|it| Arc::downgrade(&it)).collect();
+        while began.elapsed() < HOLDERS_TIME && closings.iter().any(|it| it.strong_count() > 0) {
+            sleep(LOOK_AT_CLOSES_EVERY).await;
+        }
+    }
+
+    /// Whether it needs no waiting for, since it has no lock or one of its job's processes surely has its opening.
+    async fn is_still_open(&self, tenure: &Tenure) -> bool {
+        let Ok(open) = self.open_files.get(tenure.opening) else { return false };
+        if !open.file.owner_holds_any(tenure.lock) {
+            return true;
+        }
+        let is_jobs = |it: &OpenFile| {
+            tenure.speaks_for(&self.jobs.process(it.locking.opener_thread, it.locking.opener_uid))
+        };
+        let openings = self.open_files.filter(|it| it.file.handle().ino == open.file.handle().ino);
+        let others = openings.iter().filter(|it| !Arc::ptr_eq(it, &open) && is_jobs(it)).count();
+        let (device, shown) = (self.kernel.device().to_owned(), self.kernel.id(open.file.handle().ino).0);
+        let count = move |pid| Some(vec![process::uses_of(pid, &device, shown)?]);
+        let uses = look_at_job(&tenure.all_holders().collect::<Vec<_>>(), PROC_PATIENCE, count).await;
+        uses.into_iter().flatten().any(|uses| uses > others)
+    }
+
+    /// After `umount -f` every call fails, but a job can still read the pages that it has mapped. So its locks stay.
+    pub async fn outwait_mappers(&self) {
+        let mut tenures = self.jobs.all_tenures();
+        tenures.retain(|it| {
+            self.open_files.get(it.opening).is_ok_and(|open| open.file.owner_holds_any(it.lock))
+        });
+        let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
+        let is_mapping = async || {
+            let mappings = look_at_job(&holders, LONG_PROC_PATIENCE, process::read_shared_mappings).await;
+            mappings.into_iter().flatten().any(|mapping| mapping.device == self.kernel.device())
+        };
+        while !holders.is_empty() && is_mapping().await {
+            sleep(LOOK_AT_MAPPERS_EVERY).await;
+        }
+    }
+
     /// Those under which these locks were taken.
     fn tenures_of(&self, mut locks: Vec<(Ino, FileLock)>) -> Vec<Tenure> {
         locks.dedup_by_key(|(file, lock)| (*file, lock.family, lock.owner));

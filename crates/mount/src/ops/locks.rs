@@ -1,34 +1,38 @@
 //! `flock` and `fcntl` locks. Waiting for one is the only call that a harmless signal interrupts.
 
 use std::{
-    sync::Arc,
-    time::{Duration, Instant},
+    convert::Infallible,
+    future::pending,
+    sync::{Arc, Weak},
+    time::{Duration, Instant, SystemTime},
 };
 
 use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
-use rankfs_client::file::Job;
+use rankfs_client::{file::Job, machine::LockNews};
 use rankfs_proto::{
     Errno,
-    lock::{FileLock, LockFamily, LockMode},
+    lock::{FileLock, LockFamily, LockMode, WaitMark},
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
+use tokio::time::{sleep, timeout};
 
 use super::{
     OpenFile,
     handover::{Leaving, Tenures},
 };
 use crate::{
+    convert,
     jobs::{Closer, Process, Tenure},
     process,
     readers::spawn_blocking,
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
-/// A holder's mount hears of the last `close` only after that has returned. So an `flock` that does not wait looks again
-/// after each of these, before it is refused.
-const PAUSES_FOR_A_CLOSE: [Duration; 3] =
-    [Duration::from_millis(1), Duration::from_millis(4), Duration::from_millis(16)];
+/// How long a wait for a record lock lasts before it looks for a circle, and between its looks.
+const SEND_MARK_EVERY: Duration = Duration::from_millis(500);
+/// Linux follows ten owners. The mark of one who waits outside a circle would go round for ever.
+const MAX_HOPS: u8 = 16;
 
 pub enum Locked {
     Yes,
@@ -45,6 +49,9 @@ struct Waiter {
     open: Arc<OpenFile>,
     lock: FileLock,
     is_interrupted: bool,
+    /// Once it is known to be a process's wait for a record lock.
+    mark: Option<WaitMark>,
+    is_in_circle: bool,
 }
 
 impl LockWaits {
@@ -53,21 +60,40 @@ impl LockWaits {
         self.0.lock().get_mut(&request).map(|waiter| waiter.is_interrupted = true).is_some()
     }
 
-    /// It also says whether this wait closes a circle of record locks on this mount.
-    fn begin(&self, request: RequestId, open: Arc<OpenFile>, lock: FileLock) -> (LockWait<'_>, bool) {
-        let mut waiters = self.0.lock();
-        let is_record = |lock: FileLock| lock.family == LockFamily::Fcntl && lock.mode != LockMode::Unlock;
-        let may_be_in_circle = is_record(lock) && !waiters.is_empty();
-        let mut ahead = if may_be_in_circle { open.file.owners_in_the_way(lock) } else { Vec::new() };
-        let mut met = FxHashSet::default();
-        while let Some(owner) = ahead.pop() {
-            if met.insert(owner) {
-                let waits = waiters.values().filter(|it| is_record(it.lock) && it.lock.owner == owner);
-                ahead.extend(waits.flat_map(|it| it.open.file.owners_in_the_way(it.lock)));
+    fn begin(&self, request: RequestId, open: Arc<OpenFile>, lock: FileLock) -> LockWait<'_> {
+        let waiter = Waiter { open, lock, is_interrupted: false, mark: None, is_in_circle: false };
+        self.0.lock().insert(request, waiter);
+        LockWait { waits: self, request }
+    }
+
+    /// Somebody waits for this owner. See [`WaitMark`].
+    fn on_mark(&self, owner: u64, mark: WaitMark, hops: u8) {
+        for waiter in self.0.lock().values_mut().filter(|it| it.lock.owner == owner) {
+            waiter.is_in_circle |= waiter.mark == Some(mark);
+            if waiter.mark.is_some_and(|own| own < mark) && hops < MAX_HOPS {
+                let (open, lock) = (waiter.open.clone(), waiter.lock);
+                tokio::spawn(timeout(SEND_MARK_EVERY, async move {
+                    open.file.pass_mark(lock, mark, hops + 1).await
+                }));
             }
         }
-        waiters.insert(request, Waiter { open, lock, is_interrupted: false });
-        (LockWait { waits: self, request }, met.contains(&lock.owner))
+    }
+}
+
+impl Shared {
+    pub async fn follow_lock_news(mount: Weak<Shared>) {
+        let Some(mut all_news) = mount.upgrade().map(|mount| mount.client.lock_news()) else { return };
+        while let Some(news) = all_news.recv().await
+            && let Some(mount) = mount.upgrade()
+        {
+            match news {
+                LockNews::Awaited { owner, mark, hops } => mount.lock_waits.on_mark(owner, mark, hops),
+                LockNews::Wanted(inquiry) => drop(tokio::spawn(async move {
+                    mount.finish_closes(inquiry.file).await;
+                    mount.client.confirm_locks(inquiry);
+                })),
+            }
+        }
     }
 }
 
@@ -78,8 +104,26 @@ struct LockWait<'a> {
 }
 
 impl LockWait<'_> {
-    fn is_interrupted(&self) -> bool {
-        self.waits.0.lock()[&self.request].is_interrupted
+    fn with<T>(&self, look: impl FnOnce(&mut Waiter) -> T) -> T {
+        look(self.waits.0.lock().get_mut(&self.request).expect("it is there until this is dropped"))
+    }
+
+    /// For as long as the thread waits.
+    async fn look_for_circles(&self, pid: u32) -> Infallible {
+        let (open, lock) = self.with(|it| (it.open.clone(), it.lock));
+        let mark = WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() };
+        sleep(SEND_MARK_EVERY).await;
+        // Linux looks for none among the locks of open file descriptions, which threads may share.
+        if lock.family == LockFamily::Flock
+            || process::fcntl_arguments(pid).await.is_some_and(|(_, it)| it == libc::F_OFD_SETLKW)
+        {
+            return pending().await;
+        }
+        self.with(|it| it.mark = Some(mark));
+        loop {
+            open.file.pass_mark(lock, mark, 0).await;
+            sleep(SEND_MARK_EVERY).await;
+        }
     }
 }
 
@@ -102,28 +146,24 @@ impl Call {
         }
         let job = self.leaving(&open, |it| (it.lock.family, it.lock.owner) == (lock.family, lock.owner));
         if let Some(request) = waiting {
-            let (wait, is_in_circle) = self.mount.lock_waits.begin(request, open.clone(), lock);
-            // Linux looks for none among the locks of open file descriptions, which threads may share.
-            if is_in_circle
-                && process::fcntl_arguments(self.pid).await.is_none_or(|(_, it)| it != libc::F_OFD_SETLKW)
-            {
-                return Ok(Locked::Deadlock);
-            }
-            match open.file.lock_for(&job, lock, || wait.is_interrupted()).await {
+            let wait = self.mount.lock_waits.begin(request, open.clone(), lock);
+            let gives_up = || wait.with(|it| it.is_interrupted || it.is_in_circle);
+            let outcome = tokio::select! {
+                biased;
+                outcome = open.file.lock_for(&job, lock, gives_up) => outcome,
+                never = wait.look_for_circles(self.pid) => match never {},
+            };
+            match outcome {
+                Err(Errno::Again) if wait.with(|it| it.is_in_circle) => return Ok(Locked::Deadlock),
                 Err(Errno::Again) => return Ok(Locked::Interrupted),
                 outcome => outcome?,
             }
         } else {
-            let mut outcome = open.file.try_lock_for(&job, lock).await;
-            for pause in PAUSES_FOR_A_CLOSE {
-                if lock.family == LockFamily::Flock && outcome == Err(Errno::Again) {
-                    tokio::time::sleep(pause).await;
-                    if open.file.test_lock(lock).await?.is_none() {
-                        outcome = open.file.try_lock_for(&job, lock).await;
-                    }
-                }
+            // The rank asks other mounts for this.
+            if lock.mode != LockMode::Unlock && open.file.has_rival_here(lock) {
+                self.mount.finish_closes(open.file.handle().ino).await;
             }
-            outcome?;
+            open.file.try_lock_for(&job, lock).await?;
         }
         if lock.mode == LockMode::Unlock {
             return Ok(Locked::Yes);

@@ -4,7 +4,7 @@ use std::{fs, io::ErrorKind};
 
 use rankfs_proto::lock::LockMode;
 
-use super::{field, read};
+use super::{field, read, read_shared_mappings};
 
 /// Those of all its threads.
 pub fn children(pid: u32) -> Vec<u32> {
@@ -63,6 +63,18 @@ pub fn files_in_use(pid: u32) -> Option<Vec<u64>> {
     let maps = read(pid, "maps");
     files.extend(maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse::<u64>().ok()));
     Some(files)
+}
+
+/// How many descriptors of a file it has, or 1 if it only has that mapped. None if we may not see them.
+pub fn uses_of(pid: u32, device: &str, ino: u64) -> Option<usize> {
+    let of_inode = descriptors(pid)?.map(Descriptor::info).filter(|info| ino_in(info) == Some(ino));
+    let is_on_device = |info: &String| {
+        let (mounts, id) = (read(pid, "mountinfo"), field(info, "mnt_id:"));
+        let mut lines = mounts.lines().map(|line| line.split(' ').take(3).collect::<Vec<_>>());
+        !lines.any(|words| matches!(words[..], [mount, _, other] if mount == id && other != device))
+    };
+    let is_mapped = read_shared_mappings(pid)?.iter().any(|it| (&*it.device, it.ino) == (device, ino));
+    Some(of_inode.filter(is_on_device).count().max(is_mapped.into()))
 }
 
 /// A process that has gone has none.

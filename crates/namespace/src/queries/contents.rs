@@ -80,5 +80,5 @@ fn open(view: &mut View, reader: &Reader, ino: Ino) -> Step<Node> {
 
 pub fn test_lock(view: &mut View, client: u64, ino: Ino, lock: &FileLock) -> Step<Answer> {
     view.home(ino)?;
-    Ok(Answer::Lock(FileLocks::open(view, ino)?.conflicts(client, lock)?.err()))
+    Ok(Answer::Lock(FileLocks::open(view, ino)?.conflicts(client, lock)?.err().map(|held| held.lock)))
 }

@@ -42,7 +42,9 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::ReadLink { node } => contents::readlink(view, *node),
         Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
         Query::Layouts { files } => contents::layouts(view, reader, files),
-        Query::TestLock { file, lock } => contents::test_lock(view, reader.client, *file, lock),
+        Query::TestLock { file, lock } | Query::AwaitLock { file, lock, .. } => {
+            contents::test_lock(view, reader.client, *file, lock)
+        }
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
         Query::Writers { .. }
         | Query::Usage

@@ -87,7 +87,7 @@ impl<'v, 'a> FileLocks<'v, 'a> {
     }
 
     /// A live lock that is in the way of `wanted`, or else all the ended ones that are.
-    pub fn conflicts(&mut self, client: u64, wanted: &FileLock) -> Step<Result<Vec<HeldLock>, FileLock>> {
+    pub fn conflicts(&mut self, client: u64, wanted: &FileLock) -> Step<Result<Vec<HeldLock>, HeldLock>> {
         let modes: &[_] = match wanted.mode {
             _ if Breach::NoLocks.planted() => &[],
             LockMode::Exclusive => &[LockMode::Exclusive, LockMode::Shared],
@@ -104,7 +104,7 @@ impl<'v, 'a> FileLocks<'v, 'a> {
                     continue;
                 }
                 match self.has_ended(&held) {
-                    Ok(false) => return Ok(Err(held.lock)),
+                    Ok(false) => return Ok(Err(held)),
                     Ok(true) => {}
                     // It goes on, so that one message asks about many sessions.
                     Err(stop @ Stop::Fetch(_)) => fetch = Some(stop),

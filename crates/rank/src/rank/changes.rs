@@ -2,16 +2,15 @@
 
 use rankfs_database::{ChangesRoom, ContentsRoom};
 use rankfs_namespace::{
-    FileLocks, Plan, RemoteRows, Step, Stop, View,
+    Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
     changes,
     changes::Author,
     require,
 };
 use rankfs_proto::{
-    Errno, Ino, Instant,
+    Errno, Instant,
     content::inline_bytes,
-    lock::FileLock,
     mark,
     ops::{Change, Outcome, WriteKind},
     seal::SealStep,
@@ -118,8 +117,15 @@ impl Rank {
             edits.clear();
             refusal(stop, &mut plan)
         })?;
-        if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, outcome) {
-            self.yield_to_waiter(file.ino, author.client, lock)?;
+        match (&request.change, outcome) {
+            (Change::Lock { file, lock }, Outcome::Done) => {
+                self.yield_to_waiter(file.ino, author.client, lock)?
+            }
+            (Change::Lock { file, lock }, Outcome::Error(Errno::Again)) => {
+                let since = *task.met_lock_at.get_or_insert(self.cx.now.instant);
+                self.ask_holder((file.ino, author.client, lock), since, remote)?
+            }
+            _ => {}
         }
         if replay.is_some() && !self.coherence.is_within_intents(&mut self.cx, no, &plan)? {
             tracing::warn!(
@@ -136,16 +142,6 @@ impl Rank {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }
         Ok(Some(Proposal { plan, edits, tombstones: Vec::new(), outcome }))
-    }
-
-    fn yield_to_waiter(&mut self, file: Ino, client: u64, lock: &FileLock) -> Progress<()> {
-        let now = self.cx.now.instant;
-        let Some((rival, wanted)) = self.lock_waiters.rival(file, client, lock, now) else { return Ok(()) };
-        let test = |view: &mut View| FileLocks::open(view, file)?.conflicts(rival, &wanted);
-        match self.operate(Actor::Rank, &mut RemoteRows::default(), test).0 {
-            Ok(Ok(_)) => Err(Wait::Until(self.lock_waiters.keep(file, now)).into()),
-            _ => Ok(()),
-        }
     }
 }
 

@@ -164,6 +164,7 @@ impl Rank {
                     background.count_unasked(cx, &mut coherence.unclaimed, (no, identity), &held);
                 }
             }
+            ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {
                 takeover.reconnected(no);

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commit;
+mod file_locks;
 mod manage;
 mod messages;
 mod overtaken;
@@ -36,6 +37,7 @@ use crate::{
     coherence::Coherence,
     context::Context,
     ledger::{Edit, Ledger},
+    lock_holders::LockHolders,
     lock_waiters::LockWaiters,
     outbox::{Held, Link, Outbox, RankDone},
     quarantine::Quarantine,
@@ -90,6 +92,7 @@ pub struct Rank {
     background: Background,
     ready_pages: ReadyPages,
     overtaken: overtaken::Overtaken,
+    lock_holders: LockHolders,
     lock_waiters: LockWaiters,
 
     may_be_out_of_reach: bool,
@@ -146,6 +149,7 @@ impl Rank {
             background: Background::new(now.instant, epoch, data, cx.db.ledger()),
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
+            lock_holders: LockHolders::default(),
             lock_waiters: LockWaiters::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
@@ -283,6 +287,7 @@ impl Rank {
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
         self.coherence.sweep(self.cx.now.instant);
+        self.lock_holders.sweep(self.cx.now.instant);
         self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);

@@ -62,6 +62,12 @@ impl Rank {
         {
             self.coherence.unclaimed.claim(node);
         }
+        if let (&Query::AwaitLock { file, ref lock, mark, hops }, Answer::Lock(Some(_))) =
+            (&task.query, &answer)
+            && let Some(client) = self.cx.db.ledger().sessions.get(&task.session).map(|record| record.client)
+        {
+            self.pass_mark((file, client, lock), mark, hops, remote);
+        }
         let cx = &mut self.cx;
         if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
             && let Some(record) = cx.db.ledger().sessions.get(&task.session)
@@ -241,7 +247,7 @@ fn run_in_snapshot(view: &mut View, task: &QueryTask) -> Step<Answer> {
     confine::check_query(view, identity, caller, query)?;
     match query {
         Query::Rows { from } => dump_rows(view, from),
-        Query::TestLock { .. } => Ok(Answer::Lock(None)),
+        Query::TestLock { .. } | Query::AwaitLock { .. } => Ok(Answer::Lock(None)),
         _ => queries::run(view, &mut ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
     }
 }

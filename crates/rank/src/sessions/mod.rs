@@ -138,6 +138,10 @@ impl Sessions {
         self.sessions.iter().filter_map(|(&no, session)| Some((no, session.conn?)))
     }
 
+    pub fn welcomed_conn(&self, no: SessionNo) -> Option<Conn> {
+        self.sessions.get(&no)?.conn.filter(|&conn| self.is_welcomed_on(no, conn))
+    }
+
     pub fn stage(&self, no: SessionNo) -> Option<&Stage> {
         self.sessions.get(&no).map(|session| &session.stage)
     }

@@ -93,7 +93,15 @@ impl Sessions {
         cx.counters.changes_total += 1;
         cx.spawn_for(
             charge.tenant(),
-            Goal::Change(ChangeTask { session: no, identity, request, replay, met_damage: false, charge }),
+            Goal::Change(ChangeTask {
+                session: no,
+                identity,
+                request,
+                replay,
+                met_damage: false,
+                met_lock_at: None,
+                charge,
+            }),
         );
         Ok(())
     }

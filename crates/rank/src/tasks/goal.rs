@@ -7,7 +7,8 @@ use rankfs_namespace::{
     rows::{Key, SessionNo},
 };
 use rankfs_proto::{
-    Caller, Identity, Timestamp, TxnId, machine::Conn, ops::Query, session::Request, snapshot::SnapshotId,
+    Caller, Identity, Instant, Timestamp, TxnId, machine::Conn, ops::Query, session::Request,
+    snapshot::SnapshotId,
 };
 
 use super::{BackgroundTask, Batch, Work};
@@ -46,6 +47,8 @@ pub struct ChangeTask {
     pub replay: Option<Timestamp>,
     /// An earlier attempt needed a row that cannot be read, or it has been set aside, so the next one ends it.
     pub met_damage: bool,
+    /// When it first found another client's file lock in its way.
+    pub met_lock_at: Option<Instant>,
     pub charge: Charge,
 }
 

@@ -94,9 +94,7 @@ async fn ensure_no_snapshots(client: &Client) -> Result<()> {
 async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {
     admin.act(Action::Drain { rank, heir }).await?;
     eprintln!("Draining rank {rank} to rank {heir}. That goes on even if you interrupt this command.");
-    eprintln!(
-        "It waits for file locks that were taken there. `rankfs status` names a client that holds it up."
-    );
+    eprintln!("It waits for clients to leave. `rankfs status` names one that holds it up.");
     let retired = |status: &ClusterStatus| Ok(find(status, rank)?.service.is_retired().then_some(()));
     admin.wait_for(Duration::MAX, retired).await?;
     say(format_args!("rank {rank} has retired"))

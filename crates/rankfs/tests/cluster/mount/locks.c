@@ -312,17 +312,67 @@ static void closed(void) {
     MUST(record(theirs, F_SETLK, F_WRLCK, 0, 0));
 }
 
-static void crossed(void) {
-    int files[] = {opened("a/one/lock"), opened("a/lock")}, ready[2][2];
+/* Each process has one of the files, and waits for the other. */
+static void cross(int files[2][2]) {
+    int ready[2][2];
     MUST(pipe(ready[0]) + pipe(ready[1]));
     for (int own = 0; own < 2; own++) {
         if (!fork()) {
-            MUST(record(files[own], F_SETLK, F_WRLCK, 0, 1));
+            MUST(record(files[own][own], F_SETLK, F_WRLCK, 0, 1));
             MUST(write(ready[own][1], "", 1) + read(ready[!own][0], &(char){0}, 1));
-            _exit(record(files[!own], F_SETLKW, F_WRLCK, 0, 1) ? errno : 0);
+            _exit(record(files[own][!own], F_SETLKW, F_WRLCK, 0, 1) ? errno : 0);
         }
     }
     assert(status_of_child() + status_of_child() == EDEADLK << 8);
+}
+
+static void crossed(void) {
+    int one = opened("a/one/lock"), other = opened("a/lock");
+    cross((int[2][2]){{one, other}, {one, other}});
+}
+
+static void crossed_between_mounts(void) {
+    cross((int[2][2]){{opened("a/one/lock"), opened("a/lock")}, {opened("b/one/lock"), opened("b/lock")}});
+}
+
+/* The child waits for its parent, which waits for a third that waits for nobody. */
+static void queued(void) {
+    int ours = opened("a/lock"), theirs = opened("b/lock"), third = opened("b/lock");
+    MUST(record(third, F_OFD_SETLK, F_WRLCK, 1, 1));
+    MUST(record(ours, F_SETLK, F_WRLCK, 0, 1));
+    if (!fork()) return close(third), _exit(record(theirs, F_SETLKW, F_WRLCK, 0, 1));
+    if (!fork()) return sleep(3), _exit(record(third, F_OFD_SETLK, F_UNLCK, 1, 1));
+    MUST(record(ours, F_SETLKW, F_WRLCK, 1, 1));
+    close(ours);
+    assert(status_of_child() + status_of_child() == 0);
+}
+
+/* The last `close` is a child's, so the job passes on its output only afterwards, and the lock ends after that. */
+static void closed_late(void) {
+    int output = opened("a/output");
+    for (int turn = 0; turn < 10; turn++) {
+        int lock = opened("a/lock"), next = opened(turn % 4 < 2 ? "b/lock" : "a/lock"), closed[2];
+        MUST(turn % 2 ? flock(lock, LOCK_EX) : record(lock, F_OFD_SETLKW, F_WRLCK, 0, 0));
+        MUST(pipe(closed));
+        if (!fork()) _exit(read(closed[0], &(char){0}, 1) != 1);
+        MUST(close(lock));
+        static char bytes[64 << 10];
+        MUST(write(output, bytes, sizeof bytes));
+        MUST(write(closed[1], "", 1));
+        assert(status_of_child() == 0);
+        MUST(turn % 2 ? flock(next, LOCK_EX | LOCK_NB) : record(next, F_OFD_SETLK, F_WRLCK, 0, 0));
+        close(next);
+    }
+}
+
+static void sealed(void) {
+    assert(system("mkdir a/env && echo text > a/env/f && $RANKFS seal a/env") == 0);
+    int ours = open("a/env/f", O_RDONLY), theirs = open("b/env/f", O_RDONLY);
+    MUST(record(ours, F_SETLK, F_RDLCK, 0, 0));
+    MUST(close(dup(ours)));
+    struct flock found = {.l_type = F_WRLCK};
+    MUST(fcntl(theirs, F_GETLK, &found));
+    assert(found.l_type == F_UNLCK);
 }
 
 static void ranges(void) {
@@ -374,6 +424,10 @@ int main(int count, char **arguments) {
     SCENE(evicted);
     SCENE(closed);
     SCENE(crossed);
+    SCENE(crossed_between_mounts);
+    SCENE(queued);
+    SCENE(closed_late);
+    SCENE(sealed);
     SCENE(ranges);
     SCENE(stuck);
     return 2;

@@ -219,6 +219,35 @@ fn one_of_two_processes_that_wait_for_each_other_is_told() {
 }
 
 #[test]
+fn so_is_one_of_two_on_different_mounts() {
+    scene("crossed_between_mounts");
+}
+
+#[test]
+fn those_who_wait_in_a_line_are_not_told_of_a_deadlock() {
+    scene("queued");
+}
+
+#[test]
+fn a_lock_is_not_refused_after_its_holders_last_close() {
+    scene("closed_late");
+}
+
+#[test]
+fn a_record_lock_on_a_sealed_file_ends_with_the_close_of_a_copy() {
+    scene("sealed");
+}
+
+#[test]
+fn a_drain_ends_while_a_job_keeps_its_lock() {
+    Mounts::start().sh("exec 9> a/one/lock; flock 9
+        timeout 600 $RANKFS rank drain 1
+        if flock -n b/one/lock true; then false; fi
+        echo kept >&9; flock -u 9
+        flock -n b/one/lock grep kept b/one/lock");
+}
+
+#[test]
 fn a_process_can_lock_over_any_number_of_its_own_ranges() {
     scene("ranges");
 }

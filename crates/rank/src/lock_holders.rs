@@ -1,0 +1,79 @@
+//! What a rank asks and tells the client whose file lock is in another's way.
+//!
+//! A mount hears of an opening's end only after its `close` has returned. So before a lock is refused, its holder is
+//! asked whether it still has it. One that does not answer is waited for once.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{Ino, Instant, lock::HOLDERS_TIME, machine::Conn, mark, session::ToClient};
+
+use crate::context::Context;
+
+const MAX_INQUIRIES: usize = 4096;
+const SILENCE_KEPT_FOR: Duration = Duration::from_secs(60);
+/// For each holder, so that no reader of a file can flood one.
+const MARKS_PER_SECOND: u32 = 256;
+
+#[derive(Default)]
+pub struct LockHolders {
+    inquiries: BTreeMap<(Ino, SessionNo), Inquiry>,
+    last_number: u64,
+    marks_sent: BTreeMap<SessionNo, u32>,
+    marks_counted_from: Instant,
+}
+
+struct Inquiry {
+    number: u64,
+    conn: Option<Conn>,
+    asked_at: Instant,
+    is_answered: bool,
+}
+
+/// A holder's session, and its connection if it has been welcomed.
+pub type Holder = (SessionNo, Option<Conn>);
+
+impl LockHolders {
+    /// Whether a request that first met this holder's lock at `since` may be refused now.
+    pub fn confirms(&mut self, cx: &mut Context, file: Ino, (no, conn): Holder, since: Instant) -> bool {
+        let now = cx.now.instant;
+        match self.inquiries.get(&(file, no)) {
+            _ if now >= since + HOLDERS_TIME => return true,
+            Some(last) if last.is_answered && last.asked_at >= since => return true,
+            Some(last) if !last.is_answered && last.conn == conn => {
+                return now >= last.asked_at + HOLDERS_TIME;
+            }
+            None if self.inquiries.len() >= MAX_INQUIRIES => return true,
+            _ => {}
+        }
+        mark!("rank: asks a lock's holder before it refuses another");
+        self.last_number += 1;
+        let number = self.last_number;
+        self.inquiries.insert((file, no), Inquiry { number, conn, asked_at: now, is_answered: false });
+        conn.inspect(|&conn| cx.send_without_lease(conn, ToClient::LockWanted { file, number }));
+        false
+    }
+
+    pub fn note_kept(&mut self, file: Ino, no: SessionNo, number: u64) {
+        if let Some(inquiry) = self.inquiries.get_mut(&(file, no)).filter(|it| it.number == number) {
+            inquiry.is_answered = true;
+        }
+    }
+
+    /// Waiters repeat their marks, so one may be dropped.
+    pub fn pass_mark(&mut self, cx: &mut Context, (no, conn): Holder, awaited: ToClient) {
+        let sent = self.marks_sent.entry(no).or_default();
+        if let Some(conn) = conn.filter(|_| *sent < MARKS_PER_SECOND) {
+            *sent += 1;
+            cx.send_without_lease(conn, awaited);
+        }
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        let kept_for = |it: &Inquiry| if it.is_answered { HOLDERS_TIME } else { SILENCE_KEPT_FOR };
+        self.inquiries.retain(|_, inquiry| now < inquiry.asked_at + kept_for(inquiry));
+        if now >= self.marks_counted_from + Duration::from_secs(1) {
+            (self.marks_sent, self.marks_counted_from) = (BTreeMap::new(), now);
+        }
+    }
+}
